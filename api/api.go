@@ -1,0 +1,56 @@
+// Package api holds the messages of Branchyard's public API, generated from proto/branchyard/v1.
+package api
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+)
+
+// The outcomes of a run.
+const (
+	Committed = "committed"
+	Aborted   = "aborted"
+	Killed    = "killed"
+)
+
+// The reasons that a receipt gives. A committed run has none.
+const (
+	ReasonExit        = "exit"         // aborted: the agent exited non-zero
+	ReasonConflict    = "conflict"     // aborted: it used up the attempts that the caller allowed
+	ReasonDryRun      = "dry_run"      // aborted: as asked
+	ReasonForbidden   = "forbidden"    // aborted: it asked for something outside its permissions
+	ReasonLimit       = "limit"        // aborted: its changes pass a stated limit
+	ReasonReadQuota   = "read_quota"   // aborted: it read more than its tenant may
+	ReasonCheckFailed = "check_failed" // aborted: a check exited non-zero
+	ReasonCannotStart = "cannot_start" // aborted: no such program, or no sandbox
+	ReasonKill        = "kill"         // killed: on request
+	ReasonTimeLimit   = "time_limit"   // killed
+	ReasonMemoryLimit = "memory_limit" // killed
+	ReasonWorkerLost  = "worker_lost"  // killed
+	ReasonFairness    = "fairness"     // killed: its reservation kept another tenant below its share
+)
+
+// DefaultTenant exists in every cluster.
+const DefaultTenant = "default"
+
+// QuotePath turns any path into the text form that the API uses. Nearly every path is its own text form.
+func QuotePath(path string) string {
+	if utf8.ValidString(path) && !strings.HasPrefix(path, `"`) {
+		return path
+	}
+	return strconv.Quote(path)
+}
+
+// UnquotePath reverses QuotePath.
+func UnquotePath(text string) (string, error) {
+	if !strings.HasPrefix(text, `"`) {
+		return text, nil
+	}
+	path, err := strconv.Unquote(text)
+	if err != nil {
+		return "", fmt.Errorf("the path %s starts with a quote but is not a quoted string", text)
+	}
+	return path, nil
+}

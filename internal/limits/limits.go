@@ -1,0 +1,67 @@
+// Package limits states how large everything that a client or an agent controls may be.
+package limits
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Sizes in bytes.
+const (
+	FileSize    = 1 << 30  // one file
+	CommitBytes = 4 << 30  // all the files that one attempt writes
+	PathLength  = 4095     // a whole path
+	NameLength  = 255      // one name in a path, a run id or a tenant's name
+	KeyLength   = 1024     // a context key, a counter's or a mailbox's name
+	ValueSize   = 1 << 20  // a message or a context value
+	EditSize    = 1 << 20  // a larger edit to a merged file replaces the file instead
+	LoggedBytes = 16 << 20 // the paths, edits, messages and context values of one commit or chunk
+	SpecSize    = 16 << 20 // a run's command, environment and standard input
+	OutputSize  = 8 << 20  // the output kept for one run
+)
+
+// Counts.
+const (
+	CommitPaths     = 100_000 // mutations in one commit or chunk
+	Attempts        = 6       // attempts of one run
+	DefaultReads    = 50_000  // keys that one attempt may read, unless its tenant says otherwise
+	DefaultLiveRuns = 50_000  // live runs of one tenant, unless it says otherwise
+)
+
+// Time limits of one attempt.
+const (
+	DefaultTimeout = 10 * time.Minute
+	MaxTimeout     = 24 * time.Hour
+)
+
+// ErrExceeded marks every error about a limit.
+var ErrExceeded = errors.New("over a limit")
+
+// ErrBadPath marks a path that cannot be in a workspace.
+var ErrBadPath = errors.New("not a workspace path")
+
+// Check returns an error that names what, if size is over limit.
+func Check(what string, size, limit int64) error {
+	if size > limit {
+		return fmt.Errorf("%w: %s is %d, and at most %d is allowed", ErrExceeded, what, size, limit)
+	}
+	return nil
+}
+
+// CheckPath accepts a relative, slash-separated path with no empty, "." or ".." name and no NUL.
+func CheckPath(path string) error {
+	if err := Check("a path's length", int64(len(path)), PathLength); err != nil {
+		return err
+	}
+	for name := range strings.SplitSeq(path, "/") {
+		if name == "" || name == "." || name == ".." || strings.IndexByte(name, 0) >= 0 {
+			return fmt.Errorf("%q is %w: it must be relative, with no empty, \".\" or \"..\" part", path, ErrBadPath)
+		}
+		if err := Check("a name's length", int64(len(name)), NameLength); err != nil {
+			return err
+		}
+	}
+	return nil
+}
