@@ -1,0 +1,132 @@
+// Package agent lets a program that runs under Branchyard make typed calls on its branch.
+//
+//	branch, err := agent.Connect()
+//	if err != nil { ... }
+//	err = branch.Append("NEWS", []byte("Fixed the parser.\n"))
+//
+// A typed call says exactly what it depends on, so it merges where a rewrite of the file would conflict.
+// The calls and the files in /workspace are one branch, and see each other's changes. Everything lands
+// together if the program exits 0, and otherwise nothing does.
+//
+// The package imports only the standard library. docs/agents.md describes the protocol for other languages.
+package agent
+
+import "math/big"
+
+// The environment of every attempt.
+const (
+	SocketVariable  = "BRANCHYARD_SOCKET"  // the path of the branch's socket
+	RunVariable     = "BRANCHYARD_RUN"     // the run's id
+	TenantVariable  = "BRANCHYARD_TENANT"  // the run's tenant
+	AttemptVariable = "BRANCHYARD_ATTEMPT" // counts from 1
+)
+
+// Calls are the typed calls on a branch.
+//
+// Paths are relative to the workspace, "" is its root, and links are not followed. A call on a missing
+// path fails with an error that matches fs.ErrNotExist, and the absence is validated like any other read.
+type Calls interface {
+	// ReadFile returns a file's content, or a link's target. The caller must not modify it.
+	ReadFile(path string) ([]byte, error)
+	// ReadFiles reads many files in one round trip. A missing file is not an error.
+	ReadFiles(paths []string) ([]File, error)
+	// Stat describes a file, link or directory.
+	Stat(path string) (Info, error)
+	// List returns a directory's entries, sorted by name.
+	List(dir string) ([]DirEntry, error)
+	// WriteFile replaces or creates a file, and the directories above it. It never merges.
+	WriteFile(path string, data []byte) error
+	// Remove removes a file or link.
+	Remove(path string) error
+	// Rename moves a file, link or directory, creating the directories above its new place.
+	Rename(from, to string) error
+
+	// Append adds bytes at the end of a file, creating it if need be.
+	Append(path string, data []byte) error
+	// Line returns one line, counted from 0, without its "\n". It is a step towards SetLine:
+	// the read is excused only if this branch then edits the file and the edit merges.
+	Line(path string, number int) (text string, found bool, err error)
+	// SetLine replaces one line with text and "\n". It fails with EINVAL if there is no such line.
+	SetLine(path string, number int, text string) error
+	// Entry returns the value of one key in a file of key=value lines. A missing file has no entries.
+	// It is a step towards SetEntry, as Line is towards SetLine.
+	Entry(path, key string) (value string, found bool, err error)
+	// SetEntry inserts or replaces the line key=value, keeping the keys sorted. It creates a missing file.
+	SetEntry(path, key, value string) error
+	// EditFile rewrites a file, and merges the difference under the file's rule.
+	EditFile(path string, data []byte) error
+
+	// CounterAdd adds to a counter without reading it.
+	CounterAdd(key string, amount int64) error
+	// CounterGet reads a counter. Every counter starts at 0, and none overflows.
+	CounterGet(key string) (*big.Int, error)
+
+	// ContextGet reads one key of the context store.
+	ContextGet(key string) (value []byte, found bool, err error)
+	// ContextPut sets a key without reading it.
+	ContextPut(key string, value []byte) error
+	// ContextDelete removes a key without reading it.
+	ContextDelete(key string) error
+	// ContextList returns every key with the prefix, sorted, and its value.
+	ContextList(prefix string) ([]Pair, error)
+
+	// Send adds a message to a mailbox when the run commits.
+	Send(mailbox string, message []byte) error
+	// Receive takes the oldest message. It leaves the mailbox when the run commits.
+	Receive(mailbox string) (message []byte, found bool, err error)
+	// Messages lists a mailbox, oldest first, and takes nothing.
+	Messages(mailbox string) ([][]byte, error)
+}
+
+// A Repairer can fix its work after a conflict instead of starting again.
+type Repairer interface {
+	// Submit declares the work done, as exiting 0 does, and waits for the verdict. It returns nothing if
+	// the run has ended, and the agent should then exit. Otherwise the branch has moved to a newer version
+	// and lost its writes to the stale paths. The agent reads those again, redoes them and submits again.
+	Submit() ([]Stale, error)
+}
+
+// File is one result of ReadFiles.
+type File struct {
+	Found bool
+	Data  []byte
+}
+
+// The types of entry, as in the mode of stat(2).
+const (
+	ModeType = 0o170000
+	ModeFile = 0o100000
+	ModeLink = 0o120000
+	ModeDir  = 0o040000
+)
+
+// Info describes a file, link or directory.
+type Info struct {
+	Mode    uint32 // type and permission bits, as in stat(2)
+	Size    int64
+	MtimeNs int64
+}
+
+// IsDir reports whether it is a directory.
+func (i Info) IsDir() bool { return i.Mode&ModeType == ModeDir }
+
+// DirEntry is one name in a directory.
+type DirEntry struct {
+	Name string
+	Dir  bool
+}
+
+// Pair is one key of the context store.
+type Pair struct {
+	Key   string
+	Value []byte
+}
+
+// Stale is something that the agent read and that another run has since changed.
+type Stale struct {
+	// A file's path, a listed directory's path with a final "/", or a key with its kind, such as "context:visits".
+	Path    string
+	Version uint64 // the commit that changed it
+	Run     string // the run that made that commit
+	Diff    string // for a text file, a unified diff from what the agent saw to what is there now
+}
