@@ -1,0 +1,68 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/branch"
+)
+
+// Command is one program to run, and everything that it may reach.
+type Command struct {
+	// Argv[0] is looked up on the sandbox's PATH unless it has a slash.
+	Argv []string
+	// Env holds NAME=VALUE pairs, which override the sandbox's own. Nothing comes from the worker's environment.
+	Env   []string
+	Stdin []byte
+	// Stdout and Stderr are written from two goroutines, and never after Run returns. Nil discards.
+	Stdout, Stderr io.Writer
+
+	// Branch is mounted at /workspace. If it is nil, /workspace is an empty read-only folder.
+	Branch *branch.Branch
+	// Socket serves one connection to $BRANCHYARD_SOCKET, on a goroutine of its own. The sandbox bounds
+	// the connections, closes them when the program ends, and waits for every call to return.
+	Socket func(net.Conn)
+	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
+	Proxy func(context.Context, net.Conn)
+
+	// Tenant names the CPU group and the build cache.
+	Tenant string
+	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.
+	Rootfs string
+	Limits Limits
+}
+
+// Limits bounds one command. A zero field means its default.
+type Limits struct {
+	// MemoryBytes covers all of the command's processes and its scratch files.
+	MemoryBytes uint64
+	// Processes counts threads too.
+	Processes uint32
+	// ScratchBytes covers /tmp, HOME and /dev/shm together.
+	ScratchBytes uint64
+}
+
+// The limits of a command that sets none.
+const (
+	DefaultMemoryBytes  = 4 << 30
+	DefaultProcesses    = 1024
+	DefaultScratchBytes = 2 << 30
+)
+
+// Result says how a command ended.
+type Result struct {
+	// ExitCode is 128 plus the signal's number if a signal ended the program.
+	ExitCode int
+	// Killed is true if the command was ended because its context was.
+	Killed bool
+	// OutOfMemory is true if the kernel ended one of its processes for passing the memory limit.
+	OutOfMemory bool
+	// CPU is what its processes used.
+	CPU time.Duration
+}
+
+// ErrCannotStart marks a command that never ran, because there is no such program or no sandbox.
+var ErrCannotStart = errors.New("cannot start")
