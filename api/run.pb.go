@@ -96,7 +96,7 @@ type RunSpec struct {
 	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// What the run does. Exactly one of these is set.
 	Command []string `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
-	// Steps of the trace format as a JSON object, executed inside the worker. Needs --allow-inline.
+	// A script in the encoding of the benchmark tool, executed inside the worker. Needs --allow-inline.
 	InlineScript []byte    `protobuf:"bytes,4,opt,name=inline_script,json=inlineScript,proto3" json:"inline_script,omitempty"`
 	Apply        *Apply    `protobuf:"bytes,5,opt,name=apply,proto3" json:"apply,omitempty"`
 	Revert       *Revert   `protobuf:"bytes,6,opt,name=revert,proto3" json:"revert,omitempty"`

@@ -1,0 +1,44 @@
+package script
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// Command is the hidden branchyard command that calls Main.
+const Command = "scripted-agent"
+
+// failedExitCode is the exit code of an agent that could not carry out its script.
+const failedExitCode = 70
+
+// Main is a process agent. It reads an encoded script from standard input, runs it on the branch
+// behind the socket, and returns the process's exit code.
+func Main() int {
+	code, err := runProcess()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, Command+":", err)
+		return failedExitCode
+	}
+	return code
+}
+
+func runProcess() (int, error) {
+	encoded, err := io.ReadAll(os.Stdin)
+	if err != nil {
+		return 0, err
+	}
+	script, err := Parse(encoded)
+	if err != nil {
+		return 0, err
+	}
+	branch, err := agent.Connect()
+	if err != nil {
+		return 0, err
+	}
+	defer branch.Close()
+	return script.Run(branch, RealClock{context.Background()}, os.Stdout)
+}
