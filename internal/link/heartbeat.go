@@ -1,0 +1,185 @@
+package link
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+const (
+	// Interval is the time between heartbeats of a node that serves.
+	Interval = 500 * time.Millisecond
+	// A node that is starting reports more often, so that a cluster comes up quickly.
+	startingInterval = 25 * time.Millisecond
+	startingPeriod   = 5 * time.Second
+	// heartbeatTimeout bounds one try, so that what a heartbeat reports is never very old.
+	heartbeatTimeout = 2 * time.Second
+)
+
+// A lease is one registration with the leader.
+type lease struct {
+	incarnation uint64
+	granted     chan struct{}
+	ctx         context.Context
+	fence       context.CancelFunc
+}
+
+func newLease(incarnation uint64) *lease {
+	ctx, fence := context.WithCancel(context.Background())
+	return &lease{incarnation, make(chan struct{}), ctx, fence}
+}
+
+// Lease waits until the node is registered. It returns the incarnation, and a context that ends when the
+// leader says that it was given up for lost. A worker or gateway then registers as a new incarnation.
+// A store or sequencer has kept its disk and its promises, and registers as the same one.
+func (l *Link) Lease(ctx context.Context) (uint64, context.Context, error) {
+	current := l.currentLease()
+	select {
+	case <-current.granted:
+		return current.incarnation, current.ctx, nil
+	case <-ctx.Done():
+		return 0, nil, ctx.Err()
+	}
+}
+
+func (l *Link) currentLease() *lease {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lease
+}
+
+// Config returns the newest configuration known here, which is empty at first. Do not change it.
+func (l *Link) Config() *pb.Config { return l.view.Load().config }
+
+// Changed returns a channel that is closed at the next change of Config. Take it before reading Config.
+func (l *Link) Changed() <-chan struct{} { return l.view.Load().replaced }
+
+// ConfigAtLeast waits for a configuration with this epoch or a later one.
+func (l *Link) ConfigAtLeast(ctx context.Context, epoch uint64) (*pb.Config, error) {
+	for {
+		current := l.view.Load()
+		if current.config.Epoch >= epoch {
+			return current.config, nil
+		}
+		l.Poke()
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Use returns what each tenant had used across the cluster at the last heartbeat.
+func (l *Link) Use() []*pb.TenantUse { return *l.use.Load() }
+
+// Poke brings the next heartbeat forward.
+func (l *Link) Poke() {
+	select {
+	case l.poke <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Link) beat(ctx context.Context) {
+	for started := time.Now(); ctx.Err() == nil; {
+		wait := Interval
+		if ready := l.beatOnce(ctx); !ready && time.Since(started) < startingPeriod {
+			wait = startingInterval
+		}
+		select {
+		case <-time.After(wait):
+		case <-l.poke:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *Link) beatOnce(ctx context.Context) (ready bool) {
+	current, settings := l.currentLease(), l.node.Settings
+	beat := &pb.Heartbeat{
+		Node: &pb.Node{
+			Name: settings.Name, Role: settings.Role, Address: settings.Address, HttpAddress: settings.HTTPAddress,
+			Incarnation: current.incarnation, Cores: uint32(runtime.GOMAXPROCS(0)),
+		},
+		ConfigEpoch: l.Config().Epoch, CpuUs: processCPU(),
+	}
+	select {
+	case <-current.granted:
+	default:
+		beat.First = true
+	}
+	l.report(beat)
+
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
+	switch {
+	case err != nil:
+		l.node.SetHealth(false, join("cannot reach a leading sequencer", beat.Note))
+		return false
+	case response.Status == pb.Response_FENCED:
+		l.node.Log.Warn("the cluster gave this node up for lost; registering again")
+		l.node.SetHealth(false, "given up for lost")
+		l.renew(current)
+		return false
+	case response.Status != pb.Response_OK:
+		l.node.SetHealth(false, response.Error)
+		return false
+	}
+	l.use.Store(&response.Use)
+	if response.Config.GetEpoch() > beat.ConfigEpoch {
+		l.adopt(response.Config)
+	}
+	if beat.First {
+		close(current.granted)
+	}
+	l.node.SetHealth(beat.Ready, beat.Note)
+	return beat.Ready
+}
+
+func (l *Link) renew(lost *lease) {
+	incarnation := lost.incarnation
+	if l.node.Role == folder.Worker || l.node.Role == folder.Gateway {
+		incarnation = node.NewIncarnation()
+	}
+	l.mutex.Lock()
+	select {
+	case <-lost.granted:
+		l.lease = newLease(incarnation)
+		defer lost.fence()
+	default: // nobody has it yet, and some may be waiting for it
+		lost.incarnation = incarnation
+	}
+	l.mutex.Unlock()
+}
+
+func (l *Link) adopt(config *pb.Config) {
+	close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
+	// A worker that went to a sequencer for want of a gateway moves as soon as there is one.
+	target := l.target.Load()
+	if l.node.Role == folder.Worker && !slices.ContainsFunc(config.Nodes, func(n *pb.Node) bool {
+		return n.Role == folder.Gateway && n.Address == target.Address()
+	}) {
+		l.replace(target)
+	}
+}
+
+func join(problem, note string) string {
+	if note == "" {
+		return problem
+	}
+	return problem + ": " + note
+}
+
+func processCPU() uint64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	return uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
+}

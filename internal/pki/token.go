@@ -1,0 +1,58 @@
+package pki
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/base64"
+	"errors"
+	"slices"
+	"strings"
+)
+
+// A token is "by1.<cluster>.<secret>". The middle part is a fingerprint of the cluster's authority, so
+// that a client needs nothing else to know that it is talking to the right cluster before it sends the secret.
+const tokenPrefix = "by1"
+
+// Cluster returns the fingerprint that identifies the cluster of these credentials.
+func (c Credentials) Cluster() string { return fingerprint(c.Authority) }
+
+func fingerprint(authority string) string {
+	sum := sha256.Sum256([]byte(authority))
+	return base64.RawURLEncoding.EncodeToString(sum[:18])
+}
+
+// NewToken makes a token for the cluster of these credentials. Store only its HashToken.
+func (c Credentials) NewToken() string { return tokenPrefix + "." + c.Cluster() + "." + rand.Text() }
+
+// HashToken returns what the cluster keeps of a token.
+func HashToken(token string) []byte {
+	sum := sha256.Sum256([]byte(token))
+	return sum[:]
+}
+
+// ClientTLS returns a configuration that trusts only the gateways of the token's cluster.
+func ClientTLS(token string) (*tls.Config, error) {
+	parts := strings.Split(token, ".")
+	if len(parts) != 3 || parts[0] != tokenPrefix {
+		return nil, errors.New(`this is not a Branchyard token: those start with "by1."`)
+	}
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // replaced by VerifyConnection, whose root is the pinned authority
+		VerifyConnection: func(state tls.ConnectionState) error {
+			leaf, authority := state.PeerCertificates[0], state.PeerCertificates[len(state.PeerCertificates)-1]
+			if fingerprint(encode("CERTIFICATE", authority.Raw)) != parts[1] {
+				return errors.New("the token is for another cluster")
+			}
+			if !slices.Contains(leaf.Subject.OrganizationalUnit, "gateway") {
+				return errors.New("this node is not a gateway")
+			}
+			roots := x509.NewCertPool()
+			roots.AddCert(authority)
+			_, err := leaf.Verify(x509.VerifyOptions{Roots: roots, DNSName: serverName})
+			return err
+		},
+	}, nil
+}
