@@ -77,17 +77,20 @@ type session struct {
 func (c *Client) Address() string { return c.address }
 
 // Silence returns how long calls have waited without a sign of life from the node. A slow handler is
-// not silence, since a live node answers probes. After a failed connection it is long, until a call succeeds.
+// not silence, since a live node answers probes. After a failed connection it is long until the
+// next one succeeds, which asking sets in motion: a node that callers avoid is still seen to return.
 func (c *Client) Silence() time.Duration {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	s, failed := c.session, c.failure != nil
+	c.mutex.Unlock()
 	switch {
-	case c.failure != nil:
+	case failed:
+		_, _, _ = c.begin(nil) // only dials
 		return silentTicks * tick
-	case c.session == nil:
+	case s == nil:
 		return 0
 	}
-	return time.Duration(max(0, c.session.silent.Load()-1)) * tick
+	return time.Duration(max(0, s.silent.Load()-1)) * tick
 }
 
 // Reset drops the connection and fails the calls that wait on it.
