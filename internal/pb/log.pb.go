@@ -9,6 +9,7 @@
 package pb
 
 import (
+	api "github.com/branchyard/branchyard/api"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -102,6 +103,13 @@ type Record struct {
 	//
 	//	*Record_End
 	//	*Record_Chunk
+	//	*Record_Accepted
+	//	*Record_Aborted
+	//	*Record_Began
+	//	*Record_Held
+	//	*Record_Breached
+	//	*Record_Marks
+	//	*Record_Reconfigured
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -162,6 +170,69 @@ func (x *Record) GetChunk() *Chunk {
 	return nil
 }
 
+func (x *Record) GetAccepted() *Accepted {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Accepted); ok {
+			return x.Accepted
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetAborted() *Aborted {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Aborted); ok {
+			return x.Aborted
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetBegan() *Began {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Began); ok {
+			return x.Began
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetHeld() *Held {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Held); ok {
+			return x.Held
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetBreached() *Breached {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Breached); ok {
+			return x.Breached
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetMarks() *Marks {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Marks); ok {
+			return x.Marks
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetReconfigured() *Reconfigured {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Reconfigured); ok {
+			return x.Reconfigured
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -174,24 +245,1137 @@ type Record_Chunk struct {
 	Chunk *Chunk `protobuf:"bytes,2,opt,name=chunk,proto3,oneof"`
 }
 
+type Record_Accepted struct {
+	Accepted *Accepted `protobuf:"bytes,3,opt,name=accepted,proto3,oneof"`
+}
+
+type Record_Aborted struct {
+	Aborted *Aborted `protobuf:"bytes,4,opt,name=aborted,proto3,oneof"`
+}
+
+type Record_Began struct {
+	Began *Began `protobuf:"bytes,5,opt,name=began,proto3,oneof"`
+}
+
+type Record_Held struct {
+	Held *Held `protobuf:"bytes,6,opt,name=held,proto3,oneof"`
+}
+
+type Record_Breached struct {
+	Breached *Breached `protobuf:"bytes,7,opt,name=breached,proto3,oneof"`
+}
+
+type Record_Marks struct {
+	Marks *Marks `protobuf:"bytes,8,opt,name=marks,proto3,oneof"`
+}
+
+type Record_Reconfigured struct {
+	Reconfigured *Reconfigured `protobuf:"bytes,9,opt,name=reconfigured,proto3,oneof"`
+}
+
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Chunk) isRecord_Kind() {}
+
+func (*Record_Accepted) isRecord_Kind() {}
+
+func (*Record_Aborted) isRecord_Kind() {}
+
+func (*Record_Began) isRecord_Kind() {}
+
+func (*Record_Held) isRecord_Kind() {}
+
+func (*Record_Breached) isRecord_Kind() {}
+
+func (*Record_Marks) isRecord_Kind() {}
+
+func (*Record_Reconfigured) isRecord_Kind() {}
+
+// Accepted puts a run in the run table. Its first attempt forks at the head.
+type Accepted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Node          string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Summary       string                 `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	PlainRetry    bool                   `protobuf:"varint,9,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
+	DryRun        bool                   `protobuf:"varint,10,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	UnixNs        int64                  `protobuf:"varint,11,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Accepted) Reset() {
+	*x = Accepted{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Accepted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Accepted) ProtoMessage() {}
+
+func (x *Accepted) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Accepted.ProtoReflect.Descriptor instead.
+func (*Accepted) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Accepted) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Accepted) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Accepted) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Accepted) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Accepted) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Accepted) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Accepted) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+func (x *Accepted) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Accepted) GetPlainRetry() bool {
+	if x != nil {
+		return x.PlainRetry
+	}
+	return false
+}
+
+func (x *Accepted) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *Accepted) GetUnixNs() int64 {
+	if x != nil {
+		return x.UnixNs
+	}
+	return 0
+}
+
+// Aborted counts a conflict against a run's attempt and releases what it held.
+type Aborted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Conflicts     []*api.Conflict        `protobuf:"bytes,2,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Aborted) Reset() {
+	*x = Aborted{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Aborted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Aborted) ProtoMessage() {}
+
+func (x *Aborted) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
+func (*Aborted) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Aborted) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Aborted) GetConflicts() []*api.Conflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+// Began starts an attempt at the head.
+type Began struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Reserving     bool                   `protobuf:"varint,3,opt,name=reserving,proto3" json:"reserving,omitempty"`
+	Token         bool                   `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Began) Reset() {
+	*x = Began{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Began) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Began) ProtoMessage() {}
+
+func (x *Began) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Began.ProtoReflect.Descriptor instead.
+func (*Began) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Began) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Began) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Began) GetReserving() bool {
+	if x != nil {
+		return x.Reserving
+	}
+	return false
+}
+
+func (x *Began) GetToken() bool {
+	if x != nil {
+		return x.Token
+	}
+	return false
+}
+
+// Held adds keys to what a run's attempt holds.
+type Held struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Shared        []uint64               `protobuf:"fixed64,2,rep,packed,name=shared,proto3" json:"shared,omitempty"`
+	Exclusive     []uint64               `protobuf:"fixed64,3,rep,packed,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Names         []string               `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Held) Reset() {
+	*x = Held{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Held) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Held) ProtoMessage() {}
+
+func (x *Held) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Held.ProtoReflect.Descriptor instead.
+func (*Held) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Held) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Held) GetShared() []uint64 {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *Held) GetExclusive() []uint64 {
+	if x != nil {
+		return x.Exclusive
+	}
+	return nil
+}
+
+func (x *Held) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+// Breached says that a commit changed a key that this run held. Its attempt is lost and holds nothing more.
+type Breached struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Key           uint64                 `protobuf:"fixed64,2,opt,name=key,proto3" json:"key,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	ByRun         string                 `protobuf:"bytes,4,opt,name=by_run,json=byRun,proto3" json:"by_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Breached) Reset() {
+	*x = Breached{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Breached) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Breached) ProtoMessage() {}
+
+func (x *Breached) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Breached.ProtoReflect.Descriptor instead.
+func (*Breached) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Breached) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Breached) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Breached) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Breached) GetByRun() string {
+	if x != nil {
+		return x.ByRun
+	}
+	return ""
+}
+
+// Marks bounds what is remembered. None of them ever falls.
+type Marks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The validator forgets changes up to this version.
+	ForgottenVersion uint64 `protobuf:"varint,1,opt,name=forgotten_version,json=forgottenVersion,proto3" json:"forgotten_version,omitempty"`
+	// The ids of runs that ended up to this index are forgotten.
+	ForgottenIndex uint64 `protobuf:"varint,2,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
+	// A quorum of every shard has made the log durable up to this index.
+	DurableIndex  uint64 `protobuf:"varint,3,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	Horizon       uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Marks) Reset() {
+	*x = Marks{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Marks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Marks) ProtoMessage() {}
+
+func (x *Marks) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Marks.ProtoReflect.Descriptor instead.
+func (*Marks) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Marks) GetForgottenVersion() uint64 {
+	if x != nil {
+		return x.ForgottenVersion
+	}
+	return 0
+}
+
+func (x *Marks) GetForgottenIndex() uint64 {
+	if x != nil {
+		return x.ForgottenIndex
+	}
+	return 0
+}
+
+func (x *Marks) GetDurableIndex() uint64 {
+	if x != nil {
+		return x.DurableIndex
+	}
+	return 0
+}
+
+func (x *Marks) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+// Reconfigured makes the next Config.
+type Reconfigured struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SetNode    *Node                  `protobuf:"bytes,1,opt,name=set_node,json=setNode,proto3" json:"set_node,omitempty"`
+	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
+	// The whole shard map, if it changes.
+	Shards        []*Shard    `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	SetTenant     *api.Tenant `protobuf:"bytes,4,opt,name=set_tenant,json=setTenant,proto3" json:"set_tenant,omitempty"`
+	KeepVersions  *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reconfigured) Reset() {
+	*x = Reconfigured{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reconfigured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reconfigured) ProtoMessage() {}
+
+func (x *Reconfigured) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reconfigured.ProtoReflect.Descriptor instead.
+func (*Reconfigured) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Reconfigured) GetSetNode() *Node {
+	if x != nil {
+		return x.SetNode
+	}
+	return nil
+}
+
+func (x *Reconfigured) GetRemoveNode() string {
+	if x != nil {
+		return x.RemoveNode
+	}
+	return ""
+}
+
+func (x *Reconfigured) GetShards() []*Shard {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *Reconfigured) GetSetTenant() *api.Tenant {
+	if x != nil {
+		return x.SetTenant
+	}
+	return nil
+}
+
+func (x *Reconfigured) GetKeepVersions() uint64 {
+	if x != nil && x.KeepVersions != nil {
+		return *x.KeepVersions
+	}
+	return 0
+}
+
+// LedgerSnapshot is the first part of a snapshot of the sequencer's state. Its large tables follow it.
+type LedgerSnapshot struct {
+	state         protoimpl.MessageState         `protogen:"open.v1"`
+	Index         uint64                         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	DataIndex     uint64                         `protobuf:"varint,2,opt,name=data_index,json=dataIndex,proto3" json:"data_index,omitempty"`
+	Head          uint64                         `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
+	Hash          []byte                         `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	NextSerial    uint64                         `protobuf:"varint,5,opt,name=next_serial,json=nextSerial,proto3" json:"next_serial,omitempty"`
+	Marks         *Marks                         `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
+	Config        *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
+	Totals        []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
+	Retired       []*LedgerSnapshot_Retired      `protobuf:"bytes,9,rep,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSnapshot) Reset() {
+	*x = LedgerSnapshot{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSnapshot) ProtoMessage() {}
+
+func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
+func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LedgerSnapshot) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetDataIndex() uint64 {
+	if x != nil {
+		return x.DataIndex
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetNextSerial() uint64 {
+	if x != nil {
+		return x.NextSerial
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot) GetMarks() *Marks {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetConfig() *Config {
+	if x != nil {
+		return x.Config
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetTotals() []*LedgerSnapshot_TenantTotals {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *LedgerSnapshot) GetRetired() []*LedgerSnapshot_Retired {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+// RunSnapshot is one live run in a snapshot.
+type RunSnapshot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accepted      *Accepted              `protobuf:"bytes,1,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Began         *Began                 `protobuf:"bytes,2,opt,name=began,proto3" json:"began,omitempty"`
+	Fork          uint64                 `protobuf:"varint,3,opt,name=fork,proto3" json:"fork,omitempty"`
+	Aborts        uint32                 `protobuf:"varint,4,opt,name=aborts,proto3" json:"aborts,omitempty"`
+	Conflicts     []*api.Conflict        `protobuf:"bytes,5,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Held          *Held                  `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
+	Breached      *Breached              `protobuf:"bytes,7,opt,name=breached,proto3" json:"breached,omitempty"`
+	Chunks        []*ChunkSummary        `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunSnapshot) Reset() {
+	*x = RunSnapshot{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunSnapshot) ProtoMessage() {}
+
+func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
+func (*RunSnapshot) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RunSnapshot) GetAccepted() *Accepted {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
+func (x *RunSnapshot) GetBegan() *Began {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *RunSnapshot) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+func (x *RunSnapshot) GetAborts() uint32 {
+	if x != nil {
+		return x.Aborts
+	}
+	return 0
+}
+
+func (x *RunSnapshot) GetConflicts() []*api.Conflict {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *RunSnapshot) GetHeld() *Held {
+	if x != nil {
+		return x.Held
+	}
+	return nil
+}
+
+func (x *RunSnapshot) GetBreached() *Breached {
+	if x != nil {
+		return x.Breached
+	}
+	return nil
+}
+
+func (x *RunSnapshot) GetChunks() []*ChunkSummary {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// ChunkSummary is what the sequencer keeps of a chunk until it is published.
+type ChunkSummary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Head    uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	Reads   []uint64               `protobuf:"fixed64,2,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	Changes []uint64               `protobuf:"fixed64,3,rep,packed,name=changes,proto3" json:"changes,omitempty"`
+	// The File keys of the paths that it puts, and of those that it deletes.
+	Puts    []uint64 `protobuf:"fixed64,4,rep,packed,name=puts,proto3" json:"puts,omitempty"`
+	Deletes []uint64 `protobuf:"fixed64,5,rep,packed,name=deletes,proto3" json:"deletes,omitempty"`
+	// How many files each directory gains.
+	Dirs  []string `protobuf:"bytes,6,rep,name=dirs,proto3" json:"dirs,omitempty"`
+	Gains []int64  `protobuf:"zigzag64,7,rep,packed,name=gains,proto3" json:"gains,omitempty"`
+	Bytes uint64   `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of this chunk and all before it.
+	Hash          []byte `protobuf:"bytes,9,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChunkSummary) Reset() {
+	*x = ChunkSummary{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChunkSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChunkSummary) ProtoMessage() {}
+
+func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
+func (*ChunkSummary) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ChunkSummary) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *ChunkSummary) GetReads() []uint64 {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetChanges() []uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetPuts() []uint64 {
+	if x != nil {
+		return x.Puts
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetDeletes() []uint64 {
+	if x != nil {
+		return x.Deletes
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetDirs() []string {
+	if x != nil {
+		return x.Dirs
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetGains() []int64 {
+	if x != nil {
+		return x.Gains
+	}
+	return nil
+}
+
+func (x *ChunkSummary) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *ChunkSummary) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type LedgerSnapshot_TenantTotals struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	Cost          uint64                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSnapshot_TenantTotals) Reset() {
+	*x = LedgerSnapshot_TenantTotals{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSnapshot_TenantTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
+
+func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
+func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *LedgerSnapshot_TenantTotals) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot_TenantTotals) GetCost() uint64 {
+	if x != nil {
+		return x.Cost
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot_TenantTotals) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Retired lists a node's last few displaced incarnations.
+type LedgerSnapshot_Retired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnations  []uint64               `protobuf:"fixed64,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSnapshot_Retired) Reset() {
+	*x = LedgerSnapshot_Retired{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSnapshot_Retired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSnapshot_Retired) ProtoMessage() {}
+
+func (x *LedgerSnapshot_Retired) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSnapshot_Retired.ProtoReflect.Descriptor instead.
+func (*LedgerSnapshot_Retired) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *LedgerSnapshot_Retired) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *LedgerSnapshot_Retired) GetIncarnations() []uint64 {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
 
 var File_branchyard_cluster_log_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\"\x99\x01\n" +
+	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\x99\x01\n" +
 	"\x05Batch\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"p\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xff\x03\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunkB\x06\n" +
-	"\x04kindB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
+	"\baccepted\x18\x03 \x01(\v2\x1c.branchyard.cluster.AcceptedH\x00R\baccepted\x127\n" +
+	"\aaborted\x18\x04 \x01(\v2\x1b.branchyard.cluster.AbortedH\x00R\aaborted\x121\n" +
+	"\x05began\x18\x05 \x01(\v2\x19.branchyard.cluster.BeganH\x00R\x05began\x12.\n" +
+	"\x04held\x18\x06 \x01(\v2\x18.branchyard.cluster.HeldH\x00R\x04held\x12:\n" +
+	"\bbreached\x18\a \x01(\v2\x1c.branchyard.cluster.BreachedH\x00R\bbreached\x121\n" +
+	"\x05marks\x18\b \x01(\v2\x19.branchyard.cluster.MarksH\x00R\x05marks\x12F\n" +
+	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfiguredB\x06\n" +
+	"\x04kind\"\xa4\x02\n" +
+	"\bAccepted\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
+	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04node\x18\x04 \x01(\tR\x04node\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05nonce\x18\x06 \x01(\x06R\x05nonce\x12\x18\n" +
+	"\asummary\x18\a \x01(\tR\asummary\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\x12\x1f\n" +
+	"\vplain_retry\x18\t \x01(\bR\n" +
+	"plainRetry\x12\x17\n" +
+	"\adry_run\x18\n" +
+	" \x01(\bR\x06dryRun\x12\x17\n" +
+	"\aunix_ns\x18\v \x01(\x03R\x06unixNs\"X\n" +
+	"\aAborted\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"m\n" +
+	"\x05Began\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
+	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
+	"\x05token\x18\x04 \x01(\bR\x05token\"j\n" +
+	"\x04Held\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
+	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +
+	"\texclusive\x18\x03 \x03(\x06R\texclusive\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"e\n" +
+	"\bBreached\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\x9c\x01\n" +
+	"\x05Marks\x12+\n" +
+	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
+	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
+	"\rdurable_index\x18\x03 \x01(\x04R\fdurableIndex\x12\x18\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\x89\x02\n" +
+	"\fReconfigured\x123\n" +
+	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
+	"\vremove_node\x18\x02 \x01(\tR\n" +
+	"removeNode\x121\n" +
+	"\x06shards\x18\x03 \x03(\v2\x19.branchyard.cluster.ShardR\x06shards\x124\n" +
+	"\n" +
+	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
+	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
+	"\x0e_keep_versions\"\xb1\x04\n" +
+	"\x0eLedgerSnapshot\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
+	"\n" +
+	"data_index\x18\x02 \x01(\x04R\tdataIndex\x12\x12\n" +
+	"\x04head\x18\x03 \x01(\x04R\x04head\x12\x12\n" +
+	"\x04hash\x18\x04 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vnext_serial\x18\x05 \x01(\x04R\n" +
+	"nextSerial\x12/\n" +
+	"\x05marks\x18\x06 \x01(\v2\x19.branchyard.cluster.MarksR\x05marks\x122\n" +
+	"\x06config\x18\a \x01(\v2\x1a.branchyard.cluster.ConfigR\x06config\x12G\n" +
+	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12D\n" +
+	"\aretired\x18\t \x03(\v2*.branchyard.cluster.LedgerSnapshot.RetiredR\aretired\x1aj\n" +
+	"\fTenantTotals\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
+	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x1aA\n" +
+	"\aRetired\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\"\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xfd\x02\n" +
+	"\vRunSnapshot\x128\n" +
+	"\baccepted\x18\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\x12/\n" +
+	"\x05began\x18\x02 \x01(\v2\x19.branchyard.cluster.BeganR\x05began\x12\x12\n" +
+	"\x04fork\x18\x03 \x01(\x04R\x04fork\x12\x16\n" +
+	"\x06aborts\x18\x04 \x01(\rR\x06aborts\x125\n" +
+	"\tconflicts\x18\x05 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12,\n" +
+	"\x04held\x18\x06 \x01(\v2\x18.branchyard.cluster.HeldR\x04held\x128\n" +
+	"\bbreached\x18\a \x01(\v2\x1c.branchyard.cluster.BreachedR\bbreached\x128\n" +
+	"\x06chunks\x18\b \x03(\v2 .branchyard.cluster.ChunkSummaryR\x06chunks\"\xd4\x01\n" +
+	"\fChunkSummary\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x14\n" +
+	"\x05reads\x18\x02 \x03(\x06R\x05reads\x12\x18\n" +
+	"\achanges\x18\x03 \x03(\x06R\achanges\x12\x12\n" +
+	"\x04puts\x18\x04 \x03(\x06R\x04puts\x12\x18\n" +
+	"\adeletes\x18\x05 \x03(\x06R\adeletes\x12\x12\n" +
+	"\x04dirs\x18\x06 \x03(\tR\x04dirs\x12\x14\n" +
+	"\x05gains\x18\a \x03(\x12R\x05gains\x12\x14\n" +
+	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04hash\x18\t \x01(\fR\x04hashB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_log_proto_rawDescOnce sync.Once
@@ -205,22 +1389,60 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_branchyard_cluster_log_proto_goTypes = []any{
-	(*Batch)(nil),  // 0: branchyard.cluster.Batch
-	(*Record)(nil), // 1: branchyard.cluster.Record
-	(*End)(nil),    // 2: branchyard.cluster.End
-	(*Chunk)(nil),  // 3: branchyard.cluster.Chunk
+	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
+	(*Record)(nil),                      // 1: branchyard.cluster.Record
+	(*Accepted)(nil),                    // 2: branchyard.cluster.Accepted
+	(*Aborted)(nil),                     // 3: branchyard.cluster.Aborted
+	(*Began)(nil),                       // 4: branchyard.cluster.Began
+	(*Held)(nil),                        // 5: branchyard.cluster.Held
+	(*Breached)(nil),                    // 6: branchyard.cluster.Breached
+	(*Marks)(nil),                       // 7: branchyard.cluster.Marks
+	(*Reconfigured)(nil),                // 8: branchyard.cluster.Reconfigured
+	(*LedgerSnapshot)(nil),              // 9: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 10: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 11: branchyard.cluster.ChunkSummary
+	(*LedgerSnapshot_TenantTotals)(nil), // 12: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Retired)(nil),      // 13: branchyard.cluster.LedgerSnapshot.Retired
+	(*End)(nil),                         // 14: branchyard.cluster.End
+	(*Chunk)(nil),                       // 15: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 16: branchyard.v1.Conflict
+	(*Node)(nil),                        // 17: branchyard.cluster.Node
+	(*Shard)(nil),                       // 18: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 19: branchyard.v1.Tenant
+	(*Config)(nil),                      // 20: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
-	1, // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	2, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	3, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
+	14, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	15, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
+	3,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
+	4,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
+	5,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
+	6,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
+	7,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
+	8,  // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
+	16, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	17, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	18, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	19, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	7,  // 14: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	20, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	12, // 16: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	13, // 17: branchyard.cluster.LedgerSnapshot.retired:type_name -> branchyard.cluster.LedgerSnapshot.Retired
+	2,  // 18: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	4,  // 19: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	16, // 20: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	5,  // 21: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	6,  // 22: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	11, // 23: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -229,17 +1451,26 @@ func file_branchyard_cluster_log_proto_init() {
 		return
 	}
 	file_branchyard_cluster_commit_proto_init()
+	file_branchyard_cluster_config_proto_init()
 	file_branchyard_cluster_log_proto_msgTypes[1].OneofWrappers = []any{
 		(*Record_End)(nil),
 		(*Record_Chunk)(nil),
+		(*Record_Accepted)(nil),
+		(*Record_Aborted)(nil),
+		(*Record_Began)(nil),
+		(*Record_Held)(nil),
+		(*Record_Breached)(nil),
+		(*Record_Marks)(nil),
+		(*Record_Reconfigured)(nil),
 	}
+	file_branchyard_cluster_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
