@@ -41,6 +41,8 @@ type Cluster struct {
 	Format int    `json:"format"`
 	Options
 	Members []Member `json:"members"`
+	// Retired lists the names of removed members.
+	Retired []string `json:"retired,omitempty"`
 	// Local says that up made the cluster, and Founded that it has served.
 	Local   bool `json:"local,omitempty"`
 	Founded bool `json:"founded,omitempty"`
@@ -231,4 +233,14 @@ func writeJSON(path string, value any) error {
 		return err
 	}
 	return renameio.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+// NewName returns a name that no member has had: the role and a number.
+func (c *Cluster) NewName(role string) string {
+	for number := 1; ; number++ {
+		name := fmt.Sprintf("%s-%d", role, number)
+		if !slices.Contains(c.Retired, name) && !slices.ContainsFunc(c.Members, func(m Member) bool { return m.Name == name }) {
+			return name
+		}
+	}
 }

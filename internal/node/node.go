@@ -42,6 +42,7 @@ type Node struct {
 	Log     *slog.Logger
 
 	tls     *tls.Config
+	lock    *os.File
 	health  atomic.Pointer[Health]
 	closing context.Context
 	close   context.CancelFunc
@@ -53,13 +54,21 @@ func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error)
 	if err != nil {
 		return nil, err
 	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := folder.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
 	if err := claim(dir, settings); err != nil {
+		lock.Close()
 		return nil, err
 	}
 	n := &Node{
 		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
 		Server: wire.NewServer(config), Peers: wire.NewPool(config, settings.Routes),
-		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config,
+		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config, lock: lock,
 	}
 	n.closing, n.close = context.WithCancel(context.Background())
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -77,9 +86,6 @@ func NewIncarnation() uint64 {
 
 // claim marks dir as this node's. A mark that cannot be understood is damage, which the role deals with.
 func claim(dir string, settings folder.Settings) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
 	path, owner := filepath.Join(dir, "OWNER"), fmt.Sprintf("node %s of cluster %s", settings.Name, settings.Credentials.Cluster())
 	mark, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -146,4 +152,5 @@ func listen(address string) (net.Listener, error) {
 func (n *Node) Close() {
 	n.close()
 	n.Peers.Close()
+	n.lock.Close()
 }

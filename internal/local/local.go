@@ -1,0 +1,149 @@
+// Package local runs a cluster as separate processes on one machine.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/internal/folder"
+)
+
+// Cluster is a local cluster, running or not.
+type Cluster struct {
+	*folder.Cluster
+	// Program is the branchyard binary that nodes run. It defaults to the running one.
+	Program string
+	// Attached nodes die with this process. Temporary clusters use it.
+	Attached bool
+}
+
+// Size says how many nodes of each role a cluster has.
+type Size map[string]int
+
+// DefaultSize is the size of a cluster that nobody sized.
+func DefaultSize() Size {
+	return Size{folder.Sequencer: 3, folder.Store: 3, folder.Gateway: 2, folder.Worker: 2}
+}
+
+// DefaultShards is the number of shards of a cluster that nobody sized.
+const DefaultShards = 12
+
+const maxNodes = 2000
+
+// Create makes a new cluster in dir without starting it. Nodes are named for their role: "store-1".
+func Create(dir string, size Size, options folder.Options) (*Cluster, error) {
+	options.Stores = size[folder.Store]
+	c, err := wrap(&folder.Cluster{Dir: dir, Options: options, Local: true})
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Grow(size); err != nil {
+		return nil, err
+	}
+	return c, folder.Create(c.Cluster)
+}
+
+// Open returns the local cluster in dir.
+func Open(dir string) (*Cluster, error) {
+	opened, err := folder.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if !opened.Local {
+		return nil, fmt.Errorf("the cluster in %s runs on other machines: start and stop its nodes there", dir)
+	}
+	return wrap(opened)
+}
+
+func wrap(c *folder.Cluster) (*Cluster, error) {
+	program, err := os.Executable()
+	return &Cluster{Cluster: c, Program: program}, err
+}
+
+// Grow adds members until each role has its size. The caller saves the cluster.
+func (c *Cluster) Grow(size Size) error {
+	for _, role := range folder.Roles {
+		if size[role] > maxNodes {
+			return fmt.Errorf("a local cluster has at most %d nodes of one role", maxNodes)
+		}
+		for range size[role] - len(c.WithRole(role)) {
+			if _, err := c.Add(role); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Add adds one member on free ports. The caller saves the cluster.
+func (c *Cluster) Add(role string) (folder.Member, error) {
+	c.Members = append(c.Members, folder.Member{Name: c.NewName(role), Role: role})
+	member := &c.Members[len(c.Members)-1]
+	return *member, c.findPorts(member)
+}
+
+// findPorts replaces each address of a stopped member that is missing or that something else has taken.
+// Ports come from below the kernel's ephemeral range, so that no connection takes one while its node is down.
+func (c *Cluster) findPorts(member *folder.Member) error {
+	for _, address := range []*string{&member.Address, &member.HTTPAddress} {
+		for tries := 0; *address == "" || !free(*address); tries++ {
+			if tries == 1000 {
+				return errors.New("found no free loopback port")
+			}
+			candidate := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
+			if !slices.ContainsFunc(c.Members, func(m folder.Member) bool { return m.Address == candidate || m.HTTPAddress == candidate }) {
+				*address = candidate
+			}
+		}
+	}
+	return nil
+}
+
+func free(address string) bool {
+	listener, err := net.Listen("tcp", address)
+	return err == nil && listener.Close() == nil
+}
+
+// Up starts every node that is not running, and returns when all of them serve.
+func (c *Cluster) Up(ctx context.Context) error {
+	if !slices.ContainsFunc(c.Members, func(m folder.Member) bool { return c.PID(m.Name) != 0 }) {
+		for i := range c.Members {
+			if err := c.findPorts(&c.Members[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if err := c.Save(); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, member := range c.Members {
+		group.Go(func() error { return c.Start(ctx, member.Name) })
+	}
+	if err := group.Wait(); err != nil || c.Founded {
+		return err
+	}
+	c.Founded = true
+	return c.Save()
+}
+
+// Down stops every node, workers first so that their runs can end.
+func (c *Cluster) Down() error {
+	for _, role := range slices.Backward(folder.Roles) {
+		var group errgroup.Group
+		for _, member := range c.WithRole(role) {
+			group.Go(func() error { return c.stop(member.Name, downGrace) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
