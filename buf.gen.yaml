@@ -8,4 +8,4 @@ plugins:
     opt: [module=github.com/branchyard/branchyard, features=marshal+unmarshal+size+clone+equal]
   - local: [go, tool, -modfile=tools/buf/go.mod, protoc-gen-connect-go]
     out: .
-    opt: module=github.com/branchyard/branchyard
+    opt: [module=github.com/branchyard/branchyard, simple]

@@ -1253,7 +1253,9 @@ type ExportRequest struct {
 	Path string  `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	At   *uint64 `protobuf:"varint,2,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	// Send every file's entry, with its sha256, and no content.
-	EntriesOnly   bool `protobuf:"varint,3,opt,name=entries_only,json=entriesOnly,proto3" json:"entries_only,omitempty"`
+	EntriesOnly bool `protobuf:"varint,3,opt,name=entries_only,json=entriesOnly,proto3" json:"entries_only,omitempty"`
+	// Fail if the path is a directory.
+	OneFile       bool `protobuf:"varint,4,opt,name=one_file,json=oneFile,proto3" json:"one_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1305,6 +1307,13 @@ func (x *ExportRequest) GetAt() uint64 {
 func (x *ExportRequest) GetEntriesOnly() bool {
 	if x != nil {
 		return x.EntriesOnly
+	}
+	return false
+}
+
+func (x *ExportRequest) GetOneFile() bool {
+	if x != nil {
+		return x.OneFile
 	}
 	return false
 }
@@ -1363,9 +1372,11 @@ func (x *FileBatch) GetFiles() []*File {
 }
 
 type ImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Header        *ImportHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Files         []*ImportFile          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *ImportHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Files  []*ImportFile          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	// Nothing lands unless the last message sets this.
+	Last          bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1423,13 @@ func (x *ImportRequest) GetFiles() []*ImportFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *ImportRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type ImportHeader struct {
@@ -1484,8 +1502,7 @@ func (x *ImportHeader) GetBase() uint64 {
 }
 
 // ImportFile puts or deletes one path. Content may continue in ImportFiles that have no path.
-// A path may appear once, except that a file's deletion may come before files beneath it, and
-// the deletion of all of a directory's files before a file in its place.
+// A path may appear once. Deletions come before the files that take their place.
 type ImportFile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Path   string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -3427,18 +3444,20 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\tR\x04next\"F\n" +
 	"\x04File\x12*\n" +
 	"\x05entry\x18\x01 \x01(\v2\x14.branchyard.v1.EntryR\x05entry\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"b\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"}\n" +
 	"\rExportRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12!\n" +
-	"\fentries_only\x18\x03 \x01(\bR\ventriesOnlyB\x05\n" +
+	"\fentries_only\x18\x03 \x01(\bR\ventriesOnly\x12\x19\n" +
+	"\bone_file\x18\x04 \x01(\bR\aoneFileB\x05\n" +
 	"\x03_at\"P\n" +
 	"\tFileBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x05files\x18\x02 \x03(\v2\x13.branchyard.v1.FileR\x05files\"u\n" +
+	"\x05files\x18\x02 \x03(\v2\x13.branchyard.v1.FileR\x05files\"\x89\x01\n" +
 	"\rImportRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.branchyard.v1.ImportHeaderR\x06header\x12/\n" +
-	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\"r\n" +
+	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"r\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +

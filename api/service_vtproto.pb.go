@@ -480,6 +480,7 @@ func (m *ExportRequest) CloneVT() *ExportRequest {
 	r := new(ExportRequest)
 	r.Path = m.Path
 	r.EntriesOnly = m.EntriesOnly
+	r.OneFile = m.OneFile
 	if rhs := m.At; rhs != nil {
 		tmpVal := *rhs
 		r.At = &tmpVal
@@ -525,6 +526,7 @@ func (m *ImportRequest) CloneVT() *ImportRequest {
 	}
 	r := new(ImportRequest)
 	r.Header = m.Header.CloneVT()
+	r.Last = m.Last
 	if rhs := m.Files; rhs != nil {
 		tmpContainer := make([]*ImportFile, len(rhs))
 		for k, v := range rhs {
@@ -1841,6 +1843,9 @@ func (this *ExportRequest) EqualVT(that *ExportRequest) bool {
 	if this.EntriesOnly != that.EntriesOnly {
 		return false
 	}
+	if this.OneFile != that.OneFile {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1912,6 +1917,9 @@ func (this *ImportRequest) EqualVT(that *ImportRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.Last != that.Last {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4001,6 +4009,16 @@ func (m *ExportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OneFile {
+		i--
+		if m.OneFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EntriesOnly {
 		i--
 		if m.EntriesOnly {
@@ -4105,6 +4123,16 @@ func (m *ImportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Last {
+		i--
+		if m.Last {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Files) > 0 {
 		for iNdEx := len(m.Files) - 1; iNdEx >= 0; iNdEx-- {
@@ -6271,6 +6299,9 @@ func (m *ExportRequest) SizeVT() (n int) {
 	if m.EntriesOnly {
 		n += 2
 	}
+	if m.OneFile {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6309,6 +6340,9 @@ func (m *ImportRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Last {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9706,6 +9740,26 @@ func (m *ExportRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EntriesOnly = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OneFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OneFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9931,6 +9985,26 @@ func (m *ImportRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Last = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

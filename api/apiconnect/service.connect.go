@@ -102,44 +102,44 @@ const (
 
 // BranchyardClient is a client for the branchyard.v1.Branchyard service.
 type BranchyardClient interface {
-	// Ping answers without asking another node, so that a client can tell a silent gateway from a slow run.
-	Ping(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Caller], error)
+	// Ping checks the token and asks no other node.
+	Ping(context.Context, *api.Empty) (*api.Caller, error)
 	// Run executes a run and answers with its receipt. A refusal is RESOURCE_EXHAUSTED with a Refusal as its detail.
-	Run(context.Context, *connect.Request[api.RunRequest]) (*connect.Response[api.RunResult], error)
+	Run(context.Context, *api.RunRequest) (*api.RunResult, error)
 	// RunAttached is Run with the output streamed first.
-	RunAttached(context.Context, *connect.Request[api.RunRequest]) (*connect.ServerStreamForClient[api.RunEvent], error)
+	RunAttached(context.Context, *api.RunRequest) (*connect.ServerStreamForClient[api.RunEvent], error)
 	// RunMany carries any number of concurrent runs. Results come in the order in which they end.
-	RunMany(context.Context) *connect.BidiStreamForClient[api.RunRequests, api.RunResults]
-	GetRun(context.Context, *connect.Request[api.GetRunRequest]) (*connect.Response[api.RunState], error)
-	ListRuns(context.Context, *connect.Request[api.ListRunsRequest]) (*connect.Response[api.RunList], error)
-	Logs(context.Context, *connect.Request[api.LogsRequest]) (*connect.ServerStreamForClient[api.RunEvent], error)
-	Kill(context.Context, *connect.Request[api.KillRequest]) (*connect.Response[api.RunState], error)
-	ListReservations(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.ReservationList], error)
-	GetHead(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Head], error)
-	List(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.Listing], error)
+	RunMany(context.Context) (*connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults], error)
+	GetRun(context.Context, *api.GetRunRequest) (*api.RunState, error)
+	ListRuns(context.Context, *api.ListRunsRequest) (*api.RunList, error)
+	Logs(context.Context, *api.LogsRequest) (*connect.ServerStreamForClient[api.RunEvent], error)
+	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
+	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	GetHead(context.Context, *api.Empty) (*api.Head, error)
+	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
-	Read(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.File], error)
-	Export(context.Context, *connect.Request[api.ExportRequest]) (*connect.ServerStreamForClient[api.FileBatch], error)
+	Read(context.Context, *api.PathRequest) (*api.File, error)
+	Export(context.Context, *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error)
 	// Import lands any number of files as one commit. The first message carries the header.
-	Import(context.Context) *connect.ClientStreamForClient[api.ImportRequest, api.ImportResult]
-	Log(context.Context, *connect.Request[api.LogRequest]) (*connect.Response[api.CommitList], error)
-	Watch(context.Context, *connect.Request[api.WatchRequest]) (*connect.ServerStreamForClient[api.CommitList], error)
-	Diff(context.Context, *connect.Request[api.DiffRequest]) (*connect.ServerStreamForClient[api.FileDiff], error)
-	GetCounter(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.Counter], error)
-	ListCounters(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.CounterList], error)
-	GetContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextEntry], error)
-	ListContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextList], error)
-	ListMessages(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.MessageList], error)
-	GetPolicy(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Policy], error)
-	ListTenants(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.TenantList], error)
-	GetStatus(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Status], error)
+	Import(context.Context) (*connect.ClientStreamForClientSimple[api.ImportRequest, api.ImportResult], error)
+	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
+	Watch(context.Context, *api.WatchRequest) (*connect.ServerStreamForClient[api.CommitList], error)
+	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.FileDiff], error)
+	GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error)
+	ListCounters(context.Context, *api.KeyRequest) (*api.CounterList, error)
+	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
+	ListContext(context.Context, *api.KeyRequest) (*api.ContextList, error)
+	ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error)
+	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
+	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
+	GetStatus(context.Context, *api.Empty) (*api.Status, error)
 	// The rest is for the operator.
-	SetPolicy(context.Context, *connect.Request[api.SetPolicyRequest]) (*connect.Response[api.Receipt], error)
-	SetTenant(context.Context, *connect.Request[api.SetTenantRequest]) (*connect.Response[api.Tenant], error)
-	CreateToken(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Token], error)
-	RevokeTokens(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Empty], error)
-	Configure(context.Context, *connect.Request[api.ConfigureRequest]) (*connect.Response[api.Empty], error)
-	Verify(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.VerifyReport], error)
+	SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error)
+	SetTenant(context.Context, *api.SetTenantRequest) (*api.Tenant, error)
+	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
+	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
+	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
 // NewBranchyardClient constructs a client for the branchyard.v1.Branchyard service. By default, it
@@ -378,200 +378,296 @@ type branchyardClient struct {
 }
 
 // Ping calls branchyard.v1.Branchyard.Ping.
-func (c *branchyardClient) Ping(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.Caller], error) {
-	return c.ping.CallUnary(ctx, req)
+func (c *branchyardClient) Ping(ctx context.Context, req *api.Empty) (*api.Caller, error) {
+	response, err := c.ping.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Run calls branchyard.v1.Branchyard.Run.
-func (c *branchyardClient) Run(ctx context.Context, req *connect.Request[api.RunRequest]) (*connect.Response[api.RunResult], error) {
-	return c.run.CallUnary(ctx, req)
+func (c *branchyardClient) Run(ctx context.Context, req *api.RunRequest) (*api.RunResult, error) {
+	response, err := c.run.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RunAttached calls branchyard.v1.Branchyard.RunAttached.
-func (c *branchyardClient) RunAttached(ctx context.Context, req *connect.Request[api.RunRequest]) (*connect.ServerStreamForClient[api.RunEvent], error) {
-	return c.runAttached.CallServerStream(ctx, req)
+func (c *branchyardClient) RunAttached(ctx context.Context, req *api.RunRequest) (*connect.ServerStreamForClient[api.RunEvent], error) {
+	return c.runAttached.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // RunMany calls branchyard.v1.Branchyard.RunMany.
-func (c *branchyardClient) RunMany(ctx context.Context) *connect.BidiStreamForClient[api.RunRequests, api.RunResults] {
-	return c.runMany.CallBidiStream(ctx)
+func (c *branchyardClient) RunMany(ctx context.Context) (*connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults], error) {
+	return c.runMany.CallBidiStreamSimple(ctx)
 }
 
 // GetRun calls branchyard.v1.Branchyard.GetRun.
-func (c *branchyardClient) GetRun(ctx context.Context, req *connect.Request[api.GetRunRequest]) (*connect.Response[api.RunState], error) {
-	return c.getRun.CallUnary(ctx, req)
+func (c *branchyardClient) GetRun(ctx context.Context, req *api.GetRunRequest) (*api.RunState, error) {
+	response, err := c.getRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListRuns calls branchyard.v1.Branchyard.ListRuns.
-func (c *branchyardClient) ListRuns(ctx context.Context, req *connect.Request[api.ListRunsRequest]) (*connect.Response[api.RunList], error) {
-	return c.listRuns.CallUnary(ctx, req)
+func (c *branchyardClient) ListRuns(ctx context.Context, req *api.ListRunsRequest) (*api.RunList, error) {
+	response, err := c.listRuns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Logs calls branchyard.v1.Branchyard.Logs.
-func (c *branchyardClient) Logs(ctx context.Context, req *connect.Request[api.LogsRequest]) (*connect.ServerStreamForClient[api.RunEvent], error) {
-	return c.logs.CallServerStream(ctx, req)
+func (c *branchyardClient) Logs(ctx context.Context, req *api.LogsRequest) (*connect.ServerStreamForClient[api.RunEvent], error) {
+	return c.logs.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Kill calls branchyard.v1.Branchyard.Kill.
-func (c *branchyardClient) Kill(ctx context.Context, req *connect.Request[api.KillRequest]) (*connect.Response[api.RunState], error) {
-	return c.kill.CallUnary(ctx, req)
+func (c *branchyardClient) Kill(ctx context.Context, req *api.KillRequest) (*api.RunState, error) {
+	response, err := c.kill.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListReservations calls branchyard.v1.Branchyard.ListReservations.
-func (c *branchyardClient) ListReservations(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.ReservationList], error) {
-	return c.listReservations.CallUnary(ctx, req)
+func (c *branchyardClient) ListReservations(ctx context.Context, req *api.Empty) (*api.ReservationList, error) {
+	response, err := c.listReservations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetHead calls branchyard.v1.Branchyard.GetHead.
-func (c *branchyardClient) GetHead(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.Head], error) {
-	return c.getHead.CallUnary(ctx, req)
+func (c *branchyardClient) GetHead(ctx context.Context, req *api.Empty) (*api.Head, error) {
+	response, err := c.getHead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // List calls branchyard.v1.Branchyard.List.
-func (c *branchyardClient) List(ctx context.Context, req *connect.Request[api.PathRequest]) (*connect.Response[api.Listing], error) {
-	return c.list.CallUnary(ctx, req)
+func (c *branchyardClient) List(ctx context.Context, req *api.PathRequest) (*api.Listing, error) {
+	response, err := c.list.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Read calls branchyard.v1.Branchyard.Read.
-func (c *branchyardClient) Read(ctx context.Context, req *connect.Request[api.PathRequest]) (*connect.Response[api.File], error) {
-	return c.read.CallUnary(ctx, req)
+func (c *branchyardClient) Read(ctx context.Context, req *api.PathRequest) (*api.File, error) {
+	response, err := c.read.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Export calls branchyard.v1.Branchyard.Export.
-func (c *branchyardClient) Export(ctx context.Context, req *connect.Request[api.ExportRequest]) (*connect.ServerStreamForClient[api.FileBatch], error) {
-	return c.export.CallServerStream(ctx, req)
+func (c *branchyardClient) Export(ctx context.Context, req *api.ExportRequest) (*connect.ServerStreamForClient[api.FileBatch], error) {
+	return c.export.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Import calls branchyard.v1.Branchyard.Import.
-func (c *branchyardClient) Import(ctx context.Context) *connect.ClientStreamForClient[api.ImportRequest, api.ImportResult] {
-	return c._import.CallClientStream(ctx)
+func (c *branchyardClient) Import(ctx context.Context) (*connect.ClientStreamForClientSimple[api.ImportRequest, api.ImportResult], error) {
+	return c._import.CallClientStreamSimple(ctx)
 }
 
 // Log calls branchyard.v1.Branchyard.Log.
-func (c *branchyardClient) Log(ctx context.Context, req *connect.Request[api.LogRequest]) (*connect.Response[api.CommitList], error) {
-	return c.log.CallUnary(ctx, req)
+func (c *branchyardClient) Log(ctx context.Context, req *api.LogRequest) (*api.CommitList, error) {
+	response, err := c.log.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Watch calls branchyard.v1.Branchyard.Watch.
-func (c *branchyardClient) Watch(ctx context.Context, req *connect.Request[api.WatchRequest]) (*connect.ServerStreamForClient[api.CommitList], error) {
-	return c.watch.CallServerStream(ctx, req)
+func (c *branchyardClient) Watch(ctx context.Context, req *api.WatchRequest) (*connect.ServerStreamForClient[api.CommitList], error) {
+	return c.watch.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Diff calls branchyard.v1.Branchyard.Diff.
-func (c *branchyardClient) Diff(ctx context.Context, req *connect.Request[api.DiffRequest]) (*connect.ServerStreamForClient[api.FileDiff], error) {
-	return c.diff.CallServerStream(ctx, req)
+func (c *branchyardClient) Diff(ctx context.Context, req *api.DiffRequest) (*connect.ServerStreamForClient[api.FileDiff], error) {
+	return c.diff.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetCounter calls branchyard.v1.Branchyard.GetCounter.
-func (c *branchyardClient) GetCounter(ctx context.Context, req *connect.Request[api.KeyRequest]) (*connect.Response[api.Counter], error) {
-	return c.getCounter.CallUnary(ctx, req)
+func (c *branchyardClient) GetCounter(ctx context.Context, req *api.KeyRequest) (*api.Counter, error) {
+	response, err := c.getCounter.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListCounters calls branchyard.v1.Branchyard.ListCounters.
-func (c *branchyardClient) ListCounters(ctx context.Context, req *connect.Request[api.KeyRequest]) (*connect.Response[api.CounterList], error) {
-	return c.listCounters.CallUnary(ctx, req)
+func (c *branchyardClient) ListCounters(ctx context.Context, req *api.KeyRequest) (*api.CounterList, error) {
+	response, err := c.listCounters.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetContext calls branchyard.v1.Branchyard.GetContext.
-func (c *branchyardClient) GetContext(ctx context.Context, req *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextEntry], error) {
-	return c.getContext.CallUnary(ctx, req)
+func (c *branchyardClient) GetContext(ctx context.Context, req *api.KeyRequest) (*api.ContextEntry, error) {
+	response, err := c.getContext.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListContext calls branchyard.v1.Branchyard.ListContext.
-func (c *branchyardClient) ListContext(ctx context.Context, req *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextList], error) {
-	return c.listContext.CallUnary(ctx, req)
+func (c *branchyardClient) ListContext(ctx context.Context, req *api.KeyRequest) (*api.ContextList, error) {
+	response, err := c.listContext.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListMessages calls branchyard.v1.Branchyard.ListMessages.
-func (c *branchyardClient) ListMessages(ctx context.Context, req *connect.Request[api.KeyRequest]) (*connect.Response[api.MessageList], error) {
-	return c.listMessages.CallUnary(ctx, req)
+func (c *branchyardClient) ListMessages(ctx context.Context, req *api.KeyRequest) (*api.MessageList, error) {
+	response, err := c.listMessages.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetPolicy calls branchyard.v1.Branchyard.GetPolicy.
-func (c *branchyardClient) GetPolicy(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.Policy], error) {
-	return c.getPolicy.CallUnary(ctx, req)
+func (c *branchyardClient) GetPolicy(ctx context.Context, req *api.Empty) (*api.Policy, error) {
+	response, err := c.getPolicy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListTenants calls branchyard.v1.Branchyard.ListTenants.
-func (c *branchyardClient) ListTenants(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.TenantList], error) {
-	return c.listTenants.CallUnary(ctx, req)
+func (c *branchyardClient) ListTenants(ctx context.Context, req *api.Empty) (*api.TenantList, error) {
+	response, err := c.listTenants.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetStatus calls branchyard.v1.Branchyard.GetStatus.
-func (c *branchyardClient) GetStatus(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.Status], error) {
-	return c.getStatus.CallUnary(ctx, req)
+func (c *branchyardClient) GetStatus(ctx context.Context, req *api.Empty) (*api.Status, error) {
+	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetPolicy calls branchyard.v1.Branchyard.SetPolicy.
-func (c *branchyardClient) SetPolicy(ctx context.Context, req *connect.Request[api.SetPolicyRequest]) (*connect.Response[api.Receipt], error) {
-	return c.setPolicy.CallUnary(ctx, req)
+func (c *branchyardClient) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api.Receipt, error) {
+	response, err := c.setPolicy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetTenant calls branchyard.v1.Branchyard.SetTenant.
-func (c *branchyardClient) SetTenant(ctx context.Context, req *connect.Request[api.SetTenantRequest]) (*connect.Response[api.Tenant], error) {
-	return c.setTenant.CallUnary(ctx, req)
+func (c *branchyardClient) SetTenant(ctx context.Context, req *api.SetTenantRequest) (*api.Tenant, error) {
+	response, err := c.setTenant.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // CreateToken calls branchyard.v1.Branchyard.CreateToken.
-func (c *branchyardClient) CreateToken(ctx context.Context, req *connect.Request[api.TokenRequest]) (*connect.Response[api.Token], error) {
-	return c.createToken.CallUnary(ctx, req)
+func (c *branchyardClient) CreateToken(ctx context.Context, req *api.TokenRequest) (*api.Token, error) {
+	response, err := c.createToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // RevokeTokens calls branchyard.v1.Branchyard.RevokeTokens.
-func (c *branchyardClient) RevokeTokens(ctx context.Context, req *connect.Request[api.TokenRequest]) (*connect.Response[api.Empty], error) {
-	return c.revokeTokens.CallUnary(ctx, req)
+func (c *branchyardClient) RevokeTokens(ctx context.Context, req *api.TokenRequest) (*api.Empty, error) {
+	response, err := c.revokeTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Configure calls branchyard.v1.Branchyard.Configure.
-func (c *branchyardClient) Configure(ctx context.Context, req *connect.Request[api.ConfigureRequest]) (*connect.Response[api.Empty], error) {
-	return c.configure.CallUnary(ctx, req)
+func (c *branchyardClient) Configure(ctx context.Context, req *api.ConfigureRequest) (*api.Empty, error) {
+	response, err := c.configure.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Verify calls branchyard.v1.Branchyard.Verify.
-func (c *branchyardClient) Verify(ctx context.Context, req *connect.Request[api.Empty]) (*connect.Response[api.VerifyReport], error) {
-	return c.verify.CallUnary(ctx, req)
+func (c *branchyardClient) Verify(ctx context.Context, req *api.Empty) (*api.VerifyReport, error) {
+	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // BranchyardHandler is an implementation of the branchyard.v1.Branchyard service.
 type BranchyardHandler interface {
-	// Ping answers without asking another node, so that a client can tell a silent gateway from a slow run.
-	Ping(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Caller], error)
+	// Ping checks the token and asks no other node.
+	Ping(context.Context, *api.Empty) (*api.Caller, error)
 	// Run executes a run and answers with its receipt. A refusal is RESOURCE_EXHAUSTED with a Refusal as its detail.
-	Run(context.Context, *connect.Request[api.RunRequest]) (*connect.Response[api.RunResult], error)
+	Run(context.Context, *api.RunRequest) (*api.RunResult, error)
 	// RunAttached is Run with the output streamed first.
-	RunAttached(context.Context, *connect.Request[api.RunRequest], *connect.ServerStream[api.RunEvent]) error
+	RunAttached(context.Context, *api.RunRequest, *connect.ServerStream[api.RunEvent]) error
 	// RunMany carries any number of concurrent runs. Results come in the order in which they end.
 	RunMany(context.Context, *connect.BidiStream[api.RunRequests, api.RunResults]) error
-	GetRun(context.Context, *connect.Request[api.GetRunRequest]) (*connect.Response[api.RunState], error)
-	ListRuns(context.Context, *connect.Request[api.ListRunsRequest]) (*connect.Response[api.RunList], error)
-	Logs(context.Context, *connect.Request[api.LogsRequest], *connect.ServerStream[api.RunEvent]) error
-	Kill(context.Context, *connect.Request[api.KillRequest]) (*connect.Response[api.RunState], error)
-	ListReservations(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.ReservationList], error)
-	GetHead(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Head], error)
-	List(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.Listing], error)
+	GetRun(context.Context, *api.GetRunRequest) (*api.RunState, error)
+	ListRuns(context.Context, *api.ListRunsRequest) (*api.RunList, error)
+	Logs(context.Context, *api.LogsRequest, *connect.ServerStream[api.RunEvent]) error
+	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
+	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	GetHead(context.Context, *api.Empty) (*api.Head, error)
+	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
-	Read(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.File], error)
-	Export(context.Context, *connect.Request[api.ExportRequest], *connect.ServerStream[api.FileBatch]) error
+	Read(context.Context, *api.PathRequest) (*api.File, error)
+	Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error
 	// Import lands any number of files as one commit. The first message carries the header.
-	Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*connect.Response[api.ImportResult], error)
-	Log(context.Context, *connect.Request[api.LogRequest]) (*connect.Response[api.CommitList], error)
-	Watch(context.Context, *connect.Request[api.WatchRequest], *connect.ServerStream[api.CommitList]) error
-	Diff(context.Context, *connect.Request[api.DiffRequest], *connect.ServerStream[api.FileDiff]) error
-	GetCounter(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.Counter], error)
-	ListCounters(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.CounterList], error)
-	GetContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextEntry], error)
-	ListContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextList], error)
-	ListMessages(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.MessageList], error)
-	GetPolicy(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Policy], error)
-	ListTenants(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.TenantList], error)
-	GetStatus(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Status], error)
+	Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error)
+	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
+	Watch(context.Context, *api.WatchRequest, *connect.ServerStream[api.CommitList]) error
+	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.FileDiff]) error
+	GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error)
+	ListCounters(context.Context, *api.KeyRequest) (*api.CounterList, error)
+	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
+	ListContext(context.Context, *api.KeyRequest) (*api.ContextList, error)
+	ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error)
+	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
+	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
+	GetStatus(context.Context, *api.Empty) (*api.Status, error)
 	// The rest is for the operator.
-	SetPolicy(context.Context, *connect.Request[api.SetPolicyRequest]) (*connect.Response[api.Receipt], error)
-	SetTenant(context.Context, *connect.Request[api.SetTenantRequest]) (*connect.Response[api.Tenant], error)
-	CreateToken(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Token], error)
-	RevokeTokens(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Empty], error)
-	Configure(context.Context, *connect.Request[api.ConfigureRequest]) (*connect.Response[api.Empty], error)
-	Verify(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.VerifyReport], error)
+	SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error)
+	SetTenant(context.Context, *api.SetTenantRequest) (*api.Tenant, error)
+	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
+	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
+	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
 // NewBranchyardHandler builds an HTTP handler from the service implementation. It returns the path
@@ -581,19 +677,19 @@ type BranchyardHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	branchyardMethods := api.File_branchyard_v1_service_proto.Services().ByName("Branchyard").Methods()
-	branchyardPingHandler := connect.NewUnaryHandler(
+	branchyardPingHandler := connect.NewUnaryHandlerSimple(
 		BranchyardPingProcedure,
 		svc.Ping,
 		connect.WithSchema(branchyardMethods.ByName("Ping")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardRunHandler := connect.NewUnaryHandler(
+	branchyardRunHandler := connect.NewUnaryHandlerSimple(
 		BranchyardRunProcedure,
 		svc.Run,
 		connect.WithSchema(branchyardMethods.ByName("Run")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardRunAttachedHandler := connect.NewServerStreamHandler(
+	branchyardRunAttachedHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardRunAttachedProcedure,
 		svc.RunAttached,
 		connect.WithSchema(branchyardMethods.ByName("RunAttached")),
@@ -605,163 +701,163 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("RunMany")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetRunHandler := connect.NewUnaryHandler(
+	branchyardGetRunHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetRunProcedure,
 		svc.GetRun,
 		connect.WithSchema(branchyardMethods.ByName("GetRun")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListRunsHandler := connect.NewUnaryHandler(
+	branchyardListRunsHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListRunsProcedure,
 		svc.ListRuns,
 		connect.WithSchema(branchyardMethods.ByName("ListRuns")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardLogsHandler := connect.NewServerStreamHandler(
+	branchyardLogsHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardLogsProcedure,
 		svc.Logs,
 		connect.WithSchema(branchyardMethods.ByName("Logs")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardKillHandler := connect.NewUnaryHandler(
+	branchyardKillHandler := connect.NewUnaryHandlerSimple(
 		BranchyardKillProcedure,
 		svc.Kill,
 		connect.WithSchema(branchyardMethods.ByName("Kill")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListReservationsHandler := connect.NewUnaryHandler(
+	branchyardListReservationsHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListReservationsProcedure,
 		svc.ListReservations,
 		connect.WithSchema(branchyardMethods.ByName("ListReservations")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetHeadHandler := connect.NewUnaryHandler(
+	branchyardGetHeadHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetHeadProcedure,
 		svc.GetHead,
 		connect.WithSchema(branchyardMethods.ByName("GetHead")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListHandler := connect.NewUnaryHandler(
+	branchyardListHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListProcedure,
 		svc.List,
 		connect.WithSchema(branchyardMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardReadHandler := connect.NewUnaryHandler(
+	branchyardReadHandler := connect.NewUnaryHandlerSimple(
 		BranchyardReadProcedure,
 		svc.Read,
 		connect.WithSchema(branchyardMethods.ByName("Read")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardExportHandler := connect.NewServerStreamHandler(
+	branchyardExportHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardExportProcedure,
 		svc.Export,
 		connect.WithSchema(branchyardMethods.ByName("Export")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardImportHandler := connect.NewClientStreamHandler(
+	branchyardImportHandler := connect.NewClientStreamHandlerSimple(
 		BranchyardImportProcedure,
 		svc.Import,
 		connect.WithSchema(branchyardMethods.ByName("Import")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardLogHandler := connect.NewUnaryHandler(
+	branchyardLogHandler := connect.NewUnaryHandlerSimple(
 		BranchyardLogProcedure,
 		svc.Log,
 		connect.WithSchema(branchyardMethods.ByName("Log")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardWatchHandler := connect.NewServerStreamHandler(
+	branchyardWatchHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardWatchProcedure,
 		svc.Watch,
 		connect.WithSchema(branchyardMethods.ByName("Watch")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardDiffHandler := connect.NewServerStreamHandler(
+	branchyardDiffHandler := connect.NewServerStreamHandlerSimple(
 		BranchyardDiffProcedure,
 		svc.Diff,
 		connect.WithSchema(branchyardMethods.ByName("Diff")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetCounterHandler := connect.NewUnaryHandler(
+	branchyardGetCounterHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetCounterProcedure,
 		svc.GetCounter,
 		connect.WithSchema(branchyardMethods.ByName("GetCounter")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListCountersHandler := connect.NewUnaryHandler(
+	branchyardListCountersHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListCountersProcedure,
 		svc.ListCounters,
 		connect.WithSchema(branchyardMethods.ByName("ListCounters")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetContextHandler := connect.NewUnaryHandler(
+	branchyardGetContextHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetContextProcedure,
 		svc.GetContext,
 		connect.WithSchema(branchyardMethods.ByName("GetContext")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListContextHandler := connect.NewUnaryHandler(
+	branchyardListContextHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListContextProcedure,
 		svc.ListContext,
 		connect.WithSchema(branchyardMethods.ByName("ListContext")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListMessagesHandler := connect.NewUnaryHandler(
+	branchyardListMessagesHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListMessagesProcedure,
 		svc.ListMessages,
 		connect.WithSchema(branchyardMethods.ByName("ListMessages")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetPolicyHandler := connect.NewUnaryHandler(
+	branchyardGetPolicyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetPolicyProcedure,
 		svc.GetPolicy,
 		connect.WithSchema(branchyardMethods.ByName("GetPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardListTenantsHandler := connect.NewUnaryHandler(
+	branchyardListTenantsHandler := connect.NewUnaryHandlerSimple(
 		BranchyardListTenantsProcedure,
 		svc.ListTenants,
 		connect.WithSchema(branchyardMethods.ByName("ListTenants")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardGetStatusHandler := connect.NewUnaryHandler(
+	branchyardGetStatusHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(branchyardMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardSetPolicyHandler := connect.NewUnaryHandler(
+	branchyardSetPolicyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardSetPolicyProcedure,
 		svc.SetPolicy,
 		connect.WithSchema(branchyardMethods.ByName("SetPolicy")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardSetTenantHandler := connect.NewUnaryHandler(
+	branchyardSetTenantHandler := connect.NewUnaryHandlerSimple(
 		BranchyardSetTenantProcedure,
 		svc.SetTenant,
 		connect.WithSchema(branchyardMethods.ByName("SetTenant")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardCreateTokenHandler := connect.NewUnaryHandler(
+	branchyardCreateTokenHandler := connect.NewUnaryHandlerSimple(
 		BranchyardCreateTokenProcedure,
 		svc.CreateToken,
 		connect.WithSchema(branchyardMethods.ByName("CreateToken")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardRevokeTokensHandler := connect.NewUnaryHandler(
+	branchyardRevokeTokensHandler := connect.NewUnaryHandlerSimple(
 		BranchyardRevokeTokensProcedure,
 		svc.RevokeTokens,
 		connect.WithSchema(branchyardMethods.ByName("RevokeTokens")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardConfigureHandler := connect.NewUnaryHandler(
+	branchyardConfigureHandler := connect.NewUnaryHandlerSimple(
 		BranchyardConfigureProcedure,
 		svc.Configure,
 		connect.WithSchema(branchyardMethods.ByName("Configure")),
 		connect.WithHandlerOptions(opts...),
 	)
-	branchyardVerifyHandler := connect.NewUnaryHandler(
+	branchyardVerifyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardVerifyProcedure,
 		svc.Verify,
 		connect.WithSchema(branchyardMethods.ByName("Verify")),
@@ -840,15 +936,15 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 // UnimplementedBranchyardHandler returns CodeUnimplemented from all methods.
 type UnimplementedBranchyardHandler struct{}
 
-func (UnimplementedBranchyardHandler) Ping(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Caller], error) {
+func (UnimplementedBranchyardHandler) Ping(context.Context, *api.Empty) (*api.Caller, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Ping is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Run(context.Context, *connect.Request[api.RunRequest]) (*connect.Response[api.RunResult], error) {
+func (UnimplementedBranchyardHandler) Run(context.Context, *api.RunRequest) (*api.RunResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Run is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) RunAttached(context.Context, *connect.Request[api.RunRequest], *connect.ServerStream[api.RunEvent]) error {
+func (UnimplementedBranchyardHandler) RunAttached(context.Context, *api.RunRequest, *connect.ServerStream[api.RunEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RunAttached is not implemented"))
 }
 
@@ -856,110 +952,110 @@ func (UnimplementedBranchyardHandler) RunMany(context.Context, *connect.BidiStre
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RunMany is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetRun(context.Context, *connect.Request[api.GetRunRequest]) (*connect.Response[api.RunState], error) {
+func (UnimplementedBranchyardHandler) GetRun(context.Context, *api.GetRunRequest) (*api.RunState, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetRun is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListRuns(context.Context, *connect.Request[api.ListRunsRequest]) (*connect.Response[api.RunList], error) {
+func (UnimplementedBranchyardHandler) ListRuns(context.Context, *api.ListRunsRequest) (*api.RunList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListRuns is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Logs(context.Context, *connect.Request[api.LogsRequest], *connect.ServerStream[api.RunEvent]) error {
+func (UnimplementedBranchyardHandler) Logs(context.Context, *api.LogsRequest, *connect.ServerStream[api.RunEvent]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Logs is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Kill(context.Context, *connect.Request[api.KillRequest]) (*connect.Response[api.RunState], error) {
+func (UnimplementedBranchyardHandler) Kill(context.Context, *api.KillRequest) (*api.RunState, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Kill is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListReservations(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.ReservationList], error) {
+func (UnimplementedBranchyardHandler) ListReservations(context.Context, *api.Empty) (*api.ReservationList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListReservations is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetHead(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Head], error) {
+func (UnimplementedBranchyardHandler) GetHead(context.Context, *api.Empty) (*api.Head, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetHead is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) List(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.Listing], error) {
+func (UnimplementedBranchyardHandler) List(context.Context, *api.PathRequest) (*api.Listing, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.List is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Read(context.Context, *connect.Request[api.PathRequest]) (*connect.Response[api.File], error) {
+func (UnimplementedBranchyardHandler) Read(context.Context, *api.PathRequest) (*api.File, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Read is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Export(context.Context, *connect.Request[api.ExportRequest], *connect.ServerStream[api.FileBatch]) error {
+func (UnimplementedBranchyardHandler) Export(context.Context, *api.ExportRequest, *connect.ServerStream[api.FileBatch]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Export is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*connect.Response[api.ImportResult], error) {
+func (UnimplementedBranchyardHandler) Import(context.Context, *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Import is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Log(context.Context, *connect.Request[api.LogRequest]) (*connect.Response[api.CommitList], error) {
+func (UnimplementedBranchyardHandler) Log(context.Context, *api.LogRequest) (*api.CommitList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Log is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Watch(context.Context, *connect.Request[api.WatchRequest], *connect.ServerStream[api.CommitList]) error {
+func (UnimplementedBranchyardHandler) Watch(context.Context, *api.WatchRequest, *connect.ServerStream[api.CommitList]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Watch is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Diff(context.Context, *connect.Request[api.DiffRequest], *connect.ServerStream[api.FileDiff]) error {
+func (UnimplementedBranchyardHandler) Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.FileDiff]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Diff is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetCounter(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.Counter], error) {
+func (UnimplementedBranchyardHandler) GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetCounter is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListCounters(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.CounterList], error) {
+func (UnimplementedBranchyardHandler) ListCounters(context.Context, *api.KeyRequest) (*api.CounterList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListCounters is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextEntry], error) {
+func (UnimplementedBranchyardHandler) GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetContext is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListContext(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.ContextList], error) {
+func (UnimplementedBranchyardHandler) ListContext(context.Context, *api.KeyRequest) (*api.ContextList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListContext is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListMessages(context.Context, *connect.Request[api.KeyRequest]) (*connect.Response[api.MessageList], error) {
+func (UnimplementedBranchyardHandler) ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListMessages is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetPolicy(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Policy], error) {
+func (UnimplementedBranchyardHandler) GetPolicy(context.Context, *api.Empty) (*api.Policy, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetPolicy is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) ListTenants(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.TenantList], error) {
+func (UnimplementedBranchyardHandler) ListTenants(context.Context, *api.Empty) (*api.TenantList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListTenants is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) GetStatus(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.Status], error) {
+func (UnimplementedBranchyardHandler) GetStatus(context.Context, *api.Empty) (*api.Status, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetStatus is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) SetPolicy(context.Context, *connect.Request[api.SetPolicyRequest]) (*connect.Response[api.Receipt], error) {
+func (UnimplementedBranchyardHandler) SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.SetPolicy is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) SetTenant(context.Context, *connect.Request[api.SetTenantRequest]) (*connect.Response[api.Tenant], error) {
+func (UnimplementedBranchyardHandler) SetTenant(context.Context, *api.SetTenantRequest) (*api.Tenant, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.SetTenant is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) CreateToken(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Token], error) {
+func (UnimplementedBranchyardHandler) CreateToken(context.Context, *api.TokenRequest) (*api.Token, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.CreateToken is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) RevokeTokens(context.Context, *connect.Request[api.TokenRequest]) (*connect.Response[api.Empty], error) {
+func (UnimplementedBranchyardHandler) RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.RevokeTokens is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Configure(context.Context, *connect.Request[api.ConfigureRequest]) (*connect.Response[api.Empty], error) {
+func (UnimplementedBranchyardHandler) Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Configure is not implemented"))
 }
 
-func (UnimplementedBranchyardHandler) Verify(context.Context, *connect.Request[api.Empty]) (*connect.Response[api.VerifyReport], error) {
+func (UnimplementedBranchyardHandler) Verify(context.Context, *api.Empty) (*api.VerifyReport, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Verify is not implemented"))
 }

@@ -1,0 +1,107 @@
+// Package client talks to a Branchyard cluster.
+//
+// A Client knows several gateways and moves on when one fails or falls silent. It gives every run an id
+// before the first try, so asking again never starts a second run. Paths in arguments are plain Go strings
+// of any bytes; paths inside messages of package api are in the text form of api.QuotePath.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"errors"
+	mathrand "math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
+	"github.com/branchyard/branchyard/internal/codec"
+)
+
+// Options says where a cluster is and how to treat its failures.
+type Options struct {
+	// Addresses are gateways, as host:port or as URLs. Without a scheme, all but loopback use TLS.
+	Addresses []string
+	Token     string
+	// TLS verifies the gateways. Nil means the system's roots.
+	TLS *tls.Config
+	// Patience is how long to keep trying while the cluster refuses or does not answer. Zero means 30 seconds.
+	Patience time.Duration
+	// NoRetryOnRefusal returns a RefusedError at once, instead of waiting as the refusal asks.
+	NoRetryOnRefusal bool
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	options   Options
+	transport *http.Transport
+	gateways  []apiconnect.BranchyardClient
+	current   atomic.Uint64
+	answered  atomic.Bool
+}
+
+// New returns a client. It connects when first used.
+func New(options Options) (*Client, error) {
+	if len(options.Addresses) == 0 {
+		return nil, errors.New("no gateway address was given")
+	}
+	options.Patience = cmp.Or(options.Patience, 30*time.Second)
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	c := &Client{options: options, transport: &http.Transport{
+		Protocols:           &protocols,
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig:     options.TLS,
+		TLSHandshakeTimeout: 3 * time.Second,
+		DisableCompression:  true,
+		// A paused gateway keeps its sockets open. Only unanswered pings give it away.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 1 << 20},
+	}}
+	for _, address := range options.Addresses {
+		c.gateways = append(c.gateways, apiconnect.NewBranchyardClient(bearer{c.transport, "Bearer " + options.Token}, baseURL(address),
+			connect.WithCodec(codec.Binary{}), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(codec.MaxMessage)))
+	}
+	c.current.Store(mathrand.Uint64N(uint64(len(c.gateways))))
+	return c, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// Ping checks that a gateway answers and accepts the token.
+func (c *Client) Ping(ctx context.Context) (*api.Caller, error) {
+	return unary(ctx, c, service.Ping, &api.Empty{})
+}
+
+// NewID returns a run id that nobody else will choose.
+func NewID() string { return strings.ToLower(rand.Text()[:20]) }
+
+func baseURL(address string) string {
+	if strings.Contains(address, "://") {
+		return address
+	}
+	host, _, _ := net.SplitHostPort(address)
+	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// bearer signs each request, and follows no redirect.
+type bearer struct {
+	transport     *http.Transport
+	authorization string
+}
+
+func (b bearer) Do(request *http.Request) (*http.Response, error) {
+	request.Header.Set("Authorization", b.authorization)
+	return b.transport.RoundTrip(request)
+}

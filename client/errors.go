@@ -1,0 +1,90 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// The kinds of failure that callers tell apart with errors.Is.
+var (
+	ErrNotFound    = errors.New("not found")
+	ErrInvalid     = errors.New("invalid request")
+	ErrDenied      = errors.New("permission denied")
+	ErrUnavailable = errors.New("the cluster is unavailable")
+)
+
+// A RefusedError says that the cluster did not accept a request, and when to try again.
+type RefusedError struct {
+	Quota      string
+	RetryAfter time.Duration
+	Detail     string
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("refused by the quota %q: %s; try again in %v", e.Quota, e.Detail, e.RetryAfter)
+}
+
+// An UnknownOutcomeError says that a run may have been accepted. Asking again with its id is safe.
+type UnknownOutcomeError struct {
+	ID    string
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("the outcome of run %s is not known yet: %v", e.ID, e.Cause)
+}
+
+// Is matches what the cause does. The cause is not unwrapped, so that it is never taken for a refusal.
+func (e *UnknownOutcomeError) Is(target error) bool { return errors.Is(e.Cause, target) }
+
+// answerError is a gateway's own words, with their kind.
+type answerError struct {
+	kind    error
+	message string
+}
+
+func (e *answerError) Error() string { return e.message }
+func (e *answerError) Unwrap() error { return e.kind }
+
+func refusedError(refusal *api.Refusal) *RefusedError {
+	return &RefusedError{refusal.Quota, time.Duration(refusal.RetryAfterMs) * time.Millisecond, refusal.Detail}
+}
+
+func errorOfCode(code connect.Code, message string) error {
+	kinds := map[connect.Code]error{
+		connect.CodeNotFound:         ErrNotFound,
+		connect.CodeInvalidArgument:  ErrInvalid,
+		connect.CodeAlreadyExists:    ErrInvalid,
+		connect.CodeOutOfRange:       ErrInvalid,
+		connect.CodePermissionDenied: ErrDenied,
+		connect.CodeUnauthenticated:  ErrDenied,
+		connect.CodeUnavailable:      ErrUnavailable,
+		connect.CodeCanceled:         ErrUnavailable,
+		connect.CodeDeadlineExceeded: ErrUnavailable,
+	}
+	return &answerError{kinds[code], message}
+}
+
+// translate turns Connect's errors into this package's. Whatever no gateway said is a failure to reach one.
+func translate(err error) error {
+	failure, ok := errors.AsType[*connect.Error](err)
+	switch {
+	case !ok:
+		return err
+	case !connect.IsWireError(err):
+		return fmt.Errorf("%w: %w", ErrUnavailable, failure.Unwrap())
+	}
+	for _, detail := range failure.Details() {
+		if value, _ := detail.Value(); value != nil {
+			if refusal, ok := value.(*api.Refusal); ok {
+				return refusedError(refusal)
+			}
+		}
+	}
+	return errorOfCode(failure.Code(), failure.Message())
+}

@@ -1,0 +1,186 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// ExportOptions configures ExportDir.
+type ExportOptions struct {
+	// Path is the workspace directory whose content is wanted, or one file. Empty means the root.
+	Path string
+	At   *uint64
+	// Progress, if set, is told how many files have arrived.
+	Progress func(files int)
+}
+
+// ExportReport says what ExportDir wrote.
+type ExportReport struct {
+	Version uint64 `json:"version"`
+	Files   int    `json:"files"`
+	Bytes   uint64 `json:"bytes"`
+}
+
+// ExportDir writes one snapshot's files into a folder, which it creates if need be. It replaces files of the
+// same names and leaves others. No path or link, in the workspace or the folder, can make it write outside.
+func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOptions) (*ExportReport, error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	e := &exporter{root: root, options: options, written: map[string]bool{}}
+	var writing context.Context
+	e.writers, writing = errgroup.WithContext(ctx)
+	e.writers.SetLimit(diskParallelism)
+	e.report.Version, err = c.export(writing, &api.ExportRequest{Path: api.QuotePath(options.Path), At: options.At}, e.receive)
+	e.flush()
+	if e.large != nil {
+		e.large.Close()
+	}
+	if err := cmp.Or(e.writers.Wait(), err); err != nil {
+		return nil, err
+	}
+	return &e.report, nil
+}
+
+// An exporter writes small files in parallel, a directory's at a time, and large ones as they arrive.
+type exporter struct {
+	root    *os.Root
+	options ExportOptions
+	writers *errgroup.Group
+	report  ExportReport
+	written map[string]bool // a stream that is started again repeats them
+
+	dir   string
+	small []*api.File // of dir, with only their names as paths
+	bytes int
+	large *os.File
+}
+
+func (e *exporter) receive(file *api.File) error {
+	if file.Entry == nil {
+		_, err := e.large.Write(file.Data)
+		return err
+	}
+	if e.large != nil {
+		err := e.large.Close()
+		if e.large = nil; err != nil {
+			return err
+		}
+	}
+	name, err := api.UnquotePath(file.Entry.Path)
+	if err != nil {
+		return err
+	}
+	if name == e.options.Path {
+		name = path.Base(name)
+	} else if e.options.Path != "" {
+		name = strings.TrimPrefix(name, e.options.Path+"/")
+	}
+	repeated := e.written[name]
+	if !repeated {
+		e.written[name] = true
+		e.report.Files++
+		e.report.Bytes += file.Entry.Size
+	}
+	if uint64(len(file.Data)) < file.Entry.Size {
+		if err := e.root.MkdirAll(path.Dir(name), 0o777); err != nil {
+			return err
+		}
+		e.large, err = create(e.root, name, file)
+		return err
+	}
+	if !repeated {
+		if dir := path.Dir(name); dir != e.dir || e.bytes >= batchBytes {
+			e.flush()
+			e.dir = dir
+		}
+		file.Entry.Path = path.Base(name)
+		e.small, e.bytes = append(e.small, file), e.bytes+len(file.Data)+4096
+	}
+	return nil
+}
+
+func (e *exporter) flush() {
+	if len(e.small) == 0 {
+		return
+	}
+	dir, files := e.dir, e.small
+	e.small, e.bytes = nil, 0
+	e.writers.Go(func() error {
+		if err := writeAll(e.root, dir, files); err != nil {
+			return fmt.Errorf("in %q: %w", path.Join(e.root.Name(), dir), err)
+		}
+		return nil
+	})
+	if e.options.Progress != nil {
+		e.options.Progress(e.report.Files)
+	}
+}
+
+func writeAll(root *os.Root, name string, files []*api.File) error {
+	if err := root.MkdirAll(name, 0o777); err != nil {
+		return err
+	}
+	dir, err := root.OpenRoot(name)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	for _, file := range files {
+		if file.Entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+			err = replace(dir, file.Entry.Path, func() error { return dir.Symlink(string(file.Data), file.Entry.Path) })
+		} else {
+			var handle *os.File
+			if handle, err = create(dir, file.Entry.Path, file); err == nil {
+				err = handle.Close()
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// create makes a new file, so that it never writes through a link, and writes the data at hand.
+func create(dir *os.Root, name string, file *api.File) (handle *os.File, err error) {
+	err = replace(dir, name, func() error {
+		handle, err = dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	_, err = handle.Write(file.Data)
+	if err := cmp.Or(err, handle.Chmod(fs.FileMode(file.Entry.Mode).Perm())); err != nil {
+		handle.Close()
+		return nil, err
+	}
+	return handle, nil
+}
+
+func replace(dir *os.Root, name string, create func() error) error {
+	if err := create(); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := dir.Remove(name); err != nil {
+		return err
+	}
+	return create()
+}

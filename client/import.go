@@ -1,0 +1,116 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+// A File is one put or deletion in an import.
+type File struct {
+	Path   string
+	Delete bool
+	// Mode is as in stat(2). Zero means a regular file with permissions 0644.
+	Mode uint32
+	// Data is the content or a link's target, unless Open is set.
+	Data []byte
+	// Open streams Size bytes of content.
+	Open func() (io.ReadCloser, error)
+	Size int64
+	// ExpectSHA256, unless nil, makes the import conflict if the path has other content. Empty means no file.
+	ExpectSHA256 []byte
+}
+
+// Import lands any number of files as one commit, which no reader sees half of. Deletions must come before
+// the files that take their place. If a gateway fails, files is iterated again from the start.
+// The result's receipt says whether the import committed.
+func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
+	err = c.untilNotLost(ctx, header.GetId(), func(s service, id string) (*api.Receipt, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		stream, err := s.Import(ctx)
+		if err != nil {
+			return nil, err
+		}
+		sender := &importSender{send: stream.Send, batch: &api.ImportRequest{Header: &api.ImportHeader{}}}
+		if header != nil {
+			sender.batch.Header = header.CloneVT()
+		}
+		sender.batch.Header.Id = id
+		// EOF means that the gateway has already answered.
+		if err := sender.sendAll(files); err != nil && !errors.Is(err, io.EOF) {
+			return nil, err
+		}
+		result, err = stream.CloseAndReceive()
+		return result.GetReceipt(), err
+	})
+	return result, err
+}
+
+// importSender packs files into messages.
+type importSender struct {
+	send  func(*api.ImportRequest) error
+	batch *api.ImportRequest
+	bytes int
+}
+
+func (s *importSender) sendAll(files iter.Seq2[File, error]) error {
+	for file, err := range files {
+		if err == nil {
+			err = s.sendFile(file)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	s.batch.Last = true
+	return s.send(s.batch)
+}
+
+func (s *importSender) sendFile(file File) error {
+	if file.Open == nil {
+		file.Size = int64(len(file.Data))
+	}
+	if err := errors.Join(limits.CheckPath(file.Path), limits.Check("the size of "+file.Path, file.Size, limits.FileSize)); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	var content io.ReadCloser
+	if file.Open != nil {
+		var err error
+		if content, err = file.Open(); err != nil {
+			return err
+		}
+		defer content.Close()
+	}
+	piece := &api.ImportFile{Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size), ExpectSha256: file.ExpectSHA256}
+	for offset := int64(0); ; piece = (&api.ImportFile{}) {
+		end := min(offset+batchBytes, file.Size)
+		if content == nil {
+			piece.Data = file.Data[offset:end]
+		} else {
+			piece.Data = make([]byte, end-offset)
+			if count, err := io.ReadFull(content, piece.Data); err != nil {
+				return fmt.Errorf("reading %q stopped at byte %d of %d: %s", file.Path, offset+int64(count), file.Size, err.Error())
+			}
+		}
+		if err := s.add(piece); err != nil || end == file.Size {
+			return err
+		}
+		offset = end
+	}
+}
+
+func (s *importSender) add(piece *api.ImportFile) error {
+	s.batch.Files = append(s.batch.Files, piece)
+	if s.bytes += len(piece.Path) + len(piece.Data) + 32; s.bytes < batchBytes {
+		return nil
+	}
+	full := s.batch
+	s.batch, s.bytes = &api.ImportRequest{}, 0
+	return s.send(full)
+}

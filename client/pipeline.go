@@ -1,0 +1,207 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// A Pipeline carries many concurrent runs over one stream to each gateway, for a few microseconds each.
+// Results and errors are those of Client.Run. When a gateway fails, its runs are asked of another.
+type Pipeline struct {
+	client *Client
+	ctx    context.Context
+	cancel context.CancelFunc
+	lanes  []*lane
+	tags   atomic.Uint64
+	group  sync.WaitGroup
+}
+
+type pipelined struct {
+	request api.RunRequest
+	retrier retrier
+	done    func(*api.RunResult, error)
+}
+
+// A lane is the stream to one gateway.
+type lane struct {
+	mutex   sync.Mutex
+	pending map[uint64]*pipelined // nil while there is no stream
+	unsent  []*api.RunRequest
+	wake    chan struct{}
+}
+
+// NewPipeline returns once a gateway answers. The pipeline works until ctx ends or it is closed.
+func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
+	if _, err := c.Ping(ctx); err != nil {
+		return nil, err
+	}
+	p := &Pipeline{client: c}
+	p.ctx, p.cancel = context.WithCancel(ctx)
+	for _, gateway := range c.gateways {
+		l := &lane{wake: make(chan struct{}, 1)}
+		p.lanes = append(p.lanes, l)
+		p.group.Go(func() {
+			for again := true; again; again = sleep(p.ctx, 200*time.Millisecond) {
+				if _, err := gateway.Ping(p.ctx, &api.Empty{}); err == nil {
+					p.carry(gateway, l)
+				}
+			}
+		})
+	}
+	return p, nil
+}
+
+// Go sends a run without waiting, and later calls done exactly once. Done must not block.
+// It sets spec.Id if that is empty; spec must not change until done is called.
+func (p *Pipeline) Go(spec *api.RunSpec, done func(*api.RunResult, error)) {
+	if err := prepare(spec); err != nil {
+		done(nil, err)
+		return
+	}
+	p.dispatch(&pipelined{request: api.RunRequest{Spec: spec, Tag: p.tags.Add(1)}, retrier: retrier{client: p.client}, done: done})
+}
+
+// Run is Go, waiting for the result.
+func (p *Pipeline) Run(spec *api.RunSpec) (result *api.RunResult, err error) {
+	done := make(chan struct{})
+	p.Go(spec, func(r *api.RunResult, e error) {
+		result, err = r, e
+		close(done)
+	})
+	<-done
+	return result, err
+}
+
+// Close ends the streams. Runs that were sent go on, and report an unknown outcome.
+func (p *Pipeline) Close() {
+	p.cancel()
+	p.group.Wait()
+}
+
+var errNoLane = &answerError{ErrUnavailable, "no gateway answers"}
+
+func (p *Pipeline) dispatch(run *pipelined) {
+	first := run.request.Tag + uint64(run.retrier.failures)
+	for i := range uint64(len(p.lanes)) {
+		if p.lanes[(first+i)%uint64(len(p.lanes))].add(run) {
+			return
+		}
+	}
+	p.failed(run, errNoLane)
+}
+
+func (p *Pipeline) failed(run *pipelined, err error) {
+	delay, again := run.retrier.next(err)
+	if again && p.ctx.Err() == nil {
+		time.AfterFunc(delay, func() { p.dispatch(run) })
+		return
+	}
+	run.done(nil, run.retrier.outcome(run.request.Spec.Id, err))
+}
+
+// carry serves a lane until its stream breaks.
+func (p *Pipeline) carry(gateway service, l *lane) {
+	ctx, cancel := context.WithCancel(p.ctx)
+	defer cancel()
+	stream, err := gateway.RunMany(ctx)
+	if err != nil {
+		return
+	}
+	l.replace(map[uint64]*pipelined{})
+	var sender sync.WaitGroup
+	sender.Go(func() { l.send(ctx, stream) })
+	for err == nil {
+		var batch *api.RunResults
+		batch, err = stream.Receive()
+		for _, result := range batch.GetResults() {
+			p.deliver(l.take(result.Tag), result)
+		}
+	}
+	cancel()
+	sender.Wait()
+	_ = stream.CloseResponse()
+	cause := &answerError{ErrUnavailable, "the stream to a gateway broke: " + cmp.Or(p.ctx.Err(), err).Error()}
+	for _, run := range l.replace(nil) {
+		run.retrier.failures = 0
+		p.failed(run, cause)
+	}
+}
+
+func (p *Pipeline) deliver(run *pipelined, result *api.RunResult) {
+	switch {
+	case run == nil:
+	case result.Refusal != nil:
+		p.failed(run, refusedError(result.Refusal))
+	case result.ErrorCode != 0:
+		p.failed(run, errorOfCode(connect.Code(result.ErrorCode), result.Error))
+	default:
+		run.done(result, nil)
+	}
+}
+
+func (l *lane) replace(pending map[uint64]*pipelined) map[uint64]*pipelined {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	old := l.pending
+	l.pending, l.unsent = pending, nil
+	return old
+}
+
+func (l *lane) add(run *pipelined) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.pending == nil {
+		return false
+	}
+	l.pending[run.request.Tag] = run
+	l.unsent = append(l.unsent, &run.request)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+	return true
+}
+
+func (l *lane) take(tag uint64) *pipelined {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	run := l.pending[tag]
+	delete(l.pending, tag)
+	return run
+}
+
+// send writes whatever has gathered since its last write, so batches grow with the load and an idle lane adds no delay.
+func (l *lane) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults]) {
+	defer stream.CloseRequest()
+	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+		l.mutex.Lock()
+		unsent := l.unsent
+		l.unsent = nil
+		l.mutex.Unlock()
+		for len(unsent) > 0 {
+			count, size := 0, 0
+			for ; count < len(unsent) && size < batchBytes; count++ {
+				size += unsent[count].SizeVT()
+			}
+			if stream.Send(&api.RunRequests{Requests: unsent[:count]}) != nil {
+				return // Receive reports why
+			}
+			unsent = unsent[count:]
+		}
+	}
+}
+
+// batchBytes is the size at which a stream's message is sent without waiting for more.
+const batchBytes = 1 << 20

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api/apiconnect"
+)
+
+// A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
+const servedAfter = 20 * time.Second
+
+// A retrier decides whether and when one request is sent again.
+type retrier struct {
+	client       *Client
+	failures     int
+	failingSince time.Time
+	// Some try may have taken effect, so no later refusal proves that the request did not.
+	uncertain bool
+}
+
+// next returns how long to wait after a failure, or false to give up.
+func (r *retrier) next(err error) (time.Duration, bool) {
+	if r.failures == 0 {
+		r.failingSince = time.Now()
+	}
+	r.failures++
+	gateways := len(r.client.gateways)
+	var delay time.Duration
+	if refused, ok := errors.AsType[*RefusedError](err); ok {
+		if r.client.options.NoRetryOnRefusal && !r.uncertain {
+			return 0, false
+		}
+		delay = max(refused.RetryAfter, time.Millisecond)
+		delay += rand.N(delay/4 + 1)
+	} else {
+		if !errors.Is(err, ErrUnavailable) {
+			return 0, false
+		}
+		r.uncertain = r.uncertain || !neverSent(err)
+		if !r.uncertain && !r.client.answered.Load() && r.failures >= gateways {
+			return 0, false // a wrong address, or a cluster that is not up
+		}
+		delay = min(time.Duration(r.failures/gateways)*20*time.Millisecond, 500*time.Millisecond)
+	}
+	return delay, time.Since(r.failingSince)+delay < r.client.options.Patience
+}
+
+// outcome is the error to report for a run that was given up on.
+func (r *retrier) outcome(id string, err error) error {
+	if err != nil && r.uncertain {
+		return &UnknownOutcomeError{id, err}
+	}
+	return err
+}
+
+func neverSent(err error) bool {
+	network, isNetwork := errors.AsType[*net.OpError](err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted || errors.Is(err, errNoLane) || isNetwork && network.Op == "dial"
+}
+
+// do calls try until it succeeds or fails for good, moving to the next gateway whenever one is unavailable.
+func (r *retrier) do(ctx context.Context, try func(apiconnect.BranchyardClient) error) error {
+	c := r.client
+	for {
+		current, started := c.current.Load(), time.Now()
+		err := translate(try(c.gateways[current%uint64(len(c.gateways))]))
+		if err == nil {
+			c.answered.Store(true)
+			return nil
+		}
+		if ctx.Err() != nil {
+			r.uncertain = true
+			return ctx.Err()
+		}
+		if errors.Is(err, ErrUnavailable) {
+			c.current.CompareAndSwap(current, current+1)
+		}
+		if time.Since(started) > servedAfter {
+			r.failures = 0
+		}
+		delay, again := r.next(err)
+		if !again {
+			return err
+		}
+		if !sleep(ctx, delay) {
+			return ctx.Err()
+		}
+	}
+}
+
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+type service = apiconnect.BranchyardClient
+
+// unary makes a call that is safe to repeat.
+func unary[Request, Response any](ctx context.Context, c *Client,
+	method func(service, context.Context, *Request) (*Response, error), request *Request,
+) (response *Response, err error) {
+	err = (&retrier{client: c}).do(ctx, func(s service) error {
+		response, err = method(s, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// receive opens a stream and hands each message to visit. A message counts as progress.
+func receive[Request, Response any](ctx context.Context, r *retrier, s service,
+	method func(service, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
+	request *Request, visit func(*Response) error,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	stream, err := method(s, ctx, request)
+	if err != nil {
+		cancel()
+		return err
+	}
+	defer stream.Close()
+	defer cancel()
+	for stream.Receive() {
+		r.failures = 0
+		r.client.answered.Store(true)
+		if err := visit(stream.Msg()); err != nil {
+			return err
+		}
+	}
+	return stream.Err()
+}
