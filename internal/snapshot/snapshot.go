@@ -12,6 +12,8 @@ import (
 	"math/big"
 
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/rope"
+	"github.com/branchyard/branchyard/internal/wire"
 )
 
 // ErrCollected means that the version is below the history's horizon.
@@ -21,7 +23,7 @@ var ErrCollected = errors.New("that version is older than the history that the c
 type Client struct{}
 
 // New returns a client of the stores that config names. Its caches hold about cacheBytes.
-// It arrives with package wire: func New(peers *wire.Pool, config func() *pb.Config, cacheBytes int64) *Client
+func New(peers *wire.Pool, config func() *pb.Config, cacheBytes int64) *Client { panic("unwritten") }
 
 // A Snapshot is the workspace at one committed version, read on behalf of one tenant.
 type Snapshot struct {
@@ -135,3 +137,8 @@ func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]
 
 // JoinProofs returns the proofs that hold for the bodies of two calls to Stage together.
 func JoinProofs(a, b []*pb.StageProof) []*pb.StageProof { panic("unwritten") }
+
+// Rope returns the content of a file that may be large and often edited. It fetches only the splices that the client lacks.
+func (s Snapshot) Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error) {
+	panic("unwritten")
+}
