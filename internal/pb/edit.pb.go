@@ -100,6 +100,7 @@ type Splice struct {
 	// Orders concurrent insertions at one offset. Equal values keep commit order.
 	Order []byte `protobuf:"bytes,6,opt,name=order,proto3" json:"order,omitempty"`
 	// An identical concurrent splice makes this one unnecessary instead of conflicting with it.
+	// The first name in writes says which entry it is about.
 	Fact bool `protobuf:"varint,7,opt,name=fact,proto3" json:"fact,omitempty"`
 	// Names of entries. A splice conflicts with a concurrent one that writes what it reads.
 	Reads         []string `protobuf:"bytes,8,rep,name=reads,proto3" json:"reads,omitempty"`
@@ -201,6 +202,241 @@ func (x *Splice) GetWrites() []string {
 	return nil
 }
 
+// EditHistory is what the sequencer remembers of one file's edits, as a snapshot stores it.
+type EditHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always 1.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The file's version and size after the last edit.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Size    uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The oldest base that edits reaches back to.
+	Floor         uint64      `protobuf:"varint,4,opt,name=floor,proto3" json:"floor,omitempty"`
+	Edits         []*PastEdit `protobuf:"bytes,5,rep,name=edits,proto3" json:"edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditHistory) Reset() {
+	*x = EditHistory{}
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditHistory) ProtoMessage() {}
+
+func (x *EditHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditHistory.ProtoReflect.Descriptor instead.
+func (*EditHistory) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_edit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EditHistory) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *EditHistory) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EditHistory) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *EditHistory) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *EditHistory) GetEdits() []*PastEdit {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
+// PastEdit is a committed edit without its bytes.
+type PastEdit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	BaseSize      uint64                 `protobuf:"varint,2,opt,name=base_size,json=baseSize,proto3" json:"base_size,omitempty"`
+	Splices       []*PastSplice          `protobuf:"bytes,3,rep,name=splices,proto3" json:"splices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastEdit) Reset() {
+	*x = PastEdit{}
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastEdit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastEdit) ProtoMessage() {}
+
+func (x *PastEdit) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastEdit.ProtoReflect.Descriptor instead.
+func (*PastEdit) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_edit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PastEdit) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PastEdit) GetBaseSize() uint64 {
+	if x != nil {
+		return x.BaseSize
+	}
+	return 0
+}
+
+func (x *PastEdit) GetSplices() []*PastSplice {
+	if x != nil {
+		return x.Splices
+	}
+	return nil
+}
+
+// PastSplice is a committed splice without its bytes.
+type PastSplice struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Offset    int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Removed   int64                  `protobuf:"varint,2,opt,name=removed,proto3" json:"removed,omitempty"`
+	Inserted  int64                  `protobuf:"varint,3,opt,name=inserted,proto3" json:"inserted,omitempty"`
+	Exclusive bool                   `protobuf:"varint,4,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	Order     []byte                 `protobuf:"bytes,5,opt,name=order,proto3" json:"order,omitempty"`
+	// Set for a fact: a digest of what it did.
+	Fact          []byte   `protobuf:"bytes,6,opt,name=fact,proto3" json:"fact,omitempty"`
+	Writes        []string `protobuf:"bytes,7,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PastSplice) Reset() {
+	*x = PastSplice{}
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PastSplice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PastSplice) ProtoMessage() {}
+
+func (x *PastSplice) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_edit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PastSplice.ProtoReflect.Descriptor instead.
+func (*PastSplice) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_edit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PastSplice) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *PastSplice) GetRemoved() int64 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
+func (x *PastSplice) GetInserted() int64 {
+	if x != nil {
+		return x.Inserted
+	}
+	return 0
+}
+
+func (x *PastSplice) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
+func (x *PastSplice) GetOrder() []byte {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
+func (x *PastSplice) GetFact() []byte {
+	if x != nil {
+		return x.Fact
+	}
+	return nil
+}
+
+func (x *PastSplice) GetWrites() []string {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 var File_branchyard_cluster_edit_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_edit_proto_rawDesc = "" +
@@ -219,7 +455,26 @@ const file_branchyard_cluster_edit_proto_rawDesc = "" +
 	"\x05order\x18\x06 \x01(\fR\x05order\x12\x12\n" +
 	"\x04fact\x18\a \x01(\bR\x04fact\x12\x14\n" +
 	"\x05reads\x18\b \x03(\tR\x05reads\x12\x16\n" +
-	"\x06writes\x18\t \x03(\tR\x06writesB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\x06writes\x18\t \x03(\tR\x06writes\"\x9d\x01\n" +
+	"\vEditHistory\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x14\n" +
+	"\x05floor\x18\x04 \x01(\x04R\x05floor\x122\n" +
+	"\x05edits\x18\x05 \x03(\v2\x1c.branchyard.cluster.PastEditR\x05edits\"{\n" +
+	"\bPastEdit\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tbase_size\x18\x02 \x01(\x04R\bbaseSize\x128\n" +
+	"\asplices\x18\x03 \x03(\v2\x1e.branchyard.cluster.PastSpliceR\asplices\"\xba\x01\n" +
+	"\n" +
+	"PastSplice\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x18\n" +
+	"\aremoved\x18\x02 \x01(\x03R\aremoved\x12\x1a\n" +
+	"\binserted\x18\x03 \x01(\x03R\binserted\x12\x1c\n" +
+	"\texclusive\x18\x04 \x01(\bR\texclusive\x12\x14\n" +
+	"\x05order\x18\x05 \x01(\fR\x05order\x12\x12\n" +
+	"\x04fact\x18\x06 \x01(\fR\x04fact\x12\x16\n" +
+	"\x06writes\x18\a \x03(\tR\x06writesB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_edit_proto_rawDescOnce sync.Once
@@ -233,18 +488,23 @@ func file_branchyard_cluster_edit_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_edit_proto_rawDescData
 }
 
-var file_branchyard_cluster_edit_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_branchyard_cluster_edit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_branchyard_cluster_edit_proto_goTypes = []any{
-	(*Edit)(nil),   // 0: branchyard.cluster.Edit
-	(*Splice)(nil), // 1: branchyard.cluster.Splice
+	(*Edit)(nil),        // 0: branchyard.cluster.Edit
+	(*Splice)(nil),      // 1: branchyard.cluster.Splice
+	(*EditHistory)(nil), // 2: branchyard.cluster.EditHistory
+	(*PastEdit)(nil),    // 3: branchyard.cluster.PastEdit
+	(*PastSplice)(nil),  // 4: branchyard.cluster.PastSplice
 }
 var file_branchyard_cluster_edit_proto_depIdxs = []int32{
 	1, // 0: branchyard.cluster.Edit.splices:type_name -> branchyard.cluster.Splice
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: branchyard.cluster.EditHistory.edits:type_name -> branchyard.cluster.PastEdit
+	4, // 2: branchyard.cluster.PastEdit.splices:type_name -> branchyard.cluster.PastSplice
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_edit_proto_init() }
@@ -258,7 +518,7 @@ func file_branchyard_cluster_edit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_edit_proto_rawDesc), len(file_branchyard_cluster_edit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,5 @@
+package merge
+
+import "github.com/branchyard/branchyard/internal/pb"
+
+func diffChangelog(before, after string) ([]*pb.Splice, error) { return diffLines(before, after) }

@@ -1,0 +1,42 @@
+package format
+
+import (
+	"fmt"
+	"strings"
+)
+
+// A line is one line of a file.
+type line struct {
+	text       string // without its ending
+	start, end int    // with it
+	number     int    // from 1
+}
+
+func splitLines(text string, start int) []line {
+	lines := make([]line, 0, strings.Count(text, "\n"))
+	for whole := range strings.Lines(text[start:]) {
+		lines = append(lines, line{strings.TrimSuffix(strings.TrimSuffix(whole, "\n"), "\r"), start, start + len(whole), len(lines) + 1})
+		start += len(whole)
+	}
+	return lines
+}
+
+func (l line) blank() bool { return strings.TrimSpace(l.text) == "" }
+
+func (l line) indent() int { return len(l.text) - len(strings.TrimLeft(l.text, " ")) }
+
+// isRemark reports whether the line is blank or a comment that starts with marker.
+func (l line) isRemark(marker string) bool {
+	text := strings.TrimSpace(l.text)
+	return text == "" || strings.HasPrefix(text, marker)
+}
+
+func (l line) node(key string) *Node { return &Node{Key: key, Start: l.start, End: l.end} }
+
+func (l line) remark() *Node {
+	return &Node{Key: strings.TrimSpace(l.text), Start: l.start, End: l.end, Remark: true}
+}
+
+func (l line) unexpected(wanted string) error {
+	return fmt.Errorf("line %d is not %s: %.60q", l.number, wanted, l.text)
+}

@@ -1,0 +1,117 @@
+// Package merge turns a change to a file into an edit that can be merged under the file's rule.
+//
+// All knowledge of file formats ends here. An edit is a list of byte splices, each with the names of the
+// entries that it reads and writes, and package edit merges those without parsing anything.
+package merge
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/branchyard/branchyard/internal/edit"
+	"github.com/branchyard/branchyard/internal/merge/format"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/rope"
+)
+
+// A Kind is the name of a rule in a policy.
+type Kind string
+
+// The rules. None merges nothing.
+const (
+	None      Kind = ""
+	Append    Kind = "append"
+	Lines     Kind = "lines"
+	Keys      Kind = "keys"
+	Changelog Kind = "changelog"
+)
+
+// A Rule says how one file merges. The zero Rule merges nothing.
+type Rule struct {
+	Kind Kind
+	// Format is one of Formats, for Keys only. Empty means KeyValue.
+	Format string
+}
+
+// KeyValue is the format of key=value lines.
+const KeyValue = format.KeyValueName
+
+// Formats returns the names of the formats that Keys understands.
+func Formats() []string { return format.Names() }
+
+// FormatOf returns the format of a file with this base name, which is KeyValue unless the name is well known.
+func FormatOf(name string) string { return format.OfFile(name) }
+
+// ErrNotUnderstood marks a change that the rule cannot express. It is a plain replacement of the file.
+var ErrNotUnderstood = errors.New("the rule does not cover this change")
+
+// Diff returns the edit that turns before into exactly after. Any error wraps ErrNotUnderstood.
+func Diff(rule Rule, baseVersion uint64, before, after []byte) (*pb.Edit, error) {
+	var splices []*pb.Splice
+	var err error
+	switch rule.Kind {
+	case Append:
+		added, extends := bytes.CutPrefix(after, before)
+		if extends {
+			return finish(baseVersion, int64(len(before)), edit.Append(0, uint64(len(before)), added).Splices, nil)
+		}
+		err = errors.New("it does more than add to the end")
+	case Lines:
+		splices, err = diffLines(string(before), string(after))
+	case Keys:
+		splices, err = diffKeys(format.Named(rule.Format), string(before), string(after))
+	case Changelog:
+		splices, err = diffChangelog(string(before), string(after))
+	default:
+		err = errors.New("the file has no rule")
+	}
+	e, err := finish(baseVersion, int64(len(before)), splices, err)
+	if err != nil {
+		return nil, err
+	}
+	// Whatever a parser got wrong, an edit that meets no other writes what the agent wrote.
+	if result, err := edit.Apply(rope.New(before), e); err != nil || !bytes.Equal(result.Bytes(), after) {
+		return nil, fmt.Errorf("%w: the file's layout changed", ErrNotUnderstood)
+	}
+	return e, nil
+}
+
+// finish wraps splices in a valid edit, or an error in ErrNotUnderstood.
+func finish(baseVersion uint64, baseSize int64, splices []*pb.Splice, err error) (*pb.Edit, error) {
+	e := &pb.Edit{BaseVersion: baseVersion, BaseSize: uint64(baseSize), Splices: splices}
+	if err == nil {
+		err = edit.Validate(e)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotUnderstood, err)
+	}
+	return e, nil
+}
+
+// ThreeWay merges two descendants of base as a cluster would if they committed in this order.
+// The error is an *edit.Conflict, or wraps ErrNotUnderstood.
+func ThreeWay(rule Rule, base, first, second []byte) ([]byte, error) {
+	if bytes.Equal(base, first) {
+		return second, nil
+	}
+	if bytes.Equal(base, second) {
+		return first, nil
+	}
+	var history edit.History
+	merged := rope.New(base)
+	for i, side := range [][]byte{first, second} {
+		e, err := Diff(rule, 0, base, side)
+		if err != nil {
+			return nil, err
+		}
+		if e, err = history.Rebase(e); err != nil {
+			return nil, err
+		}
+		history.Add(uint64(i+1), e)
+		if merged, err = edit.Apply(merged, e); err != nil {
+			return nil, err
+		}
+	}
+	return merged.Bytes(), nil
+}

@@ -1,0 +1,109 @@
+package policy
+
+import (
+	"errors"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// A scope says which part of a path a pattern is compared with.
+type scope int
+
+const (
+	baseName  scope = iota // the pattern has no slash
+	wholePath              // it has one, so it starts at the root
+	directory              // it is a literal directory followed by /**
+)
+
+// A literal is a pattern that a map can find.
+type literal struct {
+	scope scope
+	text  string
+}
+
+type wildcard struct {
+	scope  scope
+	glob   string
+	number int
+}
+
+var (
+	// literalPattern matches a pattern whose special characters are all escaped.
+	literalPattern = regexp.MustCompile(`(?s)^([^*?[\\]|\\.)+$`)
+	escaped        = regexp.MustCompile(`(?s)\\(.)`)
+	// escapeOrBrace finds the braces that are plain in .gitattributes and special to doublestar.
+	escapeOrBrace = regexp.MustCompile(`(?s)\\.|[{}]`)
+	special       = regexp.MustCompile(`[*?[\\]`)
+)
+
+func (p *Policy) addPattern(pattern string, number int) error {
+	switch {
+	case pattern == "":
+		return errors.New("path is missing")
+	case strings.HasPrefix(pattern, "!"):
+		return errors.New(`a pattern cannot be negated: declare it later with rule = "none"`)
+	case strings.HasSuffix(pattern, "/"):
+		return errors.New("a pattern matches files: add ** for everything under a directory")
+	case strings.Contains(pattern, "[:"):
+		return errors.New("named character classes are not supported: list the characters, as in [0-9]")
+	}
+	where := baseName
+	if strings.Contains(pattern, "/") {
+		where, pattern = wholePath, strings.TrimPrefix(pattern, "/")
+	}
+	for name := range strings.SplitSeq(pattern, "/") {
+		if name == "" || name == "." || name == ".." {
+			return errors.New(`no path has an empty, "." or ".." part: a leading / means the workspace's root`)
+		}
+	}
+	text, recursive := strings.CutSuffix(pattern, "/**")
+	if literalPattern.MatchString(text) {
+		if recursive {
+			where = directory
+		}
+		p.literals[literal{where, escaped.ReplaceAllString(text, "$1")}] = number
+		return nil
+	}
+	glob := escapeOrBrace.ReplaceAllStringFunc(pattern, func(found string) string { return `\` + strings.TrimPrefix(found, `\`) })
+	if recursive {
+		glob += "/*" // Git's dir/** does not match a file named dir, and doublestar's does.
+	}
+	if !doublestar.ValidatePattern(glob) {
+		return errors.New("the pattern has an unclosed [ or ends in a backslash")
+	}
+	p.wildcards = append(p.wildcards, wildcard{where, glob, number})
+	return nil
+}
+
+// lastMatch returns the number of the last declaration that matches a file, or 0.
+func (p *Policy) lastMatch(file string) int {
+	parts := [...]string{baseName: path.Base(file), wholePath: file}
+	last := max(p.literals[literal{baseName, parts[baseName]}], p.literals[literal{wholePath, file}])
+	for i := range len(file) {
+		if file[i] == '/' {
+			last = max(last, p.literals[literal{directory, file[:i]}])
+		}
+	}
+	for _, w := range slices.Backward(p.wildcards) {
+		if w.number < last {
+			break
+		}
+		if doublestar.MatchUnvalidated(w.glob, parts[w.scope]) {
+			return w.number
+		}
+	}
+	return last
+}
+
+// Literal returns the pattern that matches only one file, or everything under it if it ends in a slash.
+func Literal(file string) string {
+	pattern := "/" + special.ReplaceAllString(file, `\$0`)
+	if strings.HasSuffix(pattern, "/") {
+		pattern += "**"
+	}
+	return pattern
+}
