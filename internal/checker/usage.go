@@ -1,0 +1,126 @@
+package checker
+
+import (
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/trace"
+)
+
+// Windows slide in steps of one tick.
+const (
+	tickUs      = 100_000
+	windowTicks = 100
+)
+
+// curve is an amount for each tick until accumulate, and the total before each tick after it.
+type curve []float64
+
+// spread adds an amount evenly from one time to another. What falls after the last tick is dropped.
+func (c curve) spread(fromUs, toUs int64, amount float64) {
+	first, last := max(fromUs, 0)/tickUs, max(fromUs, toUs, 0)/tickUs
+	for tick := first; tick <= last && tick < int64(len(c)); tick++ {
+		c[tick] += amount / float64(last-first+1)
+	}
+}
+
+func (c curve) accumulate() {
+	total := 0.0
+	for tick, amount := range c {
+		c[tick], total = total, total+amount
+	}
+}
+
+// in is the amount in the window that starts at a tick.
+func (c curve) in(start int) float64 { return c[start+windowTicks] - c[start] }
+
+// account is one tenant's use of one resource.
+type account struct {
+	// due is accepted work, placed where an idle cluster would have done it.
+	due, refused, delivered curve
+	// perRun is the mean of its runs.
+	perRun float64
+}
+
+// demand is the work that a window could have done: what it began behind with, what fell due, and what was refused.
+func (a *account) demand(start int) float64 {
+	return max(a.due[start+windowTicks]-a.delivered[start], a.delivered.in(start)) + a.refused.in(start)
+}
+
+// The resources, each judged by itself.
+const (
+	commits = iota
+	cpu
+)
+
+var resourceNames = [...]string{commits: "commits", cpu: "cpu"}
+
+// usage is what one tenant asked for and got over time.
+type usage struct {
+	trace.Tenant
+	accounts [len(resourceNames)]account
+	// landed and failed count attempts, and offered and ended count runs.
+	landed, failed, offered, ended curve
+	refusals                       []*Record
+}
+
+// measure turns records into curves. A run is due once it has had the time for each of its attempts.
+// Its commit is delivered when it is acknowledged, and its CPU time evenly after its waiting. A refused
+// run is taken to be as large as its tenant's mean.
+func measure(tenants []trace.Tenant, history *History) []*usage {
+	byTenant := map[string][]*Record{}
+	for _, r := range history.Records {
+		byTenant[r.Tenant] = append(byTenant[r.Tenant], r)
+	}
+	all := make([]*usage, len(tenants))
+	for i, tenant := range tenants {
+		u := &usage{Tenant: tenant}
+		curves := []*curve{&u.landed, &u.failed, &u.offered, &u.ended}
+		for resource := range u.accounts {
+			a := &u.accounts[resource]
+			curves = append(curves, &a.due, &a.refused, &a.delivered)
+		}
+		for _, c := range curves {
+			*c = make(curve, history.DurationUs/tickUs+1)
+		}
+		u.add(byTenant[tenant.ID])
+		for _, c := range curves {
+			c.accumulate()
+		}
+		all[i] = u
+	}
+	return all
+}
+
+func (u *usage) add(records []*Record) {
+	ofCommits, ofCPU := &u.accounts[commits], &u.accounts[cpu]
+	var accepted, committed, cost, cpuUs float64
+	for _, r := range records {
+		u.offered.spread(r.ArrivalUs, 0, 1)
+		u.ended.spread(r.EndedUs, 0, 1)
+		if r.Outcome == Refused {
+			u.refusals = append(u.refusals, r)
+			continue
+		}
+		ownUs := r.OwnUs * int64(max(r.Attempts, 1))
+		dueUs := min(r.ArrivalUs+ownUs, r.EndedUs)
+		accepted, cpuUs = accepted+1, cpuUs+float64(r.CPUUs)
+		ofCPU.due.spread(r.ArrivalUs, dueUs, float64(r.CPUUs))
+		ofCPU.delivered.spread(min(r.ArrivalUs+r.WaitedUs, r.EndedUs), r.EndedUs, float64(r.CPUUs))
+		u.failed.spread(r.ArrivalUs, r.EndedUs, float64(r.ConflictAborts))
+		if r.Outcome != api.Committed {
+			u.failed.spread(r.EndedUs, 0, 1)
+			continue
+		}
+		size := float64(max(r.Cost, 1))
+		committed, cost = committed+1, cost+size
+		u.landed.spread(r.EndedUs, 0, 1)
+		ofCommits.due.spread(dueUs, 0, size)
+		ofCommits.delivered.spread(r.EndedUs, 0, size)
+	}
+	ofCommits.perRun, ofCPU.perRun = max(cost, 1)/max(committed, 1), cpuUs/max(accepted, 1)
+	for _, r := range u.refusals {
+		if !r.Doomed {
+			ofCommits.refused.spread(r.ArrivalUs, 0, ofCommits.perRun)
+		}
+		ofCPU.refused.spread(r.ArrivalUs, 0, max(ofCPU.perRun, float64(r.BurnUs)))
+	}
+}

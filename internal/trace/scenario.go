@@ -1,0 +1,113 @@
+package trace
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// Options shape a scenario. A zero or nil field takes the scenario's default.
+type Options struct {
+	Scenario string        `json:"scenario"`
+	Variant  string        `json:"variant,omitempty"`
+	Scale    float64       `json:"scale"`
+	Seed     int64         `json:"seed"`
+	Duration time.Duration `json:"duration_ns"`
+	// Rate replaces the arrivals a second that follow from the scale.
+	Rate float64 `json:"rate,omitempty"`
+	// Think replaces the think time of hot-files runs, and of the long runs in long-branches.
+	Think *time.Duration `json:"think_ns,omitempty"`
+	// HotOnly makes every hot-files run edit the hot file and nothing else.
+	HotOnly bool `json:"hot_only,omitempty"`
+	// Flood is how many times its share the noisy tenant offers.
+	Flood float64 `json:"flood,omitempty"`
+}
+
+// Scenario is a named family of traces.
+type Scenario struct {
+	Name string
+	// Variants starts with the default.
+	Variants []string
+	// Scale and Duration are the defaults.
+	Scale    float64
+	Duration time.Duration
+	generate func(Options) *Generator
+}
+
+// Scenarios lists every scenario.
+var Scenarios = []Scenario{
+	{Name: "tidewater", Scale: 0.005, Duration: time.Minute, generate: tidewater},
+	{Name: "commit-path", Scale: 1, Duration: 10 * time.Second, generate: commitPath},
+	{Name: "hot-files", Variants: hotVariants, Scale: 0.02, Duration: 15 * time.Second, generate: hotFiles},
+	{Name: "long-branches", Scale: 0.005, Duration: time.Minute, generate: longBranches},
+	{Name: "noisy-tenant", Variants: noisyVariants, Scale: 0.02, Duration: 2 * time.Minute, generate: noisyTenant},
+	{Name: "wide-commits", Scale: 0.1, Duration: 20 * time.Second, generate: wideCommits},
+}
+
+const (
+	maxScale = 20
+	maxRate  = 1e6
+	maxFlood = 1000
+)
+
+// Generate fills in the options' defaults and returns their trace.
+func Generate(options *Options) (*Generator, error) {
+	var names []string
+	for _, scenario := range Scenarios {
+		if names = append(names, scenario.Name); scenario.Name != options.Scenario {
+			continue
+		}
+		options.Scale, options.Duration = cmp.Or(options.Scale, scenario.Scale), cmp.Or(options.Duration, scenario.Duration)
+		if len(scenario.Variants) > 0 {
+			options.Variant = cmp.Or(options.Variant, scenario.Variants[0])
+		}
+		if err := options.check(scenario); err != nil {
+			return nil, err
+		}
+		return scenario.generate(*options), nil
+	}
+	return nil, fmt.Errorf("there is no scenario %q; choose from %s", options.Scenario, strings.Join(names, ", "))
+}
+
+func (o *Options) check(scenario Scenario) error {
+	within := func(value, most float64) bool { return value >= 0 && value <= most }
+	switch {
+	case o.Variant != "" && scenario.Variants == nil:
+		return fmt.Errorf("%s has no variants", o.Scenario)
+	case o.Variant != "" && !slices.Contains(scenario.Variants, o.Variant):
+		return fmt.Errorf("%s has no variant %q; choose from %s", o.Scenario, o.Variant, strings.Join(scenario.Variants, ", "))
+	case !within(o.Scale, maxScale):
+		return fmt.Errorf("the scale must be above 0 and at most %d", maxScale)
+	case !within(o.Rate, maxRate):
+		return fmt.Errorf("the rate must be above 0 and at most %d a second", int(maxRate))
+	case !within(o.Flood, maxFlood):
+		return fmt.Errorf("the flood must be above 0 and at most %d times a share", maxFlood)
+	case o.Duration < time.Millisecond || o.Duration.Milliseconds() > maxDurationMs:
+		return errors.New("the duration must be from 1 ms to 20 days")
+	case o.Think != nil && (*o.Think < 0 || *o.Think > time.Hour):
+		return errors.New("the think time must be from 0 to an hour")
+	case o.Rate != 0 && o.Scenario == "commit-path":
+		return errors.New("commit-path is a closed loop, so it has a concurrency and no rate")
+	case o.Think != nil && o.Scenario != "hot-files" && o.Scenario != "long-branches":
+		return errors.New("only hot-files and long-branches take a think time")
+	case o.HotOnly && o.Scenario != "hot-files":
+		return errors.New("only hot-files can keep to its hot file")
+	case o.Flood != 0 && o.Scenario != "noisy-tenant":
+		return errors.New("only noisy-tenant has a flood")
+	}
+	return nil
+}
+
+func (o *Options) header(timeout time.Duration) Header {
+	return Header{Format: Format, Seed: o.Seed, DurationMs: o.Duration.Milliseconds(), TimeoutMs: timeout.Milliseconds()}
+}
+
+// scaled shrinks or grows a count, but not below least.
+func (o *Options) scaled(count, least int64) int64 { return max(int64(float64(count)*o.Scale), least) }
+
+func (o *Options) rate(atScale1 float64) float64 { return cmp.Or(o.Rate, atScale1*o.Scale) }
+
+func (o *Options) thinkMs(usual time.Duration) int64 { return cmp.Or(o.Think, &usual).Milliseconds() }
