@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+)
+
+const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
+
+// effect returns a command that works through the agent's socket inside a run, and through a gateway outside.
+func effect(use, short, example string, args cobra.PositionalArgs, run func(*cobra.Command, target, []string) error) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: short, Long: short + "." + effectScope, Example: "  branchyard " + example, Args: args,
+		RunE: func(command *cobra.Command, args []string) error {
+			branch, err := agent.Connect()
+			if errors.Is(err, agent.ErrOutsideRun) {
+				return connected(func(c call) error { return run(command, head{c}, args) })(command, args)
+			} else if err != nil {
+				return err
+			}
+			defer branch.Close()
+			return run(command, branch, args)
+		},
+	}
+	command.Flags().String("tenant", "", "outside a run, the tenant to act as (default: the token's)")
+	return command
+}
+
+// change is an effect whose last argument is free text, which may start with a dash.
+func change(use, short, example string, run func(to target, key, value string) error) *cobra.Command {
+	command := effect(use, short, example, cobra.MinimumNArgs(2), func(command *cobra.Command, to target, args []string) error {
+		if args[1] == "--" && len(args) > 2 {
+			args = append(args[:1], args[2:]...)
+		}
+		if err := command.Flags().Parse(args[2:]); err != nil {
+			return usageError("%w", err)
+		}
+		if command.Flags().NArg() > 0 {
+			return usageError("%s takes 2 arguments: quote a text that has spaces", command.Name())
+		}
+		return run(to, args[0], args[1])
+	})
+	command.Flags().SetInterspersed(false)
+	return command
+}
+
+func newAppend() *cobra.Command {
+	return change("append PATH TEXT", "Add a line at the end of a file", `append NEWS "- Fixed the parser."`, func(to target, path, text string) error {
+		return to.Append(workspacePath(path), []byte(text+"\n"))
+	})
+}
+
+func newCounter() *cobra.Command {
+	return family("counter", "Add to counters and read them",
+		change("add KEY N", "Add to a counter without reading it", "counter add builds 1", func(to target, key, text string) error {
+			amount, err := strconv.ParseInt(text, 10, 64)
+			if err != nil {
+				return usageError("%q is not a whole number that fits in 64 bits", text)
+			}
+			return to.CounterAdd(key, amount)
+		}),
+		atFlag(effect("get KEY", "Print a counter", "counter get builds", cobra.ExactArgs(1), func(command *cobra.Command, from target, args []string) error {
+			value, err := from.CounterGet(args[0])
+			if err != nil {
+				return err
+			}
+			return report(command, map[string]any{"key": args[0], "value": value}, func(out io.Writer) { row(out, value) })
+		})),
+	)
+}
+
+func newContext() *cobra.Command {
+	return family("context", "Use the shared key-value store",
+		change("put KEY VALUE", "Set a key without reading it", "context put plan/step 3", func(to target, key, value string) error {
+			return to.ContextPut(key, []byte(value))
+		}),
+		atFlag(effect("get KEY", "Print a key's value, or exit 1 if it has none", "context get plan/step", cobra.ExactArgs(1), getContext)),
+		atFlag(effect("list [PREFIX]", "List keys and their values", "context list plan/", cobra.MaximumNArgs(1), listContext)),
+		effect("delete KEY", "Remove a key", "context delete plan/step", cobra.ExactArgs(1), func(_ *cobra.Command, to target, args []string) error {
+			return to.ContextDelete(args[0])
+		}),
+	)
+}
+
+func getContext(command *cobra.Command, from target, args []string) error {
+	value, found, err := from.ContextGet(args[0])
+	if err != nil {
+		return err
+	} else if !found {
+		return fmt.Errorf("the context has no key %q", args[0])
+	}
+	return printValue(command, map[string]any{"key": args[0]}, "value", value)
+}
+
+func listContext(command *cobra.Command, from target, args []string) error {
+	pairs, err := from.ContextList(append(args, "")[0])
+	if err != nil {
+		return err
+	}
+	entries := make([]map[string]any, len(pairs))
+	for i, pair := range pairs {
+		entries[i] = withContent(map[string]any{"key": pair.Key}, "value", pair.Value)
+	}
+	return report(command, map[string]any{"entries": entries}, func(out io.Writer) {
+		for _, pair := range pairs {
+			row(out, pair.Key, string(pair.Value))
+		}
+	})
+}
+
+func newMessage() *cobra.Command {
+	return family("message", "Send and receive messages",
+		change("send MAILBOX TEXT", "Send a message, which appears when the sender commits", `message send reviews "parser is ready"`,
+			func(to target, mailbox, text string) error { return to.Send(mailbox, []byte(text)) }),
+		atFlag(effect("list MAILBOX", "List a mailbox, oldest first, and take nothing", "message list reviews", cobra.ExactArgs(1), listMessages)),
+		effect("receive MAILBOX", "Take the oldest message, or exit 1 if there is none", "message receive reviews", cobra.ExactArgs(1), receiveMessage),
+	)
+}
+
+func listMessages(command *cobra.Command, from target, args []string) error {
+	messages, err := from.Messages(args[0])
+	if err != nil {
+		return err
+	}
+	objects := make([]map[string]any, len(messages))
+	for i, message := range messages {
+		objects[i] = withContent(map[string]any{}, "text", message)
+	}
+	return report(command, map[string]any{"messages": objects}, func(out io.Writer) {
+		for _, message := range messages {
+			row(out, string(message))
+		}
+	})
+}
+
+func receiveMessage(command *cobra.Command, from target, args []string) error {
+	message, found, err := from.Receive(args[0])
+	if err != nil {
+		return err
+	} else if !found {
+		return fmt.Errorf("the mailbox %q is empty", args[0])
+	}
+	return printValue(command, map[string]any{"mailbox": args[0]}, "text", message)
+}
+
+// printValue prints bytes as they are, with a newline, or adds them to a JSON object.
+func printValue(command *cobra.Command, object map[string]any, name string, value []byte) error {
+	if wantsJSON(command) {
+		return printJSON(command, withContent(object, name, value))
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s\n", value)
+	return err
+}

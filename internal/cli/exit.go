@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/branchyard/branchyard/client"
+)
+
+// The exit codes. Scripts depend on them.
+const (
+	exitFailed  = 1 // also: the run aborted
+	exitUsage   = 2
+	exitKilled  = 3
+	exitRefused = 4
+	exitUnknown = 5
+)
+
+// exitError gives an error its exit code. With no cause, the command has already said what happened.
+type exitError struct {
+	code  int
+	cause error
+}
+
+func (e exitError) Error() string {
+	if e.cause == nil {
+		return ""
+	}
+	return e.cause.Error()
+}
+
+func (e exitError) Unwrap() error { return e.cause }
+
+func usageError(format string, args ...any) error {
+	return exitError{exitUsage, fmt.Errorf(format, args...)}
+}
+
+func exitCode(err error) int {
+	if exit, found := errors.AsType[exitError](err); found {
+		return exit.code
+	}
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown {
+		return exitUnknown
+	}
+	if _, refused := errors.AsType[*client.RefusedError](err); refused {
+		return exitRefused
+	}
+	return exitFailed
+}

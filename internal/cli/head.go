@@ -1,0 +1,117 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"math/big"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+// target is what a typed effect acts on: a run's branch, or the head.
+type target interface {
+	Append(path string, data []byte) error
+	CounterAdd(key string, amount int64) error
+	CounterGet(key string) (*big.Int, error)
+	ContextGet(key string) ([]byte, bool, error)
+	ContextPut(key string, value []byte) error
+	ContextDelete(key string) error
+	ContextList(prefix string) ([]agent.Pair, error)
+	Send(mailbox string, message []byte) error
+	Receive(mailbox string) ([]byte, bool, error)
+	Messages(mailbox string) ([][]byte, error)
+}
+
+// head makes each change a run of its own.
+type head struct{ call }
+
+func (h head) tenant() string {
+	tenant, _ := h.Flags().GetString("tenant") // every effect has it
+	return tenant
+}
+
+func (h head) spec(effect *api.Effect) *api.RunSpec {
+	return &api.RunSpec{Tenant: h.tenant(), Effects: []*api.Effect{effect}}
+}
+
+// commit says nothing when it succeeds, unless JSON was asked for.
+func (h head) commit(effect *api.Effect) error {
+	result, err := h.cluster.Run(h.ctx, h.spec(effect))
+	if err != nil || result.Receipt.Outcome == api.Committed && !wantsJSON(h.Command) {
+		return err
+	}
+	return conclude(h.call, result.Receipt)
+}
+
+func (h head) Append(path string, data []byte) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: api.QuotePath(path), Value: data})
+}
+
+func (h head) CounterAdd(key string, amount int64) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: key, Amount: amount})
+}
+
+func (h head) ContextPut(key string, value []byte) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_CONTEXT_PUT, Key: key, Value: value})
+}
+
+func (h head) ContextDelete(key string) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_CONTEXT_DELETE, Key: key})
+}
+
+func (h head) Send(mailbox string, message []byte) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_MESSAGE_SEND, Key: mailbox, Value: message})
+}
+
+func (h head) Receive(mailbox string) (message []byte, found bool, err error) {
+	result, err := h.cluster.RunAttached(h.ctx, h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
+		func(frame *api.OutputFrame) { message = append(message, frame.Data...) })
+	switch {
+	case err != nil:
+		return nil, false, err
+	case result.Receipt.Outcome == api.Committed:
+		return message, true, nil
+	case result.Receipt.Reason == api.ReasonExit:
+		return nil, false, nil
+	}
+	return nil, false, conclude(h.call, result.Receipt)
+}
+
+func (h head) CounterGet(key string) (*big.Int, error) {
+	text, err := h.cluster.Counter(h.ctx, key, h.version("at"))
+	if err != nil {
+		return nil, err
+	}
+	value, valid := new(big.Int).SetString(text, 10)
+	if !valid {
+		return nil, fmt.Errorf("the gateway gave %q as a counter's value", text)
+	}
+	return value, nil
+}
+
+func (h head) ContextGet(key string) ([]byte, bool, error) {
+	value, err := h.cluster.Context(h.ctx, key, h.version("at"))
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, false, nil
+	}
+	return value, err == nil, err
+}
+
+func (h head) ContextList(prefix string) ([]agent.Pair, error) {
+	entries, err := h.cluster.ListContext(h.ctx, prefix, h.version("at"))
+	pairs := make([]agent.Pair, len(entries))
+	for i, entry := range entries {
+		pairs[i] = agent.Pair{Key: entry.Key, Value: entry.Value}
+	}
+	return pairs, err
+}
+
+func (h head) Messages(mailbox string) ([][]byte, error) {
+	if tenant := h.tenant(); tenant != "" && mailbox != tenant && !strings.HasPrefix(mailbox, tenant+"/") {
+		mailbox = tenant + "/" + mailbox
+	}
+	return h.cluster.Messages(h.ctx, mailbox, h.version("at"))
+}

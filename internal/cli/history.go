@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// changesShown bounds the changes that are listed as text under one commit.
+const changesShown = 20
+
+func newLog() *cobra.Command {
+	var limit uint
+	command := &cobra.Command{
+		Use:     "log [PATH]",
+		Short:   "List commits, newest first",
+		Example: "  branchyard log\n  branchyard log src/parser.go -n 5 --json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: connected(func(c call) error {
+			commits, err := c.cluster.Log(c.ctx, workspacePath(c.arg(0)), c.version("at"), int(limit))
+			if err != nil {
+				return err
+			}
+			if limit > 0 && len(commits) == int(limit) && !c.Flags().Changed("limit") {
+				defer fmt.Fprintf(c.ErrOrStderr(), "these are the newest %d; -n 0 lists all\n", limit)
+			}
+			return report(c.Command, map[string]any{"commits": fields(&api.CommitList{Commits: commits})["commits"]}, func(out io.Writer) {
+				for _, commit := range commits {
+					printCommit(out, commit)
+				}
+			})
+		}),
+	}
+	command.Flags().UintVarP(&limit, "limit", "n", 100, "how many; 0 means all")
+	return atFlag(command)
+}
+
+func newWatch() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "watch [PATH]",
+		Short:   "Follow commits as they land",
+		Long:    "Print each commit in order, with no gap or repeat, until interrupted. With --json, each is one line.",
+		Example: "  branchyard watch src\n  branchyard watch --after 1200 --json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: connected(func(c call) error {
+			err := c.cluster.Watch(c.ctx, workspacePath(c.arg(0)), c.version("after"), func(commit *api.Commit) error {
+				return report(c.Command, commit, func(out io.Writer) { printCommit(out, commit) })
+			})
+			if c.ctx.Err() != nil {
+				err = nil // an interruption is how it ends
+			}
+			return err
+		}),
+	}
+	command.Flags().Uint64("after", 0, "start after this version instead of the head")
+	return command
+}
+
+func printCommit(out io.Writer, commit *api.Commit) {
+	subject, _, _ := strings.Cut(commit.Message, "\n")
+	fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("version %d  %s  %s  run %s  %s",
+		commit.Version, time.Unix(0, commit.UnixNs).Format(time.DateTime), commit.Tenant, inert(commit.Run), inert(subject))))
+	for _, change := range commit.Changes[:min(len(commit.Changes), changesShown)] {
+		fmt.Fprintf(out, "  %-14s %s\n", change.Kind, inert(change.Key))
+	}
+	if len(commit.Changes) > changesShown || commit.ChangesOmitted {
+		fmt.Fprintf(out, "  and more: see `branchyard diff --version %d --names`\n", commit.Version)
+	}
+}

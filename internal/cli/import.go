@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+func newImport() *cobra.Command {
+	var options client.ImportOptions
+	command := &cobra.Command{
+		Use:   "import DIR",
+		Short: "Commit a folder's files to the workspace",
+		Long: `Commit a folder's files, permissions and symbolic links as one version, which no reader sees half of.
+Whatever a workspace cannot hold is skipped and listed.`,
+		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete",
+		Args:    cobra.ExactArgs(1),
+		RunE: connected(func(c call) error {
+			meter := newProgress()
+			options.Prefix = workspacePath(options.Prefix)
+			options.Progress = func(done, total int) { meter.show("importing: %d of %d files", done, total) }
+			result, err := c.cluster.ImportDir(c.ctx, c.args[0], options)
+			meter.end()
+			if err != nil {
+				return err
+			}
+			return reportImport(c, result)
+		}),
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Prefix, "prefix", "", "the workspace directory to import into (default: the root)")
+	flags.BoolVar(&options.Delete, "delete", false, "also remove the files there that the folder lacks")
+	flags.StringVar(&options.Tenant, "tenant", "", "the tenant to import as (default: the token's)")
+	flags.StringVar(&options.ID, "id", "", "the import's run id")
+	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
+	return command
+}
+
+func reportImport(c call, result *client.ImportReport) error {
+	if result.Receipt.GetOutcome() != api.Committed {
+		return conclude(c, result.Receipt)
+	}
+	object := fields(result.ImportResult)
+	object["version"], object["skipped"] = result.Receipt.Version, append([]client.Skipped{}, result.Skipped...)
+	return report(c.Command, object, func(out io.Writer) {
+		for _, skipped := range result.Skipped {
+			fmt.Fprintf(out, "skipped %s: %s\n", inert(skipped.Path), skipped.Reason)
+		}
+		fmt.Fprintf(out, "imported %s (%s) as version %d; %d unchanged, %d deleted, %d skipped\n",
+			count(result.Written, "file"), count(result.Bytes, "byte"), result.Receipt.Version, result.Unchanged, result.Deleted, len(result.Skipped))
+	})
+}

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/folder"
+)
+
+// defaultPorts are where each role listens for other nodes. HTTP is on the port after.
+var defaultPorts = map[string]int{folder.Sequencer: 7410, folder.Store: 7420, folder.Gateway: 7430, folder.Worker: 7440}
+
+// safeSequencers is how many voters keep committing while one is dead and another restarts.
+const safeSequencers = 5
+
+func newInit() *cobra.Command {
+	hosts := map[string]*[]string{}
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Make the identity and credentials of a cluster of real machines",
+		Long: `Make a new cluster's identity in BRANCHYARD_DIR, with one file for each node under nodes/.
+Copy each node's file to its machine, and run "branchyard serve" there. Keep the folder: it signs new nodes.
+
+A node is HOST or HOST:PORT. It listens for other nodes on its port, and serves HTTP on the next one.
+The default ports are 7410 (sequencer), 7420 (store), 7430 (gateway) and 7440 (worker).
+Without --sequencers, the first five hosts of stores, gateways and workers also run a sequencer.`,
+		Example: "  branchyard init --stores s1,s2,s3 --gateways g1,g2 --workers w1,w2,w3",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			dir, err := folder.Default()
+			if err != nil {
+				return err
+			}
+			cluster := &folder.Cluster{Dir: dir, Options: givenOptions(command.Flags(), nil)}
+			cluster.Stores = len(*hosts[folder.Store])
+			if len(*hosts[folder.Sequencer]) == 0 {
+				*hosts[folder.Sequencer] = firstHosts(safeSequencers, *hosts[folder.Store], *hosts[folder.Gateway], *hosts[folder.Worker])
+			}
+			for _, role := range folder.Roles {
+				for _, host := range *hosts[role] {
+					if _, err := addMember(cluster, role, host); err != nil {
+						return err
+					}
+				}
+			}
+			if err := folder.Create(cluster); err != nil {
+				return err
+			}
+			return report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
+				row(out, "NODE", "ADDRESS", "HTTP", "FILE")
+				for _, member := range cluster.Members {
+					row(out, member.Name, member.Address, member.HTTPAddress, cluster.SettingsPath(member.Name))
+				}
+				fmt.Fprintln(out, "\nOn each machine: branchyard serve --config FILE --data DIR. Give sequencers --bootstrap the first time.")
+			})
+		},
+	}
+	for _, role := range folder.Roles {
+		hosts[role] = command.Flags().StringSlice(role+"s", nil, "the "+role+"s' hosts")
+	}
+	optionFlags(command.Flags(), new(folder.Options))
+	return command
+}
+
+// firstHosts returns up to limit different hosts, without their ports.
+func firstHosts(limit int, lists ...[]string) (hosts []string) {
+	seen := map[string]bool{}
+	for _, list := range lists {
+		for _, host := range list {
+			if bare, _, err := net.SplitHostPort(host); err == nil {
+				host = bare
+			}
+			if !seen[host] && len(hosts) < limit {
+				seen[host], hosts = true, append(hosts, host)
+			}
+		}
+	}
+	return hosts
+}
+
+func addMember(cluster *folder.Cluster, role, address string) (folder.Member, error) {
+	host, port := address, defaultPorts[role]
+	if bare, text, err := net.SplitHostPort(address); err == nil {
+		if port, err = strconv.Atoi(text); err != nil || port < 1 || port > 65534 {
+			return folder.Member{}, usageError("%q does not end in a port from 1 to 65534", address)
+		}
+		host = bare
+	}
+	if host == "" {
+		return folder.Member{}, usageError("the address %q has no host", address)
+	}
+	member := folder.Member{
+		Name: cluster.NewName(role), Role: role,
+		Address: net.JoinHostPort(host, strconv.Itoa(port)), HTTPAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
+	}
+	cluster.Members = append(cluster.Members, member)
+	return member, nil
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/folder"
+)
+
+func openFolder() (*folder.Cluster, error) {
+	dir, err := folder.Default()
+	if err != nil {
+		return nil, err
+	}
+	return folder.Open(dir)
+}
+
+func newNodeAdd() *cobra.Command {
+	return &cobra.Command{
+		Use:   "add ROLE [HOST[:PORT]]",
+		Short: "Add a sequencer, store, gateway or worker while the cluster serves",
+		Long: `Add a node. A local cluster starts it at once. For a cluster from init, name its host, copy the
+new file there and run "branchyard serve". A new store takes over its part of the shards by itself.`,
+		Example: "  branchyard node add worker\n  branchyard node add store s4",
+		Args:    cobra.RangeArgs(1, 2),
+		RunE: connected(func(c call) error {
+			cluster, err := openFolder()
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(folder.Roles, c.args[0]) {
+				return usageError("%q is not a role: use one of %v", c.args[0], folder.Roles)
+			}
+			if cluster.Local == (len(c.args) == 2) {
+				return usageError("a host is needed for a cluster from init, and only for that")
+			}
+			add := addRemote
+			if cluster.Local {
+				add = addLocal
+			}
+			member, err := add(c, cluster)
+			if err != nil {
+				return err
+			}
+			return report(c.Command, member, func(out io.Writer) { row(out, member.Name, member.Address, cluster.SettingsPath(member.Name)) })
+		}),
+	}
+}
+
+func addRemote(c call, cluster *folder.Cluster) (folder.Member, error) {
+	member, err := addMember(cluster, c.args[0], c.args[1])
+	if err != nil {
+		return member, err
+	}
+	return member, enroll(c.ctx, cluster, member)
+}
+
+func addLocal(c call, _ *folder.Cluster) (folder.Member, error) {
+	cluster, err := openLocal()
+	if err != nil {
+		return folder.Member{}, err
+	}
+	member, err := cluster.Add(c.args[0])
+	if err != nil {
+		return member, err
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, startTimeout)
+	defer cancel()
+	if err := enroll(ctx, cluster.Cluster, member); err != nil {
+		return member, err
+	}
+	return member, cluster.Start(ctx, member.Name)
+}
+
+// enroll writes a new member's file. Every role but the sequencer joins just by starting.
+func enroll(_ context.Context, cluster *folder.Cluster, _ folder.Member) error {
+	return cluster.Save()
+}
+
+func newNodeDrain() *cobra.Command {
+	return &cobra.Command{
+		Use:     "drain NAME",
+		Short:   "Move a store's shards elsewhere, or give a worker no more runs",
+		Long:    "Start moving a node's work elsewhere, and return. `node remove` drains too, and waits for it.",
+		Example: "  branchyard node drain store-2",
+		Args:    cobra.ExactArgs(1),
+		RunE:    connected(func(c call) error { return c.cluster.Configure(c.ctx, &api.ConfigureRequest{DrainNode: c.args[0]}) }),
+	}
+}
+
+func newNodeRemove() *cobra.Command {
+	return &cobra.Command{
+		Use:     "remove NAME",
+		Short:   "Drain a node and take it out of the cluster for good",
+		Long:    "Drain a node, wait until nothing depends on it, and take it out of the cluster. A local node is stopped; its data folder stays.",
+		Example: "  branchyard node remove store-2",
+		Args:    cobra.ExactArgs(1),
+		RunE:    connected(removeNode),
+	}
+}
+
+func removeNode(c call) error {
+	cluster, err := openFolder()
+	if err != nil {
+		return err
+	}
+	member, err := cluster.Member(c.args[0])
+	if err != nil {
+		return err
+	}
+	if len(cluster.WithRole(member.Role)) == 1 {
+		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
+	}
+	if err := drain(c, member); err != nil {
+		return err
+	}
+	if running, err := openLocal(); err == nil {
+		if err := running.Stop(member.Name); err != nil {
+			return err
+		}
+	}
+	if err := c.cluster.Configure(c.ctx, &api.ConfigureRequest{RemoveNode: member.Name}); err != nil {
+		return err
+	}
+	cluster.Members = slices.DeleteFunc(cluster.Members, func(m folder.Member) bool { return m == member })
+	cluster.Retired = append(cluster.Retired, member.Name)
+	return cluster.Save()
+}
+
+// drain returns when the member holds no shard and no run.
+func drain(c call, member folder.Member) error {
+	if err := c.cluster.Configure(c.ctx, &api.ConfigureRequest{DrainNode: member.Name}); err != nil {
+		return err
+	}
+	meter := newProgress()
+	defer meter.end()
+	for {
+		shards, runs, err := burden(c, member)
+		if err != nil || shards+runs == 0 {
+			return err
+		}
+		meter.show("draining %s: %s and %s left", member.Name, count(shards, "shard"), count(runs, "run"))
+		select {
+		case <-time.After(500 * time.Millisecond):
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+}
+
+func burden(c call, member folder.Member) (shards, runs int, err error) {
+	status, err := c.cluster.Status(c.ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, shard := range status.Shards {
+		if slices.ContainsFunc(shard.Replicas, func(r *api.ReplicaStatus) bool { return r.Node == member.Name }) {
+			shards++
+		}
+	}
+	// A draining node gets no new runs, so its own are among the oldest.
+	live, err := c.cluster.Runs(c.ctx, &api.ListRunsRequest{LiveOnly: true, Limit: 100_000})
+	for _, run := range live.GetLive() {
+		if run.Worker == member.Name {
+			runs++
+		}
+	}
+	return shards, runs, err
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+const runExitCodes = `
+Exit codes: 0 committed (or a dry run whose agent exited 0), 1 aborted, 2 wrong usage, 3 killed,
+4 refused, 5 outcome not known yet (ask again by id).`
+
+// submission holds the flags of every command that starts a run.
+type submission struct {
+	spec    *api.RunSpec
+	timeout time.Duration
+	detach  bool
+}
+
+func newSubmission(command *cobra.Command) *submission {
+	s := &submission{spec: &api.RunSpec{}}
+	flags := command.Flags()
+	flags.StringVar(&s.spec.Tenant, "tenant", "", "the tenant to run as (default: the token's)")
+	flags.StringVar(&s.spec.Id, "id", "", "the run's id; running an id again returns its receipt and starts nothing")
+	flags.StringVarP(&s.spec.Message, "message", "m", "", "the commit message")
+	flags.DurationVar(&s.timeout, "timeout", 0, "the time limit of one attempt (default 10m)")
+	flags.Uint32Var(&s.spec.MaxAttempts, "max-attempts", limits.Attempts, "give up after this many attempts")
+	flags.BoolVar(&s.detach, "detach", false, "print the run's id once it is accepted, and return")
+	flags.StringArrayVarP(&s.spec.Env, "env", "e", nil, "set NAME=VALUE, or pass on NAME (repeatable)")
+	return s
+}
+
+func newRun() *cobra.Command {
+	var repair string
+	var stdin bool
+	command := &cobra.Command{
+		Use:   "run [flags] -- COMMAND [ARG...]",
+		Short: "Run an agent on a private branch, and commit what it did",
+		Long: `Run a command in a sandbox, in /workspace, on a private branch. If it exits 0 and all that it read is
+still current, its effects commit together. After a conflict it runs again on a fresh branch.
+Interrupting this command kills the run.
+` + runExitCodes,
+		Example: `  branchyard run -- sh -c 'n=$(cat n); echo $((n+1)) > n'
+  branchyard run --dry-run --id explore-1 -- ./agent.sh
+  branchyard run --repair 'go mod tidy' -- go get golang.org/x/text`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	s := newSubmission(command)
+	flags := command.Flags()
+	flags.SetInterspersed(false)
+	flags.StringArrayVar(&s.spec.Reserve, "reserve", nil, "reserve the paths that match this pattern before starting (repeatable)")
+	flags.StringVar(&repair, "repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
+	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
+	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
+	flags.BoolVarP(&stdin, "stdin", "i", false, "read standard input to its end, and give it to every attempt")
+	command.RunE = connected(func(c call) (err error) {
+		s.spec.Command, s.spec.RepairCommand = c.args, shell(repair)
+		if stdin {
+			if s.spec.Stdin, err = io.ReadAll(io.LimitReader(c.InOrStdin(), limits.SpecSize+1)); err != nil {
+				return err
+			}
+		}
+		return s.submit(c)
+	})
+	return command
+}
+
+func newApply() *cobra.Command {
+	var check string
+	apply := &api.Apply{}
+	command := &cobra.Command{
+		Use:   "apply ID",
+		Short: "Land the changes that an ended run kept",
+		Long: `Land the changes of a dry run, or of a run that lost to conflicts, as a new run. Each changed file must
+still be as that run found it, or merge under its rule. What else it read is checked only through --depends.
+` + runExitCodes,
+		Example: "  branchyard apply explore-1 --depends 'api/**' --check 'go test ./...'",
+		Args:    cobra.ExactArgs(1),
+	}
+	s := newSubmission(command)
+	command.Flags().StringArrayVar(&apply.Depends, "depends", nil, "paths that must be unchanged since that run's fork (repeatable)")
+	command.Flags().StringVar(&check, "check", "", "a shell command that must pass on the result")
+	command.RunE = connected(func(c call) error {
+		apply.Run, apply.Check, s.spec.Apply = c.args[0], shell(check), apply
+		return s.submit(c)
+	})
+	return command
+}
+
+func newRevert() *cobra.Command {
+	revert := &api.Revert{}
+	command := &cobra.Command{
+		Use:     "revert (ID | --all-of TENANT --since VERSION)",
+		Short:   "Undo a commit, or a tenant's commits since a version",
+		Long:    "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" + runExitCodes,
+		Example: "  branchyard revert fix-parser\n  branchyard revert --all-of red --since 1200",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	s := newSubmission(command)
+	command.Flags().StringVar(&revert.Tenant, "all-of", "", "undo every commit of this tenant after --since")
+	command.Flags().Uint64Var(&revert.Since, "since", 0, "the last version to keep")
+	command.MarkFlagsRequiredTogether("all-of", "since")
+	command.RunE = connected(func(c call) error {
+		if revert.Run, s.spec.Revert = c.arg(0), revert; (revert.Run == "") == (revert.Tenant == "") {
+			return usageError("name one run, or give --all-of and --since")
+		}
+		return s.submit(c)
+	})
+	return command
+}
+
+func shell(script string) []string {
+	if script == "" {
+		return nil
+	}
+	return []string{"sh", "-c", script}
+}
+
+func (s *submission) complete() error {
+	if s.timeout < 0 || s.timeout > limits.MaxTimeout {
+		return usageError("--timeout must be between 0 and %v", limits.MaxTimeout)
+	}
+	if s.spec.MaxAttempts < 1 || s.spec.MaxAttempts > limits.Attempts {
+		return usageError("--max-attempts must be from 1 to %d, since no run needs more", limits.Attempts)
+	}
+	s.spec.TimeoutMs = uint32(math.Ceil(s.timeout.Seconds() * 1000))
+	if s.spec.Id == "" {
+		s.spec.Id = client.NewID()
+	}
+	return fillFromEnvironment("--env", s.spec.Env)
+}
+
+func (s *submission) submit(c call) error {
+	if err := s.complete(); err != nil {
+		return err
+	}
+	var result *api.RunResult
+	var err error
+	if s.detach {
+		result, err = c.cluster.Start(c.ctx, s.spec)
+	} else {
+		result, err = c.cluster.RunAttached(c.ctx, s.spec, outputPrinter(c.Command, wantsJSON(c.Command)))
+	}
+	switch {
+	case err != nil && c.ctx.Err() != nil && !s.detach:
+		return killInterrupted(c, s.spec.Id)
+	case errors.Is(err, client.ErrInvalid):
+		return exitError{exitUsage, err}
+	case err != nil:
+		return reportUnfinished(c, s.spec.Id, err)
+	case s.detach:
+		return report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { row(out, s.spec.Id) })
+	}
+	return conclude(c, result.Receipt)
+}
+
+func killInterrupted(c call, id string) error {
+	receipt, err := c.cluster.Kill(context.WithoutCancel(c.ctx), id)
+	if err != nil {
+		return &client.UnknownOutcomeError{ID: id, Cause: err}
+	}
+	return conclude(c, receipt)
+}
+
+// reportUnfinished gives scripts the facts of a refusal or an unknown outcome, and returns err.
+func reportUnfinished(c call, id string, err error) error {
+	if !wantsJSON(c.Command) {
+		return err
+	}
+	if refusal, refused := errors.AsType[*client.RefusedError](err); refused && exitCode(err) == exitRefused {
+		return errors.Join(err, printJSON(c.Command, map[string]any{
+			"id": id, "outcome": "refused", "quota": refusal.Quota, "retry_after_ms": refusal.RetryAfter.Milliseconds(), "detail": refusal.Detail,
+		}))
+	}
+	if exitCode(err) == exitUnknown {
+		return errors.Join(err, printJSON(c.Command, map[string]any{"id": id, "outcome": "unknown", "detail": err.Error()}))
+	}
+	return err
+}
+
+// outputPrinter passes on a run's output, and marks where each later attempt begins.
+func outputPrinter(command *cobra.Command, allToStderr bool) func(*api.OutputFrame) {
+	attempt := uint32(1)
+	return func(frame *api.OutputFrame) {
+		if frame.Attempt > attempt {
+			attempt = frame.Attempt
+			fmt.Fprintf(command.ErrOrStderr(), "branchyard: attempt %d\n", attempt)
+		}
+		out := command.OutOrStdout()
+		if frame.Stderr || allToStderr {
+			out = command.ErrOrStderr()
+		}
+		_, _ = out.Write(frame.Data) // the run goes on if nobody listens, and its output is kept
+	}
+}

@@ -1,0 +1,135 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+func newRuns() *cobra.Command {
+	request := &api.ListRunsRequest{}
+	command := &cobra.Command{
+		Use:     "runs",
+		Short:   "List live and recently ended runs",
+		Example: "  branchyard runs --tenant red --live",
+		Args:    cobra.NoArgs,
+		RunE: connected(func(c call) error {
+			runs, err := c.cluster.Runs(c.ctx, request)
+			if err != nil {
+				return err
+			}
+			return report(c.Command, runs, func(out io.Writer) {
+				row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
+				for _, run := range runs.Live {
+					row(out, run.Id, run.Tenant, run.State, run.Attempt, age(run.AcceptedUnixNs), run.Summary)
+				}
+				for _, receipt := range runs.Ended {
+					row(out, receipt.Id, receipt.Tenant, outcome(receipt), receipt.Attempts, age(receipt.AcceptedUnixNs), receipt.Summary)
+				}
+			})
+		}),
+	}
+	command.Flags().StringVar(&request.Tenant, "tenant", "", "only this tenant's")
+	command.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "how many live runs, and how many ended ones")
+	command.Flags().BoolVar(&request.LiveOnly, "live", false, "only runs that have no receipt yet")
+	return command
+}
+
+func newLogs() *cobra.Command {
+	var follow bool
+	command := &cobra.Command{
+		Use:     "logs ID",
+		Short:   "Print a run's output",
+		Example: "  branchyard logs fix-parser -f",
+		Args:    cobra.ExactArgs(1),
+		RunE: connected(func(c call) error {
+			visit := outputPrinter(c.Command, false)
+			var printErr error
+			if wantsJSON(c.Command) {
+				visit = func(frame *api.OutputFrame) {
+					printErr = printJSON(c.Command, withContent(map[string]any{"attempt": frame.Attempt, "stderr": frame.Stderr}, "data", frame.Data))
+				}
+			}
+			if _, err := c.cluster.Logs(c.ctx, c.args[0], follow, visit); err != nil {
+				return err
+			}
+			return printErr
+		}),
+	}
+	command.Flags().BoolVarP(&follow, "follow", "f", false, "keep printing until the run ends")
+	return command
+}
+
+func newKill() *cobra.Command {
+	var tenant string
+	command := &cobra.Command{
+		Use:     "kill (ID | --tenant TENANT)",
+		Short:   "End a run, or all of a tenant's, and discard their branches",
+		Long:    "End a run and print its receipt. A run that has already ended keeps the receipt that it has.",
+		Example: "  branchyard kill fix-parser\n  branchyard kill --tenant red",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: connected(func(c call) error {
+			if (len(c.args) == 0) == (tenant == "") {
+				return usageError("name one run, or give --tenant")
+			}
+			if tenant != "" {
+				if err := c.cluster.KillTenant(c.ctx, tenant); err != nil {
+					return err
+				}
+				return report(c.Command, map[string]any{"tenant": tenant}, func(out io.Writer) { fmt.Fprintf(out, "killed every run of %s\n", tenant) })
+			}
+			receipt, err := c.cluster.Kill(c.ctx, c.args[0])
+			if err != nil {
+				return err
+			}
+			return reportReceipt(c, receipt)
+		}),
+	}
+	command.Flags().StringVar(&tenant, "tenant", "", "end every live run of this tenant")
+	return command
+}
+
+func newReservations() *cobra.Command {
+	return &cobra.Command{
+		Use:     "reservations",
+		Short:   "Show which runs hold what, and which wait",
+		Example: "  branchyard reservations",
+		Args:    cobra.NoArgs,
+		RunE: connected(func(c call) error {
+			reservations, err := c.cluster.Reservations(c.ctx)
+			if err != nil {
+				return err
+			}
+			return report(c.Command, &api.ReservationList{Reservations: reservations}, func(out io.Writer) {
+				row(out, "RUN", "TENANT", "STATE", "AGE", "HOLDS", "WANTS", "WAITS FOR")
+				for _, r := range reservations {
+					row(out, r.Run, r.Tenant, reservationState(r), age(r.SinceUnixNs),
+						some(r.Holds, r.HeldCount), some(r.Wants, r.WantedCount), strings.Join(r.WaitsFor, ", "))
+				}
+			})
+		}),
+	}
+}
+
+func reservationState(r *api.Reservation) string {
+	switch {
+	case r.Token:
+		return "token"
+	case r.Parked:
+		return "parked"
+	case r.WantedCount > 0:
+		return "waiting"
+	}
+	return "holding"
+}
+
+func some(names []string, keys uint32) string {
+	if keys == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%s (%s)", strings.Join(names[:min(len(names), 3)], ", "), count(keys, "key"))
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/node"
+)
+
+func roleServer(role string) func(context.Context, *node.Node) error {
+	return map[string]func(context.Context, *node.Node) error{
+		// ROLES
+	}[role]
+}
+
+func newServe() *cobra.Command {
+	var config, data string
+	var bootstrap, forceRejoin bool
+	var level slog.Level
+	command := &cobra.Command{
+		Use:   "serve --config FILE --data DIR",
+		Short: "Run one node in the foreground",
+		Long: `Run one node from the file that init made for it. It logs JSON lines to standard error.
+On SIGTERM it hands over or finishes its work, and then exits.`,
+		Example: "  branchyard serve --config /etc/branchyard/store-1.json --data /var/lib/branchyard/store-1",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings, err := folder.ReadSettings(config)
+			if err != nil {
+				return err
+			}
+			settings.Bootstrap, settings.ForceRejoin = bootstrap, forceRejoin
+			serve := roleServer(settings.Role)
+			if serve == nil {
+				return fmt.Errorf("%s names the unknown role %q", config, settings.Role)
+			}
+			if data, err = filepath.Abs(data); err != nil {
+				return err
+			}
+			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+			if err != nil {
+				return err
+			}
+			defer n.Close()
+			slog.SetDefault(n.Log)
+			n.Log.Info("starting", "role", n.Role, "address", settings.Address, "version", version())
+			if err := serve(command.Context(), n); err != nil && command.Context().Err() == nil {
+				return err
+			}
+			n.Log.Info("stopped")
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config, "config", "", "the node's file, from init or node add")
+	flags.StringVar(&data, "data", "", "the folder for the node's data")
+	flags.BoolVar(&bootstrap, "bootstrap", false, "let a sequencer with an empty disk found the cluster; only for its first start")
+	forceRejoinFlag(command, &forceRejoin)
+	flags.TextVar(&level, "log-level", level, "debug, info, warn or error")
+	require(command, "config", "data")
+	return command
+}
+
+func require(command *cobra.Command, flags ...string) {
+	for _, flag := range flags {
+		cobra.CheckErr(command.MarkFlagRequired(flag))
+	}
+}

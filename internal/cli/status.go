@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/local"
+)
+
+// statusTimeout is short, since status is asked most when the cluster does not answer.
+const statusTimeout = 5 * time.Second
+
+// nodeStatus adds what only the machine of a local cluster knows.
+type nodeStatus struct {
+	*api.NodeStatus
+	pid int
+	dir string
+}
+
+func newStatus() *cobra.Command {
+	return &cobra.Command{
+		Use:     "status",
+		Short:   "Show the head, and the state of every node and shard",
+		Long:    "Show the head, and the state of every node and shard. Exits 1 if no gateway answers.",
+		Example: "  branchyard status --json",
+		Args:    cobra.NoArgs,
+		RunE: connected(func(c call) error {
+			ctx, cancel := context.WithTimeout(c.ctx, statusTimeout)
+			defer cancel()
+			cluster, localErr := openLocal()
+			isLocal := localErr == nil && os.Getenv("BRANCHYARD_ADDR") == ""
+			status, err := &api.Status{}, errors.New("no gateway is running: start one with `branchyard up`")
+			if !isLocal || slices.ContainsFunc(cluster.WithRole(folder.Gateway), func(m folder.Member) bool { return cluster.PID(m.Name) != 0 }) {
+				status, err = c.cluster.Status(ctx)
+			}
+			if err != nil && !isLocal {
+				return err
+			}
+			var nodes []nodeStatus
+			for _, node := range status.GetNodes() {
+				nodes = append(nodes, nodeStatus{NodeStatus: node})
+			}
+			if isLocal {
+				nodes = localNodes(c.ctx, cluster, status.GetNodes())
+			}
+			if err != nil {
+				status = &api.Status{Note: "no gateway answers"}
+			}
+			return errors.Join(err, reportStatus(c, status, nodes))
+		}),
+	}
+}
+
+// localNodes asks each process itself, which is fresher than its last heartbeat and works with no leader.
+func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeStatus) []nodeStatus {
+	nodes := make([]nodeStatus, len(cluster.Members))
+	var group sync.WaitGroup
+	for i, member := range cluster.Members {
+		node := &api.NodeStatus{Name: member.Name, Role: member.Role, Address: member.Address, HttpAddress: member.HTTPAddress}
+		if found := slices.IndexFunc(known, func(n *api.NodeStatus) bool { return n.Name == member.Name }); found >= 0 {
+			node = known[found]
+		}
+		nodes[i] = nodeStatus{node, cluster.PID(member.Name), cluster.DataDir(member.Name)}
+		group.Go(func() {
+			switch health, err := cluster.Health(ctx, member.Name); {
+			case nodes[i].pid == 0:
+				node.State, node.Leader, node.Note = "down", false, ""
+			case err != nil:
+				node.State, node.Leader, node.Note = "unknown", false, "its process does not answer"
+			case !health.Ready:
+				node.State, node.Note = "starting", health.Note
+			case node.State != "draining":
+				node.State = "up"
+			}
+		})
+	}
+	group.Wait()
+	return nodes
+}
+
+func reportStatus(c call, status *api.Status, nodes []nodeStatus) error {
+	object, listed := fields(status), make([]map[string]any, len(nodes))
+	for i, node := range nodes {
+		listed[i] = fields(node.NodeStatus)
+		listed[i]["pid"], listed[i]["dir"] = node.pid, node.dir
+	}
+	object["nodes"] = listed
+	return report(c.Command, object, func(out io.Writer) {
+		fmt.Fprintf(out, "head: version %d\n", status.Head)
+		if status.Note != "" {
+			fmt.Fprintln(out, status.Note)
+		}
+		printShards(out, status.Shards)
+		if len(nodes) > 0 {
+			fmt.Fprintln(out)
+			row(out, "NODE", "STATE", "ADDRESS", "HTTP", "NOTE")
+		}
+		for _, node := range nodes {
+			state := node.State
+			if node.Leader {
+				state += ", leader"
+			}
+			if node.DiskLow {
+				state += ", disk low"
+			}
+			row(out, node.Name, state, node.Address, node.HttpAddress, node.Note)
+		}
+	})
+}
+
+func printShards(out io.Writer, shards []*api.ShardStatus) {
+	var replicas, moving int
+	var lag uint64
+	for _, shard := range shards {
+		for _, replica := range shard.Replicas {
+			if replica.State == "joining" {
+				moving++
+			} else {
+				replicas, lag = replicas+1, max(lag, replica.Lag)
+			}
+		}
+	}
+	if len(shards) > 0 {
+		fmt.Fprintf(out, "%s with %s, %d being copied; the slowest was %s behind\n", count(len(shards), "shard"), count(replicas, "replica"), moving, count(lag, "version"))
+	}
+}

@@ -1,0 +1,180 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+func newTenant() *cobra.Command {
+	return family("tenant", "Manage tenants, their shares and their tokens",
+		newTenantSet(),
+		&cobra.Command{
+			Use: "list", Short: "List tenants", Example: "  branchyard tenant list --json", Args: cobra.NoArgs, RunE: connected(listTenants),
+		},
+		&cobra.Command{
+			Use:     "token NAME",
+			Short:   "Print a new token for a tenant; the cluster keeps only its hash",
+			Example: "  BRANCHYARD_TOKEN=$(branchyard tenant token red) branchyard run -- true",
+			Args:    cobra.ExactArgs(1),
+			RunE: connected(func(c call) error {
+				token, err := c.cluster.CreateToken(c.ctx, c.args[0])
+				if err != nil {
+					return err
+				}
+				return report(c.Command, map[string]any{"tenant": c.args[0], "token": token}, func(out io.Writer) { row(out, token) })
+			}),
+		},
+		&cobra.Command{
+			Use:     "revoke NAME [TOKEN]",
+			Short:   "Revoke one of a tenant's tokens, or all of them",
+			Example: "  branchyard tenant revoke red",
+			Args:    cobra.RangeArgs(1, 2),
+			RunE:    connected(func(c call) error { return c.cluster.RevokeTokens(c.ctx, c.args[0], c.arg(1)) }),
+		},
+		newTenantPause("pause", "Refuse a tenant's new runs, and let none of its live ones commit", true),
+		newTenantPause("resume", "Let a paused tenant run again", false),
+	)
+}
+
+// tenantFields maps the flags whose names are not simply those of their fields.
+var tenantFields = map[string]string{
+	"read-prefix": "read_prefixes", "write-prefix": "write_prefixes", "allow-host": "allow_hosts", "secret": "secrets",
+	"memory": "memory_bytes", "scratch": "scratch_bytes", "max-timeout": "max_timeout_ms",
+}
+
+func newTenantSet() *cobra.Command {
+	tenant := &api.Tenant{}
+	var check string
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "set NAME",
+		Short: "Create a tenant, or change one while it runs",
+		Long: `Create or change a tenant. Only the settings that are given change. A quota of 0 means its default.
+A repeatable flag replaces the whole list, and an empty value clears it.`,
+		Example: "  branchyard tenant set red --weight 2 --max-live-runs 500\n  branchyard tenant set red --allow-host api.example.com --secret API_KEY",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.Uint32Var(&tenant.Weight, "weight", 1, "its share of a saturated cluster, relative to other tenants")
+	flags.Uint32Var(&tenant.MaxLiveRuns, "max-live-runs", 0, fmt.Sprintf("runs with no receipt yet (default %d)", limits.DefaultLiveRuns))
+	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits may add to the history (default: no limit)")
+	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one attempt may read (default %d)", limits.DefaultReads))
+	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
+	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", "memory of one run")
+	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", "temporary files of one run")
+	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, "processes and threads of one run")
+	flags.StringArrayVar(&tenant.ReadPrefixes, "read-prefix", nil, "let it read only under this path (repeatable)")
+	flags.StringArrayVar(&tenant.WritePrefixes, "write-prefix", nil, "let it write only under this path (repeatable)")
+	flags.BoolVar(&tenant.AllowApply, "allow-apply", false, "let it land kept changes whose reads were not validated")
+	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
+	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
+	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
+	flags.StringVar(&tenant.Rootfs, "rootfs", "", "a folder on every worker to use as the sandbox's root")
+	command.Flags().AddFlagSet(flags)
+	command.RunE = connected(func(c call) (err error) {
+		if tenant.Weight == 0 {
+			return usageError("--weight must be at least 1; `tenant pause` stops a tenant")
+		}
+		if timeout < 0 || timeout > limits.MaxTimeout {
+			return usageError("--max-timeout must be between 0 and %v", limits.MaxTimeout)
+		}
+		tenant.Name, tenant.RequiredCheck, tenant.MaxTimeoutMs = c.args[0], shell(check), uint32(timeout.Milliseconds())
+		for _, list := range []*[]string{&tenant.ReadPrefixes, &tenant.WritePrefixes, &tenant.AllowHosts, &tenant.Secrets} {
+			*list = slices.DeleteFunc(*list, func(item string) bool { return item == "" })
+		}
+		if err := fillFromEnvironment("--secret", tenant.Secrets); err != nil {
+			return err
+		}
+		given := []string{"name"}
+		flags.VisitAll(func(flag *pflag.Flag) {
+			if flag.Changed {
+				given = append(given, cmp.Or(tenantFields[flag.Name], strings.ReplaceAll(flag.Name, "-", "_")))
+			}
+		})
+		return setTenant(c, tenant, given...)
+	})
+	return command
+}
+
+// fillFromEnvironment turns each bare NAME into NAME=VALUE, which keeps the value off the command line.
+func fillFromEnvironment(flag string, variables []string) error {
+	for i, variable := range variables {
+		if !strings.Contains(variable, "=") {
+			value, set := os.LookupEnv(variable)
+			if !set {
+				return usageError("%s %s: no such variable is set here", flag, variable)
+			}
+			variables[i] += "=" + value
+		}
+	}
+	return nil
+}
+
+func newTenantPause(name, short string, paused bool) *cobra.Command {
+	return &cobra.Command{
+		Use: name + " NAME", Short: short, Example: "  branchyard tenant " + name + " red", Args: cobra.ExactArgs(1),
+		RunE: connected(func(c call) error {
+			tenants, err := c.cluster.Tenants(c.ctx)
+			if err != nil {
+				return err
+			}
+			if !slices.ContainsFunc(tenants, func(t *api.Tenant) bool { return t.Name == c.args[0] }) {
+				return fmt.Errorf("no tenant is named %q", c.args[0])
+			}
+			return setTenant(c, &api.Tenant{Name: c.args[0], Paused: paused}, "paused")
+		}),
+	}
+}
+
+func setTenant(c call, tenant *api.Tenant, fields ...string) error {
+	tenant, err := c.cluster.SetTenant(c.ctx, tenant, fields...)
+	if err != nil {
+		return err
+	}
+	return report(c.Command, tenant, func(out io.Writer) { printTenants(out, tenant) })
+}
+
+func listTenants(c call) error {
+	tenants, err := c.cluster.Tenants(c.ctx)
+	if err != nil {
+		return err
+	}
+	return report(c.Command, &api.TenantList{Tenants: tenants}, func(out io.Writer) { printTenants(out, tenants...) })
+}
+
+func printTenants(out io.Writer, tenants ...*api.Tenant) {
+	row(out, "TENANT", "WEIGHT", "STATE", "MAX LIVE RUNS", "MAX READS", "MAX BYTES")
+	for _, t := range tenants {
+		state, bytes := "active", "no limit"
+		if t.Paused {
+			state = "paused"
+		}
+		if t.MaxBytes > 0 {
+			bytes = humanize.IBytes(t.MaxBytes)
+		}
+		row(out, t.Name, t.Weight, state, cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns), cmp.Or(t.MaxReads, limits.DefaultReads), bytes)
+	}
+}
+
+// byteSize is a flag such as 512MiB.
+type byteSize uint64
+
+func (s *byteSize) Type() string   { return "size" }
+func (s *byteSize) String() string { return fmt.Sprint(uint64(*s)) }
+func (s *byteSize) Set(text string) error {
+	bytes, err := humanize.ParseBytes(text)
+	*s = byteSize(bytes)
+	return err
+}

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/local"
+)
+
+// startTimeout bounds the wait for nodes to serve. They keep trying after it.
+const startTimeout = 5 * time.Minute
+
+func newUp() *cobra.Command {
+	sizes := map[string]*int{}
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Start a local cluster, or restart it with its data",
+		Long: `Start a local cluster of separate processes on free loopback ports, and return when it serves.
+
+On a cluster that exists, up starts the nodes that are not running. Options that are not given keep their
+values, a changed option restarts the nodes, and a larger number of stores, gateways or workers adds some.`,
+		Example: "  branchyard up\n  branchyard up --workers 4 --allow-inline",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			cluster, err := openLocal()
+			switch {
+			case errors.Is(err, folder.ErrNoCluster):
+				cluster, err = createLocal(command.Flags(), sizes)
+			case err == nil:
+				err = resizeLocal(cluster, command.Flags(), sizes)
+			}
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), startTimeout)
+			defer cancel()
+			if err := cluster.Up(ctx); err != nil {
+				return err
+			}
+			return report(command, map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways()}, func(out io.Writer) {
+				fmt.Fprintf(out, "%s serve at %s, with their data in %s\n",
+					count(len(cluster.Members), "node"), strings.Join(cluster.Gateways(), ","), inert(cluster.Dir))
+			})
+		},
+	}
+	for role, size := range local.DefaultSize() {
+		sizes[role] = command.Flags().Int(role+"s", size, "how many "+role+"s")
+	}
+	optionFlags(command.Flags(), new(folder.Options))
+	return command
+}
+
+// optionFlags binds the options that up and init share, and sets them to their defaults.
+func optionFlags(flags *pflag.FlagSet, options *folder.Options) {
+	flags.IntVar(&options.Shards, "shards", local.DefaultShards, "how many shards; fixed for the cluster's life")
+	flags.BoolVar(&options.AllowInline, "allow-inline", false, "let benchmark scripts run inside workers, with no sandbox")
+	flags.BoolVar(&options.NoCgroups, "no-cgroups", false, "create no cgroups, and so do not share CPU by weight")
+	flags.BoolVar(&options.FIFO, "fifo", false, "serve queues in order of arrival, to measure what fair queuing adds")
+	flags.IntVar(&options.InlineBytes, "inline-bytes", 0, "send bodies up to this size through the log instead of staging them")
+	flags.IntVar(&options.Slots, "slots", 0, "sandboxes on each worker (default: by its memory)")
+}
+
+// givenOptions returns options with those that the user gave changed. Nil stands for the defaults.
+func givenOptions(given *pflag.FlagSet, current *folder.Options) folder.Options {
+	var options folder.Options
+	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
+	optionFlags(bound, &options)
+	if current != nil {
+		options = *current
+	}
+	given.Visit(func(flag *pflag.Flag) {
+		_ = bound.Set(flag.Name, flag.Value.String()) // fails only for flags that are not options
+	})
+	return options
+}
+
+func openLocal() (*local.Cluster, error) {
+	dir, err := folder.Default()
+	if err != nil {
+		return nil, err
+	}
+	return local.Open(dir)
+}
+
+func createLocal(flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, error) {
+	dir, err := folder.Default()
+	if err != nil {
+		return nil, err
+	}
+	size := local.Size{}
+	for role, wanted := range sizes {
+		if size[role] = *wanted; *wanted < 1 {
+			return nil, usageError("--%ss must be at least 1", role)
+		}
+	}
+	return local.Create(dir, size, givenOptions(flags, nil))
+}
+
+func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]*int) error {
+	options := givenOptions(flags, &cluster.Options)
+	if options.Shards != cluster.Shards {
+		return usageError("the cluster in %s has %d shards, and that cannot change: back it up and restore it into a new one", cluster.Dir, cluster.Shards)
+	}
+	size := local.Size{}
+	for role, wanted := range sizes {
+		have := len(cluster.WithRole(role))
+		if !flags.Changed(role+"s") || *wanted == have {
+			continue
+		}
+		if *wanted < have || role == folder.Sequencer {
+			return usageError("the cluster in %s has %s: change that with `node add` or `node remove`", cluster.Dir, count(have, role))
+		}
+		size[role] = *wanted
+	}
+	if options != cluster.Options {
+		if err := cluster.Down(); err != nil {
+			return err
+		}
+		cluster.Options = options
+	}
+	return cluster.Grow(size)
+}
+
+func newDown() *cobra.Command {
+	return &cobra.Command{
+		Use:     "down",
+		Short:   "Stop the local cluster, and keep its data",
+		Long:    "Stop the local cluster, and keep its data. Runs that do not end within a few seconds are killed.",
+		Example: "  branchyard down",
+		Args:    cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			cluster, err := openLocal()
+			if err != nil {
+				return err
+			}
+			return cluster.Down()
+		},
+	}
+}
