@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/api"
 )
 
 const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
