@@ -23,6 +23,8 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/codec"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pki"
 )
 
 // Options says where a cluster is and how to treat its failures.
@@ -30,7 +32,7 @@ type Options struct {
 	// Addresses are gateways, as host:port or as URLs. Without a scheme, all but loopback use TLS.
 	Addresses []string
 	Token     string
-	// TLS verifies the gateways. Nil means the system's roots.
+	// TLS verifies the gateways. Nil means trusting only the cluster that the token names.
 	TLS *tls.Config
 	// Patience is how long to keep trying while the cluster refuses or does not answer. Zero means 30 seconds.
 	Patience time.Duration
@@ -53,6 +55,12 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("no gateway address was given")
 	}
 	options.Patience = cmp.Or(options.Patience, 30*time.Second)
+	if options.TLS == nil {
+		var err error
+		if options.TLS, err = pinnedTLS(options.Token); err != nil {
+			return nil, err
+		}
+	}
 	var protocols http.Protocols
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
@@ -84,12 +92,27 @@ func (c *Client) Ping(ctx context.Context) (*api.Caller, error) {
 // NewID returns a run id that nobody else will choose.
 func NewID() string { return strings.ToLower(rand.Text()[:20]) }
 
+// pinnedTLS marks its verdicts, so that a request to the wrong cluster is known not to have been sent.
+func pinnedTLS(token string) (*tls.Config, error) {
+	config, err := pki.ClientTLS(token)
+	if err != nil {
+		return nil, &answerError{ErrDenied, err.Error()}
+	}
+	verify := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := verify(state); err != nil {
+			return &tls.CertificateVerificationError{Err: err}
+		}
+		return nil
+	}
+	return config, nil
+}
+
 func baseURL(address string) string {
 	if strings.Contains(address, "://") {
 		return address
 	}
-	host, _, _ := net.SplitHostPort(address)
-	if host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if folder.Plaintext(address) {
 		return "http://" + address
 	}
 	return "https://" + address

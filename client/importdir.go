@@ -55,12 +55,12 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 		return nil, err
 	}
 	defer root.Close()
-	folder := &folder{root: root, options: options, present: map[string]fingerprint{}}
+	local := &tree{root: root, options: options, present: map[string]fingerprint{}}
 	var group errgroup.Group
-	group.Go(folder.scan)
+	group.Go(local.scan)
 	base, err := c.Head(ctx)
 	if err == nil {
-		_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(options.Prefix), At: &base, EntriesOnly: true}, folder.remember)
+		_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(options.Prefix), At: &base, EntriesOnly: true}, local.remember)
 	}
 	if errors.Is(err, ErrNotFound) {
 		err = nil
@@ -68,17 +68,17 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 	if err := cmp.Or(group.Wait(), err); err != nil {
 		return nil, err
 	}
-	result, err := c.Import(ctx, &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, folder.changes)
+	result, err := c.Import(ctx, &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes)
 	if err != nil {
 		return nil, err
 	}
-	result.Unchanged += folder.unchanged.Load()
-	slices.SortFunc(folder.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
-	return &ImportReport{result, folder.skipped}, nil
+	result.Unchanged += local.unchanged.Load()
+	slices.SortFunc(local.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
+	return &ImportReport{result, local.skipped}, nil
 }
 
-// A folder is a local tree, and what the workspace holds in its place.
-type folder struct {
+// A tree is a local folder, and what the workspace holds in its place.
+type tree struct {
 	root      *os.Root
 	options   ImportOptions
 	present   map[string]fingerprint
@@ -101,7 +101,7 @@ type fileGroup struct {
 	entries []fs.DirEntry
 }
 
-func (f *folder) remember(file *api.File) error {
+func (f *tree) remember(file *api.File) error {
 	name, err := api.UnquotePath(file.Entry.GetPath())
 	known := fingerprint{mode: file.Entry.GetMode()}
 	copy(known.hash[:], file.Entry.GetSha256())
@@ -109,7 +109,7 @@ func (f *folder) remember(file *api.File) error {
 	return err
 }
 
-func (f *folder) scan() error {
+func (f *tree) scan() error {
 	var group errgroup.Group
 	group.SetLimit(diskParallelism)
 	var visit func(dir string) error
@@ -137,7 +137,7 @@ func (f *folder) scan() error {
 }
 
 // sort notes a directory's files and what is skipped, and returns its subdirectories.
-func (f *folder) sort(dir string, entries []fs.DirEntry) (children []string) {
+func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if len(entries) == 0 && dir != "." {
@@ -164,7 +164,7 @@ func (f *folder) sort(dir string, entries []fs.DirEntry) (children []string) {
 }
 
 // changes yields the deletions, and then the files that differ from the workspace's.
-func (f *folder) changes(yield func(File, error) bool) {
+func (f *tree) changes(yield func(File, error) bool) {
 	for _, name := range f.missing() {
 		if !yield(File{Path: name, Delete: true}, nil) {
 			return
@@ -215,7 +215,7 @@ func (f *folder) changes(yield func(File, error) bool) {
 	}
 }
 
-func (f *folder) missing() (names []string) {
+func (f *tree) missing() (names []string) {
 	if !f.options.Delete {
 		return nil
 	}
@@ -234,7 +234,7 @@ func (f *folder) missing() (names []string) {
 	return names
 }
 
-func (f *folder) load(group fileGroup) (files []File, err error) {
+func (f *tree) load(group fileGroup) (files []File, err error) {
 	dir, err := f.root.OpenRoot(group.dir)
 	if err != nil {
 		return nil, err
@@ -288,7 +288,7 @@ func readSmall(dir *os.Root, name string, file *File) error {
 	return nil
 }
 
-func (f *folder) isPresent(file File) (bool, error) {
+func (f *tree) isPresent(file File) (bool, error) {
 	known, ok := f.present[file.Path]
 	if !ok || known.mode != file.Mode {
 		return false, nil
