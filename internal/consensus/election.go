@@ -1,0 +1,127 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft's own election timer draws from a global source, so only a leader's Raft is ticked, and
+// followers keep time here. A follower that has not heard from its leader for leaseTicks is willing to
+// vote. A little later it asks for votes. An election therefore needs a majority to have missed six
+// heartbeats, and a busy node that merely falls behind cannot start one by itself.
+const (
+	heartbeatTicks   = 5
+	leaseTicks       = 30
+	campaignTicks    = 35
+	jitterTicks      = 20
+	retryTicks       = 10
+	quorumCheckTicks = 100
+	// stuckDiskTicks is how long one write may take before a leader hands over.
+	stuckDiskTicks = 200
+	// maxBackoff bounds how often the wait between elections doubles, to let slow disks store their votes.
+	maxBackoff = 5
+)
+
+type election struct {
+	heardAt    int // the last word from a leader, in ticks
+	campaignAt int
+	leaderTerm uint64 // the last term known to have had a leader
+	resigning  bool
+}
+
+func (n *Node) tickElection() {
+	if n.leader != raft.None && n.ticks-n.election.heardAt >= leaseTicks {
+		_ = n.raft.ForgetLeader() // never fails
+	}
+	if n.ticks >= n.election.campaignAt && n.mayCampaign() {
+		_ = n.raft.Campaign() // never fails
+		n.postponeCampaign(retryTicks)
+	}
+}
+
+func (n *Node) mayCampaign() bool {
+	self := memberByID(n.Membership(), n.id)
+	return self != nil && !self.Learner && !n.election.resigning && n.caughtUp()
+}
+
+// postponeCampaign waits a random time, and longer after each term that elected nobody.
+func (n *Node) postponeCampaign(ticks int) {
+	failures := max(n.term(), n.election.leaderTerm+1) - n.election.leaderTerm - 1
+	n.election.campaignAt = n.ticks + (ticks+n.random.IntN(jitterTicks))<<min(failures, maxBackoff)
+}
+
+// noteContact restarts the timer on word from the leader, or on giving a vote.
+func (n *Node) noteContact(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		if message.GetTerm() == n.term() {
+			n.election.heardAt, n.election.leaderTerm = n.ticks, message.GetTerm()
+			n.postponeCampaign(campaignTicks)
+		}
+	case raftpb.MsgVote:
+		if n.raft.BasicStatus().GetVote() == message.GetFrom() {
+			n.postponeCampaign(campaignTicks)
+		}
+	}
+}
+
+func (n *Node) noteRole(role raft.StateType, leader uint64) {
+	if leader != n.leader {
+		n.Logger.Info("the leader changed", "leader", memberByID(n.Membership(), leader).GetName(), "term", n.term())
+	}
+	switch {
+	case role == raft.StateLeader:
+		n.election.leaderTerm = n.term()
+	case n.role == raft.StateLeader:
+		n.postponeCampaign(campaignTicks)
+	case role == raft.StateCandidate:
+		n.postponeCampaign(retryTicks)
+	}
+	n.role, n.leader = role, leader
+}
+
+func (n *Node) tickLeader() {
+	n.raft.Tick()
+	n.drain()
+	if n.election.resigning || n.disk.busy && n.ticks-n.disk.busySince >= stuckDiskTicks {
+		n.handOver()
+	} else if n.ticks%testimonyTicks == 0 {
+		n.promoteLearners()
+	}
+}
+
+// Resign hands leadership to another voter as soon as one can take it, and stops the node from standing again.
+func (n *Node) Resign() {
+	n.election.resigning = true
+	n.handOver()
+}
+
+// HasSuccessor reports whether some other voter is in touch, and so could lead.
+func (n *Node) HasSuccessor() bool { return n.successor() != raft.None }
+
+func (n *Node) handOver() {
+	if n.role != raft.StateLeader || n.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	if successor := n.successor(); successor != raft.None {
+		n.raft.TransferLeader(successor)
+		n.drain()
+	}
+}
+
+// successor returns the voter in touch that has the most of the log.
+func (n *Node) successor() (best uint64) {
+	var bestMatch uint64
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !progress.IsLearner && n.inTouch(id) && (best == raft.None || progress.Match > bestMatch) {
+			best, bestMatch = id, progress.Match
+		}
+	})
+	return best
+}
+
+func (n *Node) inTouch(id uint64) bool {
+	p := n.peer(id)
+	return p != nil && p.life != 0 && n.ticks-p.heardAt < leaseTicks
+}
