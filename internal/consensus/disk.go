@@ -157,6 +157,10 @@ func (n *Node) sendSnapshot(to *peer, message *raftpb.Message) {
 			return err
 		}
 		message.Snapshot, err = encodeSnapshot(head, state)
+		if group := message.Snapshot.Metadata.ConfState; memberByID(head.Membership, to.id) == nil {
+			// It joined after the snapshot, and Raft refuses one that does not list the receiver.
+			group.Learners = append(group.Learners, to.id)
+		}
 		return err
 	}, func() {
 		n.Host.Transfer(to.address, Envelope{n.stamp(to), []*raftpb.Message{message}}, done)

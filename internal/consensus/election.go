@@ -28,6 +28,7 @@ type election struct {
 	campaignAt int
 	leaderTerm uint64 // the last term known to have had a leader
 	resigning  bool
+	unprepared bool
 }
 
 func (n *Node) tickElection() {
@@ -42,8 +43,11 @@ func (n *Node) tickElection() {
 
 func (n *Node) mayCampaign() bool {
 	self := memberByID(n.Membership(), n.id)
-	return self != nil && !self.Learner && !n.election.resigning && n.caughtUp()
+	return self != nil && !self.Learner && !n.election.resigning && !n.election.unprepared && n.caughtUp()
 }
+
+// SetPrepared says whether the owner could serve soon if the node were elected. If not, the node only votes.
+func (n *Node) SetPrepared(prepared bool) { n.election.unprepared = !prepared }
 
 // postponeCampaign waits a random time, and longer after each term that elected nobody.
 func (n *Node) postponeCampaign(ticks int) {
@@ -91,14 +95,13 @@ func (n *Node) tickLeader() {
 	}
 }
 
-// Resign hands leadership to another voter as soon as one can take it, and stops the node from standing again.
-func (n *Node) Resign() {
+// Resign stops the node from standing for election, and hands over if it leads.
+// It reports whether that is finished: another node leads, or none can.
+func (n *Node) Resign() bool {
 	n.election.resigning = true
 	n.handOver()
+	return n.leader != raft.None && n.leader != n.id || n.successor() == raft.None
 }
-
-// HasSuccessor reports whether some other voter is in touch, and so could lead.
-func (n *Node) HasSuccessor() bool { return n.successor() != raft.None }
 
 func (n *Node) handOver() {
 	if n.role != raft.StateLeader || n.raft.BasicStatus().LeadTransferee != raft.None {

@@ -70,7 +70,8 @@ type Node struct {
 	leader    uint64
 	last      uint64 // the last index, saved or not
 	applied   uint64 // committed, and saved here
-	confirmed uint64 // the last read that a quorum confirmed
+	tickets   uint64 // how many times Confirm was called
+	confirmed uint64 // the last ticket that a quorum confirmed
 
 	memberships []*pb.Membership // from the base's to the current one
 	peers       []*peer
@@ -227,10 +228,12 @@ func (n *Node) Propose(data []byte) {
 	n.drain()
 }
 
-// Confirm asks a quorum whether the node still leads. Tickets must rise from call to call.
-func (n *Node) Confirm(ticket uint64) {
-	n.raft.ReadIndex(order.AppendUint64(nil, ticket))
+// Confirm asks a quorum whether the node still leads. It returns a ticket to compare with Confirmed.
+func (n *Node) Confirm() (ticket uint64) {
+	n.tickets++
+	n.raft.ReadIndex(order.AppendUint64(nil, n.tickets))
 	n.drain()
+	return n.tickets
 }
 
 // Confirmed returns the highest ticket after whose Confirm the node was still the leader.

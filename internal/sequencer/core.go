@@ -1,0 +1,153 @@
+// Package sequencer orders commits: it joins the ledger, which decides, to the replicated log.
+//
+// Core is the logic, with no goroutine, clock or socket of its own. Serve runs one as a process.
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/ledger"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wal"
+)
+
+// Host is a core's way to the world.
+type Host interface {
+	consensus.Host
+	// Reply delivers responses, on any thread.
+	Reply([]ledger.Reply)
+}
+
+// Config describes one life of a sequencer.
+type Config struct {
+	Self *pb.Member
+	// Seeds are where to look for the cluster. With Bootstrap, they are its first voters.
+	Seeds []*pb.Member
+	// Bootstrap lets a sequencer with an empty disk found the cluster.
+	Bootstrap bool
+	// Life is random, not zero, and new at each start.
+	Life   uint64
+	Shards int
+	Ledger ledger.Options
+
+	FS  vfs.FS
+	Dir string
+	WAL wal.Options
+	// SnapshotBytes is how much log makes a new snapshot due.
+	SnapshotBytes int
+
+	Host   Host
+	Logger *slog.Logger
+}
+
+// Core is one sequencer. Call it from one thread, and call Advance after each run of calls and callbacks.
+type Core struct {
+	config Config
+	log    *wal.Log
+	group  *consensus.Node
+
+	replica  replica
+	term     *term // nil unless the core leads, and its ledger has caught up
+	snapshot snapshot
+	replies  []ledger.Reply // to send at the end of Advance
+}
+
+// Open starts a sequencer on whatever its disk holds.
+func Open(config Config) (*Core, error) {
+	log, err := openLog(config)
+	if err != nil {
+		return nil, err
+	}
+	group, err := consensus.New(consensus.Config{Self: config.Self, Seeds: config.Seeds, Life: config.Life, Log: log, Host: config.Host, Logger: config.Logger})
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	group.SetPrepared(false)
+	return &Core{config: config, log: log, group: group}, nil
+}
+
+func openLog(config Config) (*wal.Log, error) {
+	alone := len(config.Seeds) == 1 && config.Seeds[0].Name == config.Self.Name
+	log, err := wal.Open(config.FS, config.Dir, config.WAL)
+	switch {
+	case errors.Is(err, wal.ErrDamaged) && alone:
+		return nil, fmt.Errorf("%w; there is no other sequencer to copy the log from, so restore a backup", err)
+	case errors.Is(err, wal.ErrDamaged):
+		aside, moveErr := wal.SetAside(config.FS, config.Dir)
+		if moveErr != nil {
+			return nil, errors.Join(err, moveErr)
+		}
+		config.Logger.Warn("set a damaged log aside, to copy it again from the other sequencers", "damage", err, "kept_in", aside)
+		return wal.Open(config.FS, config.Dir, config.WAL)
+	case err == nil && config.Bootstrap && log.Base() == nil:
+		if err := consensus.Bootstrap(log, config.Seeds, ledger.NewState(config.Shards).Snapshot()); err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+	}
+	return log, err
+}
+
+// Group returns the core's member of the Raft group, to give it envelopes and an operator's requests.
+func (c *Core) Group() *consensus.Node { return c.group }
+
+// Handle takes a call. Its reply goes through the host, exactly once unless the core is stopped first.
+func (c *Core) Handle(now time.Time, request *pb.Request, reply func(*pb.Response)) {
+	if c.term == nil {
+		c.refuse(reply)
+		return
+	}
+	c.term.leader.Handle(now, request, reply)
+}
+
+func (c *Core) refuse(reply func(*pb.Response)) {
+	c.replies = append(c.replies, ledger.Reply{To: reply, Response: &pb.Response{Status: pb.Response_NOT_LEADER, LeaderAddress: c.group.LeaderAddress()}})
+}
+
+// Tick runs the timers. Call it every consensus.TickInterval.
+func (c *Core) Tick(now time.Time) {
+	c.group.Tick()
+	if c.term != nil {
+		c.term.leader.Tick(now)
+	}
+}
+
+// Advance does all the work that has become possible.
+func (c *Core) Advance(now time.Time) {
+	c.settle()
+	if c.term == nil {
+		c.follow(now)
+	}
+	if c.term != nil {
+		c.flush(now)
+	}
+	c.compact()
+	c.group.Advance()
+	c.settle()
+	if len(c.replies) > 0 {
+		c.config.Host.Reply(c.replies)
+		c.replies = nil
+	}
+}
+
+// Serving reports whether the sequencer counts toward a quorum and could lead, and if not, why.
+func (c *Core) Serving() (bool, string) {
+	switch status := c.group.Status(); {
+	case status.Stall != "":
+		return false, status.Stall
+	case status.LeaderAddress == "":
+		return false, "no leader: a majority of the sequencers must be up and in touch"
+	case !c.replica.warm:
+		return false, "replaying its log"
+	default:
+		return true, ""
+	}
+}
+
+// Close releases the log. No work that the host was given may still be running.
+func (c *Core) Close() error { return c.log.Close() }

@@ -1,0 +1,88 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+// Group asks one sequencer about the Raft group, or for a change. It does not wait for the change: AddVoter and RemoveVoter do.
+var Group = wire.Method[pb.GroupRequest, pb.GroupStatus]{ID: 12, Name: "raft.group", From: []string{folder.Operator}}
+
+const (
+	groupPoll    = 100 * time.Millisecond
+	groupTimeout = time.Second
+)
+
+// AddVoter adds a sequencer to the group of those at addresses, and waits until it has caught up and votes.
+// The new sequencer must be running, without Bootstrap.
+func AddVoter(ctx context.Context, peers *wire.Pool, addresses []string, name, address string) error {
+	return changeGroup(ctx, peers, addresses, &pb.GroupRequest{Add: &pb.Member{Name: name, Address: address}}, func(members []*pb.Member) bool {
+		return slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && !m.Learner })
+	})
+}
+
+// RemoveVoter takes a sequencer, running or not, out of the group. It refuses if no majority would be left running.
+func RemoveVoter(ctx context.Context, peers *wire.Pool, addresses []string, name string) error {
+	return changeGroup(ctx, peers, addresses, &pb.GroupRequest{Remove: name}, func(members []*pb.Member) bool {
+		return !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name })
+	})
+}
+
+func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, request *pb.GroupRequest, done func([]*pb.Member) bool) error {
+	if len(addresses) == 0 {
+		return errors.New("no sequencer's address is known")
+	}
+	for try, address := 0, addresses[0]; ; try++ {
+		callCtx, cancel := context.WithTimeout(ctx, groupTimeout)
+		status, err := Group.Call(callCtx, peers.To(address), request)
+		cancel()
+		if refusal, ok := errors.AsType[wire.RemoteError](err); ok {
+			return refusal
+		}
+		if status.GetLeaderAddress() == address && done(status.Membership.GetMembers()) {
+			return nil
+		}
+		if address = status.GetLeaderAddress(); address == "" {
+			address = addresses[try%len(addresses)]
+		}
+		select {
+		case <-time.After(groupPoll):
+		case <-ctx.Done():
+			return fmt.Errorf("the sequencers' group has not changed yet: %w", errors.Join(ctx.Err(), err))
+		}
+	}
+}
+
+func (p *process) serveGroup(_ context.Context, request *pb.GroupRequest) (*pb.GroupStatus, error) {
+	type answer struct {
+		status *pb.GroupStatus
+		err    error
+	}
+	a, err := ask(p, func() (a answer) {
+		switch group := p.core.group; {
+		case request.Add != nil:
+			a.err = group.Add(request.Add)
+		case request.Remove != "":
+			a.err = group.Remove(request.Remove)
+		case request.TrustDisk:
+			group.TrustDisk()
+		}
+		a.status = p.core.group.Status()
+		return a
+	})
+	if err != nil {
+		return &pb.GroupStatus{Stall: err.Error()}, nil //nolint:nilerr // not a refusal: the caller should ask another sequencer
+	}
+	if errors.Is(a.err, consensus.ErrNotNow) {
+		return a.status, nil
+	}
+	return a.status, a.err
+}

@@ -1,0 +1,250 @@
+package sequencer
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/ledger"
+	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/slice"
+	"github.com/branchyard/branchyard/internal/wal"
+)
+
+const (
+	snapshotBytes = 128 << 20
+	feedWait      = time.Second
+	handOverWait  = 2 * time.Second
+	// maxWaitingCalls is reached only if the core is stuck. Its callers are then sent to look for another leader.
+	maxWaitingCalls = 1 << 20
+	lowDiskBytes    = 1 << 30
+)
+
+// process runs a core on one goroutine. Decoding, sending, replying, replaying and syncing all happen on others.
+type process struct {
+	node    *node.Node
+	core    *Core
+	metrics metrics
+	ctx     context.Context // ends when the core stops
+	stop    context.CancelCauseFunc
+	work    sync.WaitGroup
+	sends   chan send
+	feed    atomic.Pointer[feedView]
+
+	wake   chan struct{}
+	mutex  sync.Mutex
+	events []func()
+	calls  []call
+}
+
+type call struct {
+	request *pb.Request
+	reply   func(*pb.Response)
+}
+
+// feedView is a feed, and a channel that is closed when the next replaces it.
+type feedView struct {
+	Feed
+	replaced chan struct{}
+}
+
+// Serve runs a sequencer until ctx ends, when it hands over if it leads, or until its disk fails.
+func Serve(ctx context.Context, n *node.Node) error {
+	p := &process{node: n, sends: make(chan send, maxQueuedSends), wake: make(chan struct{}, 1)}
+	p.ctx, p.stop = context.WithCancelCause(context.WithoutCancel(ctx))
+	defer p.stop(nil)
+	var err error
+	if p.core, err = Open(p.config()); err != nil {
+		return err
+	}
+	defer p.core.Close()
+	if n.Settings.ForceRejoin {
+		p.core.group.TrustDisk()
+	}
+	p.publishFeed()
+	p.metrics = newMetrics(n.Metrics, p.core.log)
+	link.Sequence.HandleAsync(n.Server, p.handle)
+	slice.Feed.Handle(n.Server, p.serveFeed)
+	Group.Handle(n.Server, p.serveGroup)
+	p.servePeers()
+	if err := n.Listen(); err != nil {
+		return err
+	}
+	p.work.Go(p.sendLoop)
+	link.Start(p.ctx, n, p.report)
+	defer context.AfterFunc(ctx, p.handOver)()
+
+	p.loop()
+	p.work.Wait()
+	if err := context.Cause(p.ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+func (p *process) config() Config {
+	n := p.node
+	config := Config{
+		Self: &pb.Member{Name: n.Name, Address: n.Settings.Address}, Bootstrap: n.Settings.Bootstrap, Life: n.Incarnation,
+		Shards: n.Settings.Shards, Ledger: ledger.Options{Stores: n.Settings.Stores, FirstComeFirstServed: n.Settings.FIFO},
+		FS: vfs.Default, Dir: filepath.Join(n.Dir, "log"), WAL: wal.DefaultOptions(uint32(node.NewIncarnation())), SnapshotBytes: snapshotBytes,
+		Host: p, Logger: n.Log,
+	}
+	for _, seed := range n.Settings.Sequencers {
+		config.Seeds = append(config.Seeds, &pb.Member{Name: seed.Name, Address: seed.Address})
+	}
+	return config
+}
+
+func (p *process) loop() {
+	ticker := time.NewTicker(consensus.TickInterval)
+	defer ticker.Stop()
+	var events []func()
+	var calls []call
+	for p.ctx.Err() == nil {
+		ticked := false
+		select {
+		case <-p.wake:
+		case <-ticker.C:
+			ticked = true
+		}
+		p.mutex.Lock()
+		events, p.events = p.events, events[:0]
+		calls, p.calls = p.calls, calls[:0]
+		p.mutex.Unlock()
+
+		now := time.Now()
+		for _, event := range events {
+			event()
+		}
+		for _, c := range calls {
+			p.core.Handle(now, c.request, c.reply)
+		}
+		if ticked {
+			p.core.Tick(now)
+			p.metrics.observe(p.core)
+		}
+		p.core.Advance(now)
+		p.publishFeed()
+		p.metrics.busy.Add(time.Since(now).Seconds())
+		p.metrics.calls.Add(float64(len(calls)))
+		clear(events)
+		clear(calls)
+	}
+}
+
+// post runs an event on the core's goroutine.
+func (p *process) post(event func()) {
+	p.mutex.Lock()
+	p.events = append(p.events, event)
+	p.mutex.Unlock()
+	p.signal()
+}
+
+func (p *process) signal() {
+	select {
+	case p.wake <- struct{}{}:
+	default:
+	}
+}
+
+// ask runs a function on the core's goroutine, and waits for its result.
+func ask[T any](p *process, question func() T) (answer T, err error) {
+	answers := make(chan T, 1)
+	p.post(func() { answers <- question() })
+	select {
+	case answer = <-answers:
+		return answer, nil
+	case <-p.ctx.Done():
+		return answer, errors.New("the sequencer is stopping")
+	}
+}
+
+func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
+	p.mutex.Lock()
+	room := len(p.calls) < maxWaitingCalls
+	if room {
+		p.calls = append(p.calls, call{request, func(response *pb.Response) { reply(response, nil) }})
+	}
+	p.mutex.Unlock()
+	if !room {
+		reply(&pb.Response{Status: pb.Response_NOT_LEADER}, nil)
+	}
+	p.signal()
+}
+
+// Go implements Host.
+func (p *process) Go(work func() error, done func()) {
+	p.work.Go(func() {
+		if err := work(); err != nil {
+			p.stop(err)
+			return
+		}
+		p.post(done)
+	})
+}
+
+// Reply implements Host.
+func (p *process) Reply(replies []ledger.Reply) {
+	p.work.Go(func() {
+		for _, reply := range replies {
+			reply.To(reply.Response)
+		}
+	})
+}
+
+func (p *process) publishFeed() {
+	feed, old := p.core.Feed(), p.feed.Load()
+	if old != nil && old.Feed == feed {
+		return
+	}
+	p.feed.Store(&feedView{feed, make(chan struct{})})
+	if old != nil {
+		close(old.replaced)
+	}
+}
+
+func (p *process) serveFeed(ctx context.Context, request *pb.FeedRequest) (*pb.FeedReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, feedWait)
+	defer cancel()
+	view := p.feed.Load()
+	for view.WorthWaiting(request) && ctx.Err() == nil {
+		select {
+		case <-view.replaced:
+			view = p.feed.Load()
+		case <-ctx.Done():
+		}
+	}
+	reply, err := view.Read(request)
+	if errors.Is(err, wal.ErrDamaged) {
+		p.stop(err) // the next start sets the damage aside
+	}
+	return reply, err
+}
+
+func (p *process) report(beat *pb.Heartbeat) {
+	health, _ := ask(p, func() (health node.Health) {
+		health.Ready, health.Note = p.core.Serving()
+		return health
+	})
+	usage, err := vfs.Default.GetDiskUsage(p.node.Dir)
+	beat.Ready, beat.Note, beat.DiskLow = health.Ready, health.Note, err == nil && usage.AvailBytes < lowDiskBytes
+}
+
+// handOver stops the process once another sequencer leads, or none can.
+func (p *process) handOver() {
+	defer p.stop(nil)
+	for deadline := time.Now().Add(handOverWait); time.Now().Before(deadline); time.Sleep(consensus.TickInterval) {
+		if resigned, err := ask(p, p.core.group.Resign); resigned || err != nil {
+			return
+		}
+	}
+}
