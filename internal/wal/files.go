@@ -62,7 +62,7 @@ func (l *Log) createSealed(name string, content func(io.Writer) error) (_ vfs.Fi
 		}
 	}()
 	// A buffered writer keeps its first error for Flush.
-	buffered, sum := bufio.NewWriterSize(file, 64<<10), crc32.New(castagnoli)
+	buffered, sum := bufio.NewWriterSize(sparing{file}, 64<<10), crc32.New(castagnoli)
 	summed := io.MultiWriter(sum, buffered)
 	_, _ = summed.Write(order.AppendUint32([]byte(magic), formatVersion))
 	if err := content(summed); err != nil {
@@ -80,6 +80,11 @@ func (l *Log) createSealed(name string, content func(io.Writer) error) (_ vfs.Fi
 	}
 	return file, l.syncDir()
 }
+
+// sparing keeps a file from changing the bytes that it is given, as a vfs.File may.
+type sparing struct{ file vfs.File }
+
+func (s sparing) Write(data []byte) (int, error) { return s.file.Write(bytes.Clone(data)) }
 
 // unseal checks a seal and returns its content.
 func (l *Log) unseal(name string, data []byte) ([]byte, error) {

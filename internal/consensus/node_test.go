@@ -1,0 +1,203 @@
+package consensus
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/sim/world"
+)
+
+var seeds = flag.Uint64("seeds", 40, "how many random schedules of faults to try")
+
+func TestFailoverTakesUnderASecond(t *testing.T) {
+	var gaps []time.Duration
+	for seed := range uint64(50) {
+		c := newCluster(t, seed, 3+2*int(seed%2))
+		c.awaitCommits()
+		c.leader().Kill()
+		c.Run(20 * time.Millisecond)
+		start, goal := c.Elapsed()-20*time.Millisecond, c.highest+3
+		c.await("a new leader", time.Second, func() bool { return c.highest >= goal })
+		gaps = append(gaps, c.Elapsed()-start)
+	}
+	slices.Sort(gaps)
+	t.Logf("median %v, worst %v", gaps[len(gaps)/2], gaps[len(gaps)-1])
+}
+
+func TestAFollowerThatPausesOrRestartsCausesNoElection(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	terms, follower := len(c.leaders), c.followers()[0]
+	follower.Pause()
+	c.Run(5 * time.Second)
+	follower.Resume()
+	c.awaitCommits()
+	follower.Kill()
+	follower.Disk.Erase()
+	follower.Start()
+	goal := c.highest + 1
+	c.await("the empty disk to catch up", time.Second, func() bool { return follower.node.Applied() >= goal && follower.node.stall() == "" })
+	if len(c.leaders) != terms {
+		c.fatalf("there was an election")
+	}
+}
+
+func TestResigningHandsOverAtOnce(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	old := c.leader()
+	c.await("a successor", 50*time.Millisecond, func() bool { return old.node.Resign() && c.leader() != nil && c.leader() != old })
+}
+
+// The leader and one follower commit while the third is cut off. That follower returns with an old disk, and the
+// leader dies. Plain Raft would now elect one of the two that lack the entries.
+func TestAnOldDiskStallsInsteadOfLosingEntries(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	leader, restored, behind := c.leader(), c.followers()[0], c.followers()[1]
+	image := restored.Disk.Copy()
+	c.isolate(behind)
+	c.awaitCommits()
+	leader.Kill()
+	restored.Kill()
+	restored.Disk.Restore(image)
+	restored.Start()
+	c.Network.Heal()
+	c.Run(10 * time.Second)
+	if stall := restored.node.Status().Stall; c.leader() != nil || !strings.Contains(stall, "1 more of "+leader.Name) {
+		c.fatalf("it should wait for the old leader, and says %q", stall)
+	}
+	leader.Start()
+	c.awaitCommits()
+}
+
+func TestTheOperatorCanVouchForADisk(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	follower := c.followers()[0]
+	c.leader().Kill()
+	follower.LosePower()
+	follower.Start()
+	if c.Run(5 * time.Second); c.leader() != nil {
+		c.fatalf("a leader was elected without the override")
+	}
+	follower.node.TrustDisk()
+	c.awaitCommits()
+}
+
+func TestEmptyDisksNeverFoundACluster(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	for _, m := range c.members {
+		m.Kill()
+		m.Disk.Erase()
+	}
+	c.startAll()
+	if c.Run(10 * time.Second); c.leader() != nil || !strings.Contains(c.members[0].node.stall(), "empty") {
+		c.fatalf("they should stall")
+	}
+}
+
+func TestEveryVoterIsReplacedWhileEntriesCommit(t *testing.T) {
+	for _, size := range []int{1, 3} {
+		c := newCluster(t, 1, size)
+		c.awaitCommits()
+		for _, old := range slices.Clone(c.members) {
+			fresh := c.add()
+			fresh.Start()
+			c.change("a new voter", func(leader *Node) (bool, error) {
+				return slices.Contains(voters(leader.Membership()), fresh.Name), leader.Add(fresh.identity())
+			})
+			c.change("a removal", func(leader *Node) (bool, error) {
+				return !slices.Contains(voters(leader.Membership()), old.Name), leader.Remove(old.Name)
+			})
+			old.Kill()
+			c.founders = c.leader().node.Membership().Members
+			c.awaitCommits()
+		}
+	}
+}
+
+func (c *cluster) change(what string, ask func(leader *Node) (bool, error)) {
+	c.t.Helper()
+	var done bool
+	var err error
+	for try := 0; !done; try++ {
+		if try == 20 {
+			c.fatalf("waited for %s: %v", what, err)
+		}
+		if c.Run(100 * time.Millisecond); c.leader() != nil {
+			done, err = ask(c.leader().node)
+		}
+	}
+}
+
+func TestRemovalKeepsAMajorityRunning(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	c.followers()[0].Kill()
+	c.Run(time.Second)
+	if err := c.leader().node.Remove(c.followers()[1].Name); err == nil || !strings.Contains(err.Error(), "would stop commits") {
+		c.fatalf("got %v", err)
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range *seeds {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, seed, 3+2*int(seed%2))
+			c.awaitCommits()
+			c.Network = world.Network{Delay: world.Pick(c.World, time.Millisecond, 30*time.Millisecond), Loss: c.Float64() / 10, Duplication: 0.05, Straggling: c.Float64() / 10}
+			forgetful := world.Pick(c.World, c.members...)
+			images := []world.Image{world.NewDisk(c.World).Copy()}
+			for range 100 {
+				images = append(images, forgetful.Disk.Copy())
+				c.injectFault(forgetful, world.Pick(c.World, images...))
+				c.Run(c.Between(0, world.Pick(c.World, 20*time.Millisecond, time.Second)))
+			}
+			c.Network = world.Network{Delay: time.Millisecond}
+			for _, m := range c.members {
+				m.Disk.Mend()
+				m.Resume()
+			}
+			c.startAll()
+			c.awaitCommits()
+			goal := c.highest
+			c.await("every node to catch up", 10*time.Second, func() bool {
+				return !slices.ContainsFunc(c.members, func(m *member) bool { return m.node.Applied() < goal || m.node.stall() != "" })
+			})
+		})
+	}
+}
+
+func (c *cluster) injectFault(forgetful *member, image world.Image) {
+	m := world.Pick(c.World, c.members...)
+	switch c.IntN(12) {
+	case 0:
+		m.LosePower()
+	case 1:
+		m.Disk.FailAfter(c.IntN(20), world.Pick(c.World, world.ErrPowerLost, world.ErrSync, world.ErrFull))
+	case 2:
+		m.Pause()
+	case 3:
+		c.isolate(m)
+	case 4:
+		c.Network.Cut(m.Machine, world.Pick(c.World, c.members...).Machine)
+	case 5:
+		m.Disk.Slow = c.Between(time.Millisecond, 500*time.Millisecond)
+	case 6, 7:
+		forgetful.Kill()
+		forgetful.Disk.Restore(image)
+		forgetful.Start()
+	case 8, 9:
+		c.Network.Heal()
+	default:
+		for _, m := range c.members {
+			m.Resume()
+		}
+		c.startAll()
+	}
+}

@@ -1,0 +1,200 @@
+package world
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// The errors that a disk is made to give.
+var (
+	ErrFull      = errors.New("the simulated disk is full")
+	ErrSync      = errors.New("the simulated disk failed a sync")
+	ErrPowerLost = errors.New("the simulated disk lost power")
+)
+
+// sectorSize is the unit in which unsynced bytes survive a power loss. It is small, so that small records tear.
+const sectorSize = 64
+
+// Disk is a file system in memory that can fail.
+type Disk struct {
+	// Slow is the most that a piece of work waits for the disk.
+	Slow time.Duration
+
+	world *World
+	mutex sync.Mutex
+	files *vfs.MemFS
+	// After countdown more changes, the first that is doomed fails, and so do all after it.
+	failure   error
+	countdown int
+	failing   bool
+}
+
+// NewDisk returns an empty disk.
+func NewDisk(w *World) *Disk {
+	return &Disk{world: w, files: vfs.NewCrashableMem(), Slow: 2 * time.Millisecond}
+}
+
+// FS returns the disk for one life of a process.
+func (d *Disk) FS() vfs.FS { return errorfs.Wrap(d.files, errorfs.InjectorFunc(d.inject)) }
+
+// Latency returns how long the next piece of work waits.
+func (d *Disk) Latency() time.Duration { return d.world.Between(d.Slow/10, d.Slow) }
+
+// FailAfter makes the disk fail with one of this package's errors after some more changes, until the next start.
+// That start finds unsynced data partly lost, unless the disk was only full.
+func (d *Disk) FailAfter(changes int, failure error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.failing {
+		d.failure, d.countdown = failure, changes
+	}
+}
+
+func (d *Disk) inject(op errorfs.Op) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.failure == nil || op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
+		return nil
+	}
+	d.countdown--
+	syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+	grows := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpCreate
+	if d.countdown < 0 && (errors.Is(d.failure, ErrPowerLost) || errors.Is(d.failure, ErrSync) && syncs || errors.Is(d.failure, ErrFull) && grows) {
+		d.failing = true
+	}
+	if d.failing {
+		return d.failure
+	}
+	return nil
+}
+
+func (d *Disk) reconnect() {
+	if d.failing && !errors.Is(d.failure, ErrFull) {
+		d.LosePower()
+	}
+	if d.failing {
+		d.failure, d.failing = nil, false
+	}
+}
+
+// Mend calls off a failure that has not begun, and makes the disk fast again.
+func (d *Disk) Mend() {
+	d.FailAfter(0, nil)
+	d.Slow = 2 * time.Millisecond
+}
+
+// LosePower keeps what was synced, and a random choice of the files and sectors that were not.
+// The library's own partial crash is not used, because it draws in the order of a map.
+func (d *Disk) LosePower() {
+	before, after := d.files, d.files.CrashClone(vfs.CrashCloneCfg{})
+	survival := Pick(d.world, 0, 0.5, 0.9)
+	for _, path := range listFiles(before, "/") {
+		written := readFile(before, path)
+		kept := readFile(after, path)
+		_, missing := after.Stat(path)
+		if _, noFolder := after.Stat(after.PathDir(path)); noFolder != nil || bytes.Equal(kept, written) || !bytes.HasPrefix(written, kept) {
+			continue
+		}
+		if missing != nil {
+			// Its name was not synced. The clone has lost what it held, so it survives whole or not at all.
+			if d.world.Chance(survival) {
+				writeFile(after, path, written)
+			}
+			continue
+		}
+		for start := len(kept); start < len(written); start += sectorSize {
+			if d.world.Chance(survival) {
+				kept = append(append(kept, make([]byte, start-len(kept))...), written[start:min(start+sectorSize, len(written))]...)
+			}
+		}
+		writeFile(after, path, kept)
+	}
+	d.files = after
+}
+
+// Image is a copy of a disk.
+type Image struct{ files *vfs.MemFS }
+
+// Copy returns what the disk has synced.
+func (d *Disk) Copy() Image { return Image{d.files.CrashClone(vfs.CrashCloneCfg{})} }
+
+// Restore replaces the disk's content with a copy. The process must be down.
+func (d *Disk) Restore(image Image) { d.files = image.files.CrashClone(vfs.CrashCloneCfg{}) }
+
+// Erase empties the disk. The process must be down.
+func (d *Disk) Erase() { d.files = vfs.NewCrashableMem() }
+
+// Damage flips a bit in one file, cuts it short or deletes it, and says which.
+func (d *Disk) Damage() string {
+	paths := listFiles(d.files, "/")
+	if len(paths) == 0 {
+		return "nothing"
+	}
+	path := Pick(d.world, paths...)
+	data := readFile(d.files, path)
+	switch kind := d.world.IntN(4); {
+	case kind == 0 || len(data) == 0:
+		must(d.files.Remove(path))
+		return path + " deleted"
+	case kind == 1:
+		writeFile(d.files, path, data[:d.world.IntN(len(data))])
+		return path + " cut short"
+	default:
+		data[d.world.IntN(len(data))] ^= 1 << d.world.IntN(8)
+		writeFile(d.files, path, data)
+		return path + " has a flipped bit"
+	}
+}
+
+func listFiles(fs vfs.FS, dir string) (paths []string) {
+	names, err := fs.List(dir)
+	must(err)
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(dir, name)
+		info, err := fs.Stat(path)
+		must(err)
+		if info.IsDir() {
+			paths = append(paths, listFiles(fs, path)...)
+		} else {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// readFile returns nil for a missing file.
+func readFile(fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, err := io.ReadAll(file)
+	must(err)
+	return data
+}
+
+func writeFile(fs vfs.FS, path string, data []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	must(err)
+	_, err = file.Write(data)
+	must(errors.Join(err, file.Sync(), file.Close()))
+	dir, err := fs.OpenDir(fs.PathDir(path))
+	must(err)
+	must(errors.Join(dir.Sync(), dir.Close()))
+}
+
+// must is for calls to the file system in memory that fail only if this package is wrong.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
