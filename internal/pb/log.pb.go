@@ -471,11 +471,13 @@ func (x *Aborted) GetConflicts() []*api.Conflict {
 
 // Began starts an attempt at the head.
 type Began struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Reserving     bool                   `protobuf:"varint,3,opt,name=reserving,proto3" json:"reserving,omitempty"`
-	Token         bool                   `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Serial    uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Attempt   uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Reserving bool                   `protobuf:"varint,3,opt,name=reserving,proto3" json:"reserving,omitempty"`
+	Token     bool                   `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// The attempt keeps edits made on earlier forks, so what they need stays remembered.
+	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *Began) GetReserving() bool {
 func (x *Began) GetToken() bool {
 	if x != nil {
 		return x.Token
+	}
+	return false
+}
+
+func (x *Began) GetRepair() bool {
+	if x != nil {
+		return x.Repair
 	}
 	return false
 }
@@ -828,16 +837,17 @@ func (x *Reconfigured) GetKeepVersions() uint64 {
 
 // LedgerSnapshot is the first part of a snapshot of the sequencer's state. Its large tables follow it.
 type LedgerSnapshot struct {
-	state         protoimpl.MessageState         `protogen:"open.v1"`
-	Index         uint64                         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	DataIndex     uint64                         `protobuf:"varint,2,opt,name=data_index,json=dataIndex,proto3" json:"data_index,omitempty"`
-	Head          uint64                         `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
-	Hash          []byte                         `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
-	NextSerial    uint64                         `protobuf:"varint,5,opt,name=next_serial,json=nextSerial,proto3" json:"next_serial,omitempty"`
-	Marks         *Marks                         `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
-	Config        *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
-	Totals        []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
-	Retired       []*LedgerSnapshot_Retired      `protobuf:"bytes,9,rep,name=retired,proto3" json:"retired,omitempty"`
+	state      protoimpl.MessageState         `protogen:"open.v1"`
+	Index      uint64                         `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	DataIndex  uint64                         `protobuf:"varint,2,opt,name=data_index,json=dataIndex,proto3" json:"data_index,omitempty"`
+	Head       uint64                         `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
+	Hash       []byte                         `protobuf:"bytes,4,opt,name=hash,proto3" json:"hash,omitempty"`
+	NextSerial uint64                         `protobuf:"varint,5,opt,name=next_serial,json=nextSerial,proto3" json:"next_serial,omitempty"`
+	Marks      *Marks                         `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
+	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
+	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
+	// The incarnations of the nodes that were last removed.
+	Removed       []uint64 `protobuf:"fixed64,9,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,9 +938,9 @@ func (x *LedgerSnapshot) GetTotals() []*LedgerSnapshot_TenantTotals {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetRetired() []*LedgerSnapshot_Retired {
+func (x *LedgerSnapshot) GetRemoved() []uint64 {
 	if x != nil {
-		return x.Retired
+		return x.Removed
 	}
 	return nil
 }
@@ -1216,59 +1226,6 @@ func (x *LedgerSnapshot_TenantTotals) GetBytes() uint64 {
 	return 0
 }
 
-// Retired lists a node's last few displaced incarnations.
-type LedgerSnapshot_Retired struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnations  []uint64               `protobuf:"fixed64,2,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LedgerSnapshot_Retired) Reset() {
-	*x = LedgerSnapshot_Retired{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LedgerSnapshot_Retired) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LedgerSnapshot_Retired) ProtoMessage() {}
-
-func (x *LedgerSnapshot_Retired) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LedgerSnapshot_Retired.ProtoReflect.Descriptor instead.
-func (*LedgerSnapshot_Retired) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 1}
-}
-
-func (x *LedgerSnapshot_Retired) GetNode() string {
-	if x != nil {
-		return x.Node
-	}
-	return ""
-}
-
-func (x *LedgerSnapshot_Retired) GetIncarnations() []uint64 {
-	if x != nil {
-		return x.Incarnations
-	}
-	return nil
-}
-
 var File_branchyard_cluster_log_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_log_proto_rawDesc = "" +
@@ -1307,12 +1264,13 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\aunix_ns\x18\v \x01(\x03R\x06unixNs\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"m\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x85\x01\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\bR\x05token\"j\n" +
+	"\x05token\x18\x04 \x01(\bR\x05token\x12\x16\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\"j\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +
@@ -1336,7 +1294,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
-	"\x0e_keep_versions\"\xb1\x04\n" +
+	"\x0e_keep_versions\"\xc2\x03\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1347,16 +1305,13 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"nextSerial\x12/\n" +
 	"\x05marks\x18\x06 \x01(\v2\x19.branchyard.cluster.MarksR\x05marks\x122\n" +
 	"\x06config\x18\a \x01(\v2\x1a.branchyard.cluster.ConfigR\x06config\x12G\n" +
-	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12D\n" +
-	"\aretired\x18\t \x03(\v2*.branchyard.cluster.LedgerSnapshot.RetiredR\aretired\x1aj\n" +
+	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
+	"\aremoved\x18\t \x03(\x06R\aremoved\x1aj\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x1aA\n" +
-	"\aRetired\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\tR\x04node\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xfd\x02\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\xfd\x02\n" +
 	"\vRunSnapshot\x128\n" +
 	"\baccepted\x18\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\x12/\n" +
 	"\x05began\x18\x02 \x01(\v2\x19.branchyard.cluster.BeganR\x05began\x12\x12\n" +
@@ -1389,7 +1344,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -1404,19 +1359,18 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*RunSnapshot)(nil),                 // 10: branchyard.cluster.RunSnapshot
 	(*ChunkSummary)(nil),                // 11: branchyard.cluster.ChunkSummary
 	(*LedgerSnapshot_TenantTotals)(nil), // 12: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Retired)(nil),      // 13: branchyard.cluster.LedgerSnapshot.Retired
-	(*End)(nil),                         // 14: branchyard.cluster.End
-	(*Chunk)(nil),                       // 15: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 16: branchyard.v1.Conflict
-	(*Node)(nil),                        // 17: branchyard.cluster.Node
-	(*Shard)(nil),                       // 18: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 19: branchyard.v1.Tenant
-	(*Config)(nil),                      // 20: branchyard.cluster.Config
+	(*End)(nil),                         // 13: branchyard.cluster.End
+	(*Chunk)(nil),                       // 14: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 15: branchyard.v1.Conflict
+	(*Node)(nil),                        // 16: branchyard.cluster.Node
+	(*Shard)(nil),                       // 17: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 18: branchyard.v1.Tenant
+	(*Config)(nil),                      // 19: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	14, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	15, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	13, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	14, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	3,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	4,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
@@ -1424,25 +1378,24 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	6,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	7,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
 	8,  // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	16, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	17, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	18, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	19, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	15, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	16, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	17, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	18, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
 	7,  // 14: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	20, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	19, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
 	12, // 16: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	13, // 17: branchyard.cluster.LedgerSnapshot.retired:type_name -> branchyard.cluster.LedgerSnapshot.Retired
-	2,  // 18: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	4,  // 19: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	16, // 20: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	5,  // 21: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	6,  // 22: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	11, // 23: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 17: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	4,  // 18: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	15, // 19: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	5,  // 20: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	6,  // 21: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	11, // 22: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -1470,7 +1423,7 @@ func file_branchyard_cluster_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,70 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// summaryLength bounds what the run table keeps of a command.
+const summaryLength = 1024
+
+// accept logs a run, once for each id.
+//
+// The sequencer cannot remember every id, and the stores may lag. So the caller says at which index the
+// stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
+func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
+	s := l.state
+	if r := s.runs.byID[accept.Run]; r != nil {
+		if r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation {
+			return started(r)
+		}
+		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
+	}
+	if accept.Run == "" || len(accept.Run) > limits.NameLength || len(accept.Summary) > summaryLength {
+		return invalid(fmt.Errorf("a run's id must have 1 to %d bytes, and its summary at most %d", limits.NameLength, summaryLength))
+	}
+	if accept.AbsentAtIndex < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(accept.Run), accept.AbsentAtIndex) != 0 {
+		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
+	}
+	if node := s.nodes[accept.Node]; node == nil || node.Incarnation != accept.Incarnation || node.Lost {
+		return &pb.Response{Status: pb.Response_FENCED}
+	}
+	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]
+	if refusal := l.admit(t); refusal != nil {
+		return refusal
+	}
+	accepted := &pb.Accepted{
+		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,
+		Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
+		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(),
+	}
+	l.log(&pb.Record{Kind: &pb.Record_Accepted{Accepted: accepted}})
+	return started(s.runs.newest)
+}
+
+// admit returns the refusal of a tenant's new run, or nil.
+func (l *Leader) admit(t *tenant) *pb.Response {
+	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
+	case t.Paused:
+		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
+	case t.live >= liveRuns:
+		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
+	case t.MaxBytes > 0 && t.bytes >= t.MaxBytes:
+		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history, and may add %d", t.Name, t.bytes, t.MaxBytes))
+	case l.diskLow != "":
+		return refuse(t, "disk", 10*time.Second, l.diskLow)
+	}
+	return nil
+}
+
+func started(r *run) *pb.Response {
+	start := &pb.Start{Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken()}
+	return &pb.Response{Start: start}
+}

@@ -1,0 +1,165 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
+)
+
+// keptConflicts is how many of one attempt's conflicts its receipt names.
+const keptConflicts = 32
+
+// decideForAttempt hears a call only from the logged attempt of a live run.
+func (l *Leader) decideForAttempt(c *call) {
+	request, attempt := c.request, c.request.Attempt
+	r := l.state.runs.bySerial[attempt.GetSerial()]
+	switch {
+	case attempt.GetSerial() == 0 || attempt.Serial >= l.state.runs.nextSerial || r != nil && r.Run != attempt.Run:
+		l.answer(c, invalid(errors.New("no such run was accepted")))
+	case r == nil:
+		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
+	case r.Incarnation != attempt.Incarnation:
+		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
+	case request.GetFinish() != nil:
+		l.answer(c, l.finish(r, request.GetFinish()))
+	case request.GetRetry() != nil && attempt.Number+1 == r.attempt() && !r.between():
+		l.answer(c, started(r))
+	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:
+		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
+	case r.breached != nil && request.GetRetry() == nil:
+		l.answer(c, breach(r))
+	case request.GetCheck() != nil:
+		l.answer(c, l.check(request.GetCheck()))
+	case request.GetAddChunk() != nil:
+		l.logged += request.GetAddChunk().SizeVT()
+		l.answer(c, l.addChunk(r, request.GetAddChunk()))
+	default:
+		l.tryOrWait(r, c)
+	}
+}
+
+func breach(r *run) *pb.Response {
+	return conflict([]*pb.Stale{{Key: r.breached.Key, Version: r.breached.Version, Run: r.breached.ByRun}})
+}
+
+func (l *Leader) check(check *pb.Check) *pb.Response {
+	if err := l.checkFork(check.Since); err != nil {
+		return invalid(err)
+	}
+	if stale := l.state.appendStale(nil, check.Since, check.Keys...); len(stale) > 0 {
+		return conflict(stale)
+	}
+	return &pb.Response{}
+}
+
+// extend adds to what a running attempt holds. It returns nil if the attempt must wait.
+func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
+	s, wanted := l.state, call.Wanted
+	if err := errors.Join(l.checkFork(call.Since), checkFootprint(r, wanted)); err != nil {
+		return invalid(err)
+	}
+	if request := s.missing(r, reserve.Extend, wanted); len(request.Shared)+len(request.Exclusive) > 0 {
+		if !s.reservations.Acquire(r.reserver(), request) {
+			return nil
+		}
+		l.hold(r, request, wanted.Names)
+	}
+	read := distinct(slices.Concat(wanted.GetReads(), wanted.GetWrites(), call.Served))
+	return &pb.Response{Stale: s.appendStale(nil, call.Since, read...)}
+}
+
+// retry counts an abort, and starts the next attempt. It returns nil if that must wait.
+func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
+	s := l.state
+	if err := checkFootprint(r, retry.Footprint); err != nil {
+		return invalid(err)
+	}
+	if !r.between() && len(retry.Conflicts) > 0 {
+		if r.attempt() >= limits.Attempts {
+			return invalid(fmt.Errorf("a run has at most %d attempts", limits.Attempts))
+		}
+		aborted := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
+		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: aborted}})
+	}
+	began := &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair}
+	switch {
+	case r.between() && len(retry.Conflicts) == 0:
+		return &pb.Response{Status: pb.Response_FENCED}
+	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
+		return started(r)
+	case !r.between():
+		began.Reserving = true
+	case !r.PlainRetry:
+		began.Reserving, began.Token = l.policy.Decide(reserve.Loser{
+			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving(), SamePath: lostSamePath(r),
+		})
+	}
+	if !began.Reserving {
+		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
+		return started(r)
+	}
+	request := s.missing(r, reserve.Start, retry.Footprint)
+	if began.Token {
+		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
+	}
+	if l.suspend(r, l.clock < r.tenant.barredUntil) || !s.reservations.Acquire(r.reserver(), request) {
+		return nil
+	}
+	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
+	l.hold(r, request, retry.Footprint.GetNames())
+	return started(r)
+}
+
+func checkFootprint(r *run, footprint *pb.Footprint) error {
+	return limits.Check("the number of keys reserved", int64(r.owner.Count()+footprintSize(footprint)), maxKeys)
+}
+
+// missing returns the keys of a footprint that the run does not hold yet, each once and in the way it needs them.
+func (s *State) missing(r *run, purpose reserve.Purpose, footprint *pb.Footprint) reserve.Request {
+	needless := func(key keys.Key) bool {
+		return key == reserve.TokenKey || r.owner.Count() > 0 && s.reservations.Holds(r.owner, key)
+	}
+	written := distinct(slices.Concat(footprint.GetWrites(), footprint.GetBlindWrites()))
+	request := reserve.Request{Purpose: purpose, Exclusive: slices.Clone(footprint.GetWrites())}
+	for _, key := range distinct(slices.Clone(footprint.GetReads())) {
+		if _, found := slices.BinarySearch(written, key); found {
+			request.Exclusive = append(request.Exclusive, key)
+		} else {
+			request.Shared = append(request.Shared, key)
+		}
+	}
+	request.Shared = slices.DeleteFunc(request.Shared, needless)
+	request.Exclusive = slices.DeleteFunc(distinct(request.Exclusive), needless)
+	return request
+}
+
+func (l *Leader) hold(r *run, request reserve.Request, names []string) {
+	names = names[:min(len(names), shownNames-len(r.heldNames))]
+	held := &pb.Held{Serial: r.Serial, Shared: request.Shared, Exclusive: request.Exclusive, Names: names}
+	l.log(&pb.Record{Kind: &pb.Record_Held{Held: held}})
+}
+
+// numbered returns the first few of an attempt's conflicts, leaving out any that name an earlier attempt.
+func numbered(conflicts []*api.Conflict, attempt uint32) (kept []*api.Conflict) {
+	for _, c := range conflicts {
+		if c != nil && (c.Attempt == 0 || c.Attempt == attempt) && len(kept) < keptConflicts {
+			kept = append(kept, &api.Conflict{Path: c.Path, Version: c.Version, Run: c.Run, Attempt: attempt})
+		}
+	}
+	return kept
+}
+
+// lostSamePath reports whether the run's last two attempts conflicted on one path.
+func lostSamePath(r *run) bool {
+	return slices.ContainsFunc(r.conflicts, func(last *api.Conflict) bool {
+		return last.Attempt == r.aborts && slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
+			return c.Attempt == r.aborts-1 && c.Path == last.Path
+		})
+	})
+}

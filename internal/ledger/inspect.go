@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// listedRuns bounds the runs, and the reservations, in one answer.
+const listedRuns = 100_000
+
+func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
+	s := l.state
+	l.use = nil
+	response := &pb.Response{Config: s.config, Use: l.recentUse()}
+	if inspect.Nodes {
+		for _, node := range s.config.Nodes {
+			if beat := l.members[node.Name].heartbeat; beat != nil {
+				response.Heartbeats = append(response.Heartbeats, beat)
+			}
+		}
+	}
+	for r := range s.runs.all() {
+		wantsRuns := len(response.Runs) < int(min(inspect.Runs, listedRuns))
+		wantsReservations := inspect.Reservations && len(response.Reservations) < listedRuns
+		if !wantsRuns && !wantsReservations {
+			break
+		}
+		if inspect.Tenant != "" && inspect.Tenant != r.Tenant {
+			continue
+		}
+		if wantsRuns {
+			response.Runs = append(response.Runs, describe(r))
+		}
+		if wantsReservations && (r.owner.Count() > 0 || r.owner.Waits()) {
+			response.Reservations = append(response.Reservations, l.describeReservation(r))
+		}
+	}
+	return response
+}
+
+// recentUse returns every tenant's totals, as of the last second.
+func (l *Leader) recentUse() []*pb.TenantUse {
+	if l.use == nil {
+		for _, settings := range l.state.config.Tenants {
+			t := l.state.tenants[settings.Name]
+			l.use = append(l.use, &pb.TenantUse{
+				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.bytes,
+				LiveRuns: uint32(t.live), Refused: t.refused,
+			})
+		}
+	}
+	return l.use
+}
+
+func describe(r *run) *api.LiveRun {
+	live := &api.LiveRun{
+		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
+		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts,
+	}
+	switch {
+	case r.wait.parked():
+		live.State = "parked"
+	case r.wait != nil || r.between():
+		live.State = "waiting"
+	}
+	return live
+}
+
+func (l *Leader) describeReservation(r *run) *api.Reservation {
+	reservation := &api.Reservation{
+		Run: r.Run, Tenant: r.Tenant, Holds: r.heldNames, HeldCount: uint32(r.owner.Count()),
+		Token: r.began.GetToken(), Parked: r.wait.parked(), SinceUnixNs: l.now.Add(-r.age).UnixNano(),
+	}
+	if r.wait == nil {
+		return reservation
+	}
+	reservation.SinceUnixNs = l.now.Add(r.wait.since - l.clock).UnixNano()
+	if blocker, _ := r.owner.Blocker(); blocker != nil {
+		reservation.WaitsFor = []string{l.state.runs.logged(blocker.Serial).Run}
+	}
+	request := r.wait.call.request
+	for _, footprint := range []*pb.Footprint{request.GetRetry().GetFootprint(), request.GetReserve().GetWanted()} {
+		reservation.WantedCount += uint32(footprintSize(footprint))
+		reservation.Wants = append(reservation.Wants, footprint.GetNames()...)
+	}
+	mutations := request.GetSubmit().GetCommit().GetMutations()
+	reservation.WantedCount += uint32(len(mutations))
+	for _, m := range mutations[:min(len(mutations), shownNames)] {
+		reservation.Wants = append(reservation.Wants, api.QuotePath(m.Key))
+	}
+	return reservation
+}

@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
+)
+
+const (
+	// flushWork bounds what one Flush decides, to a few milliseconds and megabytes unless one call is larger.
+	flushWork = 1 << 16
+	// flushBytes ends a Flush early when its commits carry their bodies.
+	flushBytes = 4 << 20
+	// queuedCalls bounds one tenant's queue. Long before that, queuedBeforeRefusal stops its new runs.
+	queuedCalls         = 1 << 17
+	queuedBeforeRefusal = 1 << 13
+	// longestStep is the most by which the leader's clock moves at once, so that a pause of its own process
+	// or a jump of the wall clock runs out nobody's lease.
+	longestStep = time.Second
+	timerPeriod = 100 * time.Millisecond
+)
+
+// Options tunes a leader. The zero value is right for a cluster with one store.
+type Options struct {
+	// Stores is how many stores must register before the shards are first placed.
+	Stores int
+	// FirstComeFirstServed turns fair queuing off, for comparison.
+	FirstComeFirstServed bool
+	// Policy replaces reserve.DefaultPolicy, for comparison.
+	Policy *reserve.Policy
+	// RememberedKeys bounds the validator's table, at up to 64 bytes a key. Past it, the oldest optimistic
+	// attempts conflict whatever they read. Zero means 16 million.
+	RememberedKeys int
+}
+
+// A Reply is a response that may be sent once its batch and all before it are committed.
+type Reply struct {
+	To       func(*pb.Response)
+	Response *pb.Response
+}
+
+type call struct {
+	request *pb.Request
+	reply   func(*pb.Response) // nil once answered
+	work    uint64
+	due     time.Duration // when it is answered WAITING
+}
+
+// A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
+// The State changes only during Flush.
+type Leader struct {
+	state   *State
+	options Options
+	policy  reserve.Policy
+
+	now       time.Time
+	clock     time.Duration // since the term began
+	timersDue time.Duration
+	swept     time.Duration
+	guarded   time.Duration
+
+	queue   *fair.Queue[*call]
+	held    []*call // calls that wait, soonest due first
+	waiting []*run
+	records []*pb.Record
+	replies []Reply
+	logged  int // bytes of bodies and values in records
+
+	members     map[string]*member
+	diskLow     string // why new runs are refused
+	moves       map[int]move
+	past        []moment
+	use         []*pb.TenantUse
+	shortConfig *pb.Config
+
+	scratch []keys.Key
+}
+
+// NewLeader starts deciding, with every lease and time limit begun afresh.
+// Every earlier batch must have been applied to state.
+func NewLeader(state *State, now time.Time, options Options) *Leader {
+	options.RememberedKeys = cmp.Or(options.RememberedKeys, 16<<20)
+	l := &Leader{
+		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, timersDue: timerPeriod,
+		queue:   fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
+		members: map[string]*member{},
+		moves:   map[int]move{},
+	}
+	if options.Policy != nil {
+		l.policy = *options.Policy
+	}
+	state.reservations.SetPolicy(l.policy)
+	for _, tenant := range state.config.Tenants {
+		l.queue.SetWeight(tenant.Name, tenant.Weight)
+	}
+	for _, node := range state.config.Nodes {
+		l.members[node.Name] = &member{}
+	}
+	return l
+}
+
+// Handle takes one call, and owns the request from then on. It never calls reply: each comes back exactly
+// once, from Flush or Depose. Hand over every call that has arrived before each Flush, so that calls queue
+// here, where tenants are told apart.
+func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Response)) {
+	l.Tick(now)
+	c := &call{request: request, reply: reply, work: work(request)}
+	lane, tenant := request.Tenant, l.state.tenants[request.Tenant]
+	if request.GetHeartbeat() != nil || request.GetKill() != nil {
+		lane = fair.Cluster
+	}
+	switch {
+	case lane != fair.Cluster && tenant == nil:
+		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", lane)))
+	case lane != fair.Cluster && l.backlogged(request):
+		l.answer(c, refuse(tenant, "share", 100*time.Millisecond, "the tenant has more calls waiting than its share of the sequencer clears"))
+	case l.queue.Push(lane, c.work, c) != nil:
+		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+	}
+}
+
+// backlogged reports whether a request is for a new run of a tenant whose queue is long.
+func (l *Leader) backlogged(request *pb.Request) bool {
+	accept := request.GetAccept()
+	return accept != nil && l.queue.Len() >= queuedBeforeRefusal &&
+		l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal && l.state.runs.byID[accept.Run] == nil
+}
+
+// Tick moves the clock. Call it every 100 ms or more often.
+func (l *Leader) Tick(now time.Time) {
+	l.clock += min(max(now.Sub(l.now), 0), longestStep)
+	l.now = now
+}
+
+// Pending reports whether Flush has something to do.
+func (l *Leader) Pending() bool {
+	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue
+}
+
+// Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
+// replies that depend on it.
+func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
+	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
+		_, c, ok := l.queue.Pop()
+		if !ok {
+			break
+		}
+		done += c.work
+		l.decide(c)
+		l.resumeReady()
+	}
+	if l.clock >= l.timersDue {
+		l.runTimers()
+		l.resumeReady()
+	}
+	s := l.state
+	var batch *pb.Batch
+	if len(l.records) > 0 {
+		s.seal(index)
+		batch = &pb.Batch{Records: l.records, Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon}
+	}
+	replies := l.replies
+	for _, reply := range replies {
+		reply.Response.Index = s.index
+	}
+	l.records, l.replies, l.logged = nil, nil, 0
+	return batch, replies
+}
+
+// Depose answers NOT_LEADER to every call that Flush has not returned.
+// The leader and its State must not be used again.
+func (l *Leader) Depose() []Reply {
+	for _, c := range l.held {
+		l.answer(c, &pb.Response{})
+	}
+	for _, c, ok := l.queue.Pop(); ok; _, c, ok = l.queue.Pop() {
+		l.answer(c, &pb.Response{})
+	}
+	replies := l.replies
+	for i := range replies {
+		replies[i].Response = &pb.Response{Status: pb.Response_NOT_LEADER}
+	}
+	l.held, l.replies = nil, nil
+	return replies
+}
+
+func (l *Leader) decide(c *call) {
+	switch kind := c.request.Call.(type) {
+	case *pb.Request_Accept:
+		l.answer(c, l.accept(c.request.Tenant, kind.Accept))
+	case *pb.Request_Check, *pb.Request_Reserve, *pb.Request_Submit, *pb.Request_Retry, *pb.Request_Finish, *pb.Request_AddChunk:
+		l.decideForAttempt(c)
+	case *pb.Request_Heartbeat:
+		l.answer(c, l.heartbeat(kind.Heartbeat))
+	case *pb.Request_GetHead:
+		l.answer(c, &pb.Response{})
+	case *pb.Request_GetRun:
+		l.getRun(c, kind.GetRun)
+	case *pb.Request_Kill:
+		l.answer(c, l.kill(kind.Kill))
+	case *pb.Request_Inspect:
+		l.answer(c, l.inspect(kind.Inspect))
+	case *pb.Request_Configure:
+		l.answer(c, l.configure(kind.Configure))
+	default:
+		l.answer(c, invalid(errors.New("the request has no call that this sequencer knows")))
+	}
+}
+
+func (l *Leader) log(record *pb.Record) {
+	l.state.apply(record)
+	l.records = append(l.records, record)
+}
+
+// answer stamps a response with the head as it is now, which is the version that its verdict holds for.
+func (l *Leader) answer(c *call, response *pb.Response) {
+	if c.reply == nil {
+		return
+	}
+	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
+	l.replies = append(l.replies, Reply{c.reply, response})
+	c.reply = nil
+}
+
+func invalid(err error) *pb.Response {
+	return &pb.Response{Status: pb.Response_INVALID, Error: err.Error()}
+}
+
+func conflict(stale []*pb.Stale) *pb.Response {
+	return &pb.Response{Status: pb.Response_CONFLICT, Stale: stale}
+}
+
+func refuse(t *tenant, quota string, retryAfter time.Duration, detail string) *pb.Response {
+	t.refused++
+	refusal := &pb.Refusal{Quota: quota, RetryAfterMs: uint32(retryAfter.Milliseconds()), Detail: detail}
+	return &pb.Response{Status: pb.Response_REFUSED, Refusal: refusal}
+}

@@ -1,0 +1,174 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// Leases
+//
+// Only a node's arrival and its loss are logged. Leases live in the leader, and a new leader starts them all
+// afresh, so an election kills nothing. Losing a lease ends the node's runs in the log, and that alone fences
+// it: a node that was only cut off may come back under the same incarnation, and finds its runs ended.
+
+const (
+	roleSequencer = "sequencer"
+	roleStore     = "store"
+	roleGateway   = "gateway"
+	roleWorker    = "worker"
+
+	// runLease is for nodes that execute runs. Nothing is killed when another node's shorter lease runs out.
+	runLease   = 10 * time.Second
+	otherLease = 5 * time.Second
+	// gatewaySilence is how long all gateways may be silent before workers, who speak through them, are excused.
+	gatewaySilence = 3 * time.Second
+
+	maxNodes = 4096
+)
+
+// A member is what the leader has heard from a node.
+type member struct {
+	heard     time.Duration
+	heartbeat *pb.Heartbeat // nil until the first of this term
+}
+
+func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
+	s, node := l.state, beat.Node
+	if name := node.GetName(); name == "" || len(name) > limits.NameLength ||
+		!slices.Contains([]string{roleSequencer, roleStore, roleGateway, roleWorker}, node.Role) {
+		return invalid(fmt.Errorf("a node needs a name and a role, not %q and %q", name, node.GetRole()))
+	}
+	known := s.nodes[node.Name]
+	fresh := known == nil || known.Incarnation != node.Incarnation
+	switch {
+	case fresh && (!beat.First || slices.Contains(s.removed, node.Incarnation)):
+		return &pb.Response{Status: pb.Response_FENCED}
+	case known != nil && known.Role != node.Role:
+		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
+	case known == nil && len(s.nodes) >= maxNodes:
+		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
+	case fresh:
+		l.killRunsOf(known, "restarted")
+		l.members[node.Name] = &member{}
+	}
+	// A restart ends a drain, except that a store's lasts until it is removed.
+	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
+	node = node.CloneVT()
+	node.Lost, node.Draining = false, draining
+	if !node.EqualVT(known) {
+		l.reconfigure(&pb.Reconfigured{SetNode: node})
+		if node.Role == roleStore {
+			l.placeFirstShards()
+		}
+	}
+	m := l.members[node.Name]
+	l.countCPU(m.heartbeat, beat)
+	m.heard, m.heartbeat = l.clock, beat
+	response := &pb.Response{}
+	if node.Role == roleWorker || node.Role == roleGateway {
+		response.Use = l.recentUse()
+	}
+	if beat.ConfigEpoch < s.config.Epoch {
+		response.Config = l.configFor(node.Role)
+	}
+	return response
+}
+
+func (l *Leader) reconfigure(change *pb.Reconfigured) {
+	l.log(&pb.Record{Kind: &pb.Record_Reconfigured{Reconfigured: change}})
+}
+
+// configFor leaves out the workers, of whom there may be a thousand, for all but gateways.
+func (l *Leader) configFor(role string) *pb.Config {
+	config := l.state.config
+	if role == roleGateway {
+		return config
+	}
+	if l.shortConfig.GetEpoch() != config.Epoch {
+		l.shortConfig = shallowCopy(config)
+		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool { return n.Role == roleWorker })
+	}
+	return l.shortConfig
+}
+
+func (l *Leader) expireLeases() {
+	nodes := l.state.config.Nodes
+	gateways, heard := 0, 0
+	for _, node := range nodes {
+		if node.Role == roleGateway {
+			gateways++
+			if l.clock-l.members[node.Name].heard < gatewaySilence {
+				heard++
+			}
+		}
+	}
+	for _, node := range nodes {
+		m, lease := l.members[node.Name], runLease
+		switch {
+		case node.Role == roleWorker && gateways > 0 && heard == 0:
+			m.heard = l.clock
+		case node.Role == roleStore || node.Role == roleSequencer:
+			lease = otherLease
+		}
+		if !node.Lost && l.clock-m.heard > lease {
+			l.killRunsOf(node, "stopped answering")
+			lost := node.CloneVT()
+			lost.Lost = true
+			l.reconfigure(&pb.Reconfigured{SetNode: lost})
+		}
+	}
+}
+
+func (l *Leader) killRunsOf(node *pb.Node, what string) {
+	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
+		return
+	}
+	detail := fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", node.Name, what)
+	for r := range l.state.runs.all() {
+		if r.Node == node.Name {
+			l.killRun(r, api.ReasonWorkerLost, detail)
+		}
+	}
+}
+
+// countCPU adds what a worker has used since its last heartbeat, or since it started.
+func (l *Leader) countCPU(previous, beat *pb.Heartbeat) {
+	if len(beat.Use) == 0 {
+		return
+	}
+	before := make(map[string]uint64, len(previous.GetUse()))
+	for _, use := range previous.GetUse() {
+		before[use.GetTenant()] = use.GetCpuUs()
+	}
+	for _, use := range beat.Use {
+		if t := l.state.tenants[use.GetTenant()]; t != nil && use.CpuUs > before[use.Tenant] {
+			t.cpuUs += use.CpuUs - before[use.Tenant]
+		}
+	}
+}
+
+// findLowDisks says why the cluster cannot take more data, if it cannot. A minority of full disks stops nothing.
+func (l *Leader) findLowDisks() string {
+	var sequencers []string
+	for _, node := range l.state.config.Nodes {
+		if node.Role == roleSequencer {
+			sequencers = append(sequencers, node.Name)
+		}
+	}
+	groups := [][]string{sequencers}
+	for _, shard := range l.state.config.Shards {
+		groups = append(groups, shard.Replicas)
+	}
+	for _, group := range groups {
+		low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.members[name].heartbeat.GetDiskLow() })
+		if len(low) > 0 && len(group)-len(low) <= len(group)/2 {
+			return fmt.Sprintf("the disks of %v are nearly full: free space, or add stores", low)
+		}
+	}
+	return ""
+}

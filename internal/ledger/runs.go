@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
+)
+
+// shownNames is how many names of reserved keys are kept for people.
+const shownNames = 8
+
+// A run is one that has no receipt yet.
+type run struct {
+	*pb.Accepted
+	tenant       *tenant
+	older, newer *run
+
+	began     *pb.Began // nil for a first, optimistic attempt
+	fork      uint64    // no later than anything that the attempt was served
+	aborts    uint32
+	conflicts []*api.Conflict
+	owner     *reserve.Owner // nil until it holds or waits
+	heldNames []string
+	breached  *pb.Breached
+	chunks    []*pb.ChunkSummary
+
+	// Only a leader sets the rest.
+	age      time.Duration // of the attempt, waits left out
+	wait     *wait
+	watchers []*call
+	imported map[keys.Key]bool
+}
+
+func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }
+
+// between reports whether the attempt was aborted and the next has not begun.
+func (r *run) between() bool { return r.aborts == r.attempt() }
+
+func (r *run) reserver() *reserve.Owner {
+	if r.owner == nil {
+		r.owner = &reserve.Owner{Serial: r.Serial}
+	}
+	r.owner.Aborts = r.aborts
+	return r.owner
+}
+
+// A runTable holds the live runs in order of serial.
+type runTable struct {
+	byID           map[string]*run
+	bySerial       map[uint64]*run
+	oldest, newest *run
+	nextSerial     uint64
+}
+
+func (t *runTable) add(r *run) {
+	t.byID[r.Run], t.bySerial[r.Serial], t.nextSerial = r, r, r.Serial+1
+	if r.older = t.newest; r.older == nil {
+		t.oldest = r
+	} else {
+		r.older.newer = r
+	}
+	t.newest = r
+}
+
+func (t *runTable) remove(r *run) {
+	delete(t.byID, r.Run)
+	delete(t.bySerial, r.Serial)
+	if r.older == nil {
+		t.oldest = r.newer
+	} else {
+		r.older.newer = r.newer
+	}
+	if r.newer == nil {
+		t.newest = r.older
+	} else {
+		r.newer.older = r.older
+	}
+	r.older, r.newer = nil, nil
+}
+
+// logged returns the run that a record names.
+func (t *runTable) logged(serial uint64) *run {
+	r := t.bySerial[serial]
+	if r == nil {
+		panic(fmt.Sprintf("ledger: a record names run %d, which is not live", serial))
+	}
+	return r
+}
+
+// all yields the runs, oldest first. The caller may end the one that it was given.
+func (t *runTable) all() iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for r := t.oldest; r != nil; {
+			next := r.newer
+			if !yield(r) {
+				return
+			}
+			r = next
+		}
+	}
+}
+
+func (t *runTable) oldestSerial() uint64 {
+	if t.oldest == nil {
+		return t.nextSerial
+	}
+	return t.oldest.Serial
+}
+
+func (s *State) applyAccepted(accepted *pb.Accepted) *run {
+	r := &run{Accepted: accepted, tenant: s.tenants[accepted.Tenant], fork: s.head}
+	r.tenant.live++
+	s.runs.add(r)
+	return r
+}
+
+func (s *State) applyAborted(aborted *pb.Aborted) {
+	r := s.runs.logged(aborted.Serial)
+	r.aborts++
+	r.conflicts = slices.Concat(r.conflicts, aborted.Conflicts)
+	r.breached, r.chunks, r.imported = nil, nil, nil
+	s.release(r)
+}
+
+func (s *State) applyBegan(began *pb.Began) {
+	r := s.runs.logged(began.Serial)
+	r.began, r.age = began, 0
+	if !began.Repair {
+		r.fork = s.head
+	}
+}
+
+func (s *State) applyHeld(held *pb.Held) {
+	r := s.runs.logged(held.Serial)
+	s.reservations.Hold(r.reserver(), held.Shared, held.Exclusive)
+	r.heldNames = append(r.heldNames, held.Names...)
+}
+
+func (s *State) release(r *run) {
+	if r.owner != nil {
+		s.reservations.Release(r.owner)
+		r.heldNames = nil
+	}
+}

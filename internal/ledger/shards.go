@@ -1,0 +1,208 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// Moving a shard
+//
+// A store first joins: it copies the shard and follows the log, and counts for nothing. Once it has caught up
+// it takes a replica's place in one record, and that replica is leaving. From that record on, stage proofs
+// need a majority of the new replicas. Bodies committed before it may be only on the old ones, so the leaver
+// serves until every new replica has made the log durable past the swap. A shard makes one move at a time.
+
+const (
+	replicaCount = 3
+	// deadAfter is how long a store is silent before its shards are copied elsewhere.
+	deadAfter = 30 * time.Second
+	// joinsPerStore bounds the shards that one store copies at once.
+	joinsPerStore = 4
+)
+
+// A move is the step that a shard is at, and the index that ends the step.
+type move struct {
+	shard *pb.Shard
+	index uint64
+}
+
+// usableStores returns the stores that may be given shards.
+func (l *Leader) usableStores() (names []string) {
+	for _, node := range l.state.config.Nodes {
+		if node.Role == roleStore && !node.Lost && !node.Draining && !l.members[node.Name].heartbeat.GetDiskLow() {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func (l *Leader) placeFirstShards() {
+	current := l.state.config.Shards
+	var stores []string
+	for _, node := range l.state.config.Nodes {
+		if node.Role == roleStore {
+			stores = append(stores, node.Name)
+		}
+	}
+	if len(current) == 0 || len(current[0].Replicas) > 0 || len(stores) < max(1, l.options.Stores) {
+		return
+	}
+	shards := make([]*pb.Shard, len(current))
+	for i := range shards {
+		shards[i] = &pb.Shard{}
+		for j := range min(replicaCount, len(stores)) {
+			shards[i].Replicas = append(shards[i].Replicas, stores[(i*replicaCount+j)%len(stores)])
+		}
+	}
+	l.reconfigure(&pb.Reconfigured{Shards: shards})
+}
+
+func (l *Leader) durableIndex(store string, shard int) uint64 {
+	if m := l.members[store]; m != nil {
+		for _, progress := range m.heartbeat.GetShards() {
+			if int(progress.GetShard()) == shard {
+				return progress.GetDurableIndex()
+			}
+		}
+	}
+	return 0
+}
+
+// durable returns how far a majority of every shard's replicas has made the log durable, and how far all have.
+func (l *Leader) durable() (byQuorum, byAll uint64) {
+	byQuorum, byAll = l.state.index, l.state.index
+	for i, shard := range l.state.config.Shards {
+		var indexes []uint64
+		for _, name := range shard.Replicas {
+			indexes = append(indexes, l.durableIndex(name, i))
+		}
+		if len(indexes) == 0 {
+			return 0, 0
+		}
+		slices.Sort(indexes)
+		byQuorum, byAll = min(byQuorum, indexes[(len(indexes)-1)/2]), min(byAll, indexes[0])
+		for _, name := range shard.Joining {
+			byAll = min(byAll, l.durableIndex(name, i))
+		}
+	}
+	return byQuorum, byAll
+}
+
+// A placement plans one round of moves.
+type placement struct {
+	*Leader
+	usable  []string
+	load    map[string]int // replicas and joins
+	joining map[string]int
+}
+
+func (l *Leader) tendShards() {
+	shards := slices.Clone(l.state.config.Shards)
+	p := placement{l, l.usableStores(), map[string]int{}, map[string]int{}}
+	for _, shard := range shards {
+		for _, name := range slices.Concat(shard.Replicas, shard.Joining) {
+			p.load[name]++
+		}
+		for _, name := range shard.Joining {
+			p.joining[name]++
+		}
+	}
+	// Count each move under way as made, so that the next is not planned on a load that is about to go.
+	replaced := make([]string, len(shards))
+	for i, shard := range shards {
+		if len(shard.Joining) > 0 && len(shard.Replicas) >= replicaCount {
+			replaced[i] = p.worst(shard)
+			p.load[replaced[i]]--
+		}
+	}
+	for i, shard := range shards {
+		if len(shard.Replicas) > 0 {
+			shards[i] = p.next(i, shard, replaced[i])
+		}
+	}
+	if !slices.Equal(shards, l.state.config.Shards) {
+		l.reconfigure(&pb.Reconfigured{Shards: shards})
+	}
+}
+
+// next returns a shard after its next step, or as it is.
+func (p placement) next(i int, shard *pb.Shard, replaced string) *pb.Shard {
+	if p.moves[i].shard != shard {
+		p.moves[i] = move{shard, p.state.index}
+	}
+	behind := func(name string) bool { return p.durableIndex(name, i) < p.moves[i].index }
+	switch {
+	case len(shard.Joining) > 0:
+		joiner := shard.Joining[0]
+		if p.dead(joiner) || p.state.nodes[joiner].Draining {
+			return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
+		}
+		if behind(joiner) || p.state.nodes[joiner].Lost {
+			return shard
+		}
+		replicas := slices.DeleteFunc(slices.Concat(shard.Replicas, shard.Joining), func(name string) bool { return name == replaced })
+		leaving := shard.Leaving
+		if replaced != "" {
+			leaving = slices.Concat(leaving, []string{replaced})
+		}
+		return &pb.Shard{Replicas: replicas, Leaving: leaving}
+	case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind):
+		return &pb.Shard{Replicas: shard.Replicas}
+	}
+	worst, best := p.worst(shard), p.best(shard)
+	short := len(shard.Replicas) < replicaCount
+	uneven := len(shard.Leaving) == 0 && p.load[worst] > p.load[best]+1 && !p.anyLost(shard)
+	if best == "" || !short && !p.mustGo(worst) && !uneven {
+		return shard
+	}
+	p.load[best]++
+	p.joining[best]++
+	if !short {
+		p.load[worst]--
+	}
+	leaving := slices.DeleteFunc(slices.Clone(shard.Leaving), func(name string) bool { return name == best })
+	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{best}, Leaving: leaving}
+}
+
+func (p placement) dead(name string) bool {
+	return p.state.nodes[name].Lost && p.clock-p.members[name].heard > deadAfter
+}
+
+func (p placement) mustGo(name string) bool { return p.dead(name) || p.state.nodes[name].Draining }
+
+func (p placement) anyLost(shard *pb.Shard) bool {
+	return slices.ContainsFunc(shard.Replicas, func(name string) bool { return p.state.nodes[name].Lost })
+}
+
+// worst returns the replica to replace first: a lost one, a draining one, or the most loaded.
+func (p placement) worst(shard *pb.Shard) string {
+	badness := func(name string) int {
+		switch node := p.state.nodes[name]; {
+		case p.dead(name):
+			return math.MaxInt
+		case node.Lost:
+			return math.MaxInt - 1
+		case node.Draining:
+			return math.MaxInt - 2
+		}
+		return p.load[name]
+	}
+	return slices.MaxFunc(shard.Replicas, func(a, b string) int { return cmp.Compare(badness(a), badness(b)) })
+}
+
+// best returns the least loaded store that could join the shard now, or "".
+func (p placement) best(shard *pb.Shard) (best string) {
+	for _, name := range p.usable {
+		if !slices.Contains(shard.Replicas, name) && (best == "" || p.load[name] < p.load[best]) {
+			best = name
+		}
+	}
+	if p.joining[best] >= joinsPerStore {
+		return ""
+	}
+	return best
+}

@@ -1,0 +1,117 @@
+package ledger
+
+import (
+	"cmp"
+	"hash/maphash"
+	"math/bits"
+	"slices"
+)
+
+const bucketBits = 10
+
+// keySeed keeps an agent that chooses its paths from choosing their slots. No answer depends on it.
+var keySeed = maphash.MakeSeed()
+
+// A versionTable maps keys to the last position at which they changed, and forgets old positions.
+//
+// It is a hash table in a thousand buckets, each with open addressing and no pointers. A bucket that fills
+// is rebuilt without what has been forgotten, so forgetting needs no pass of its own and no step is long.
+// A copy shares the buckets, and the first write to each one after that rebuilds it.
+type versionTable struct {
+	buckets   [1 << bucketBits]bucket
+	forgotten uint64
+	used      int // slots, forgotten ones included
+}
+
+type bucket struct {
+	slots  []slot // a power of two of them, or none
+	used   int32
+	shared bool
+}
+
+type slot struct{ key, version uint64 }
+
+// changedAfter returns the position at which a key changed, if that was after since, which must not be
+// below what is forgotten. Otherwise it returns 0.
+func (t *versionTable) changedAfter(key, since uint64) uint64 {
+	hash := maphash.Comparable(keySeed, key)
+	b := &t.buckets[hash>>(64-bucketBits)]
+	if len(b.slots) == 0 {
+		return 0
+	}
+	if version := b.find(hash, key).version; version > since {
+		return version
+	}
+	return 0
+}
+
+func (t *versionTable) set(key, version uint64) {
+	hash := maphash.Comparable(keySeed, key)
+	b := &t.buckets[hash>>(64-bucketBits)]
+	if b.shared || int(b.used)*4 >= len(b.slots)*3 {
+		t.rebuild(b)
+	}
+	s := b.find(hash, key)
+	if s.version == 0 {
+		b.used++
+		t.used++
+	}
+	*s = slot{key, version}
+}
+
+// find returns the key's slot, or the empty one where it would go.
+func (b *bucket) find(hash, key uint64) *slot {
+	mask := uint64(len(b.slots) - 1)
+	for i := hash; ; i++ {
+		if s := &b.slots[i&mask]; s.key == key || s.version == 0 {
+			return s
+		}
+	}
+}
+
+func (t *versionTable) rebuild(b *bucket) {
+	kept := 0
+	for _, s := range b.slots {
+		if s.version > t.forgotten {
+			kept++
+		}
+	}
+	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4))), used: int32(kept)}
+	for _, s := range b.slots {
+		if s.version > t.forgotten {
+			*next.find(maphash.Comparable(keySeed, s.key), s.key) = s
+		}
+	}
+	t.used += kept - int(b.used)
+	*b = next
+}
+
+// compact drops everything forgotten now, instead of as buckets fill.
+func (t *versionTable) compact() {
+	for i := range t.buckets {
+		t.rebuild(&t.buckets[i])
+	}
+}
+
+// frozen returns a copy that another goroutine may read.
+func (t *versionTable) frozen() *versionTable {
+	for i := range t.buckets {
+		t.buckets[i].shared = true
+	}
+	frozen := *t
+	return &frozen
+}
+
+// sorted returns what is remembered, in an order that depends on nothing else.
+func (t *versionTable) sorted() []slot {
+	all := make([]slot, 0, t.used)
+	for i := range t.buckets {
+		for _, s := range t.buckets[i].slots {
+			if s.version > t.forgotten {
+				all = append(all, s)
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b slot) int { return cmp.Compare(a.key, b.key) })
+	return all
+}

@@ -1,0 +1,52 @@
+package reserve
+
+import (
+	"time"
+
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+const (
+	// broadKeys is how many shared keys make a holder broad: likely to last, and to be in many writers' way.
+	broadKeys = 128
+	// patience is the longest that a cohort waits, and that a waiter's fences may be passed.
+	patience = 10 * time.Minute
+)
+
+// A Policy says when attempts reserve and how waiters take turns. Every policy keeps the bound on aborts.
+type Policy struct {
+	// ReserveAfter is how many aborts make any run reserve.
+	ReserveAfter uint32
+	// LargeFootprint is how many keys make a run reserve after its first abort. Zero turns that off.
+	LargeFootprint int
+	// HotKeys makes a run reserve once it has lost the same path twice running.
+	HotKeys bool
+	// Cohorts starts broad readers together.
+	Cohorts bool
+	// Gap is the time left to writers between cohorts, as a share of the time that the last one took.
+	Gap float64
+	// Backfill lets small requests pass a waiter that is behind a broad holder.
+	Backfill bool
+}
+
+// DefaultPolicy returns the policy that a cluster uses.
+func DefaultPolicy() Policy {
+	return Policy{ReserveAfter: 4, LargeFootprint: broadKeys, HotKeys: true, Cohorts: true, Gap: 1, Backfill: true}
+}
+
+// A Loser describes a run that is about to try again.
+type Loser struct {
+	Aborts uint32
+	// Keys is the size of its footprint so far.
+	Keys int
+	// Reserved says that its last attempt reserved, and SamePath that its last two lost the same path.
+	Reserved, SamePath bool
+}
+
+// Decide says whether a run's next attempt reserves, and whether it needs the token.
+func (p Policy) Decide(run Loser) (reserves, token bool) {
+	token = run.Aborts >= limits.Attempts-1
+	reserves = token || run.Reserved || run.Aborts >= p.ReserveAfter ||
+		p.HotKeys && run.SamePath || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
+	return reserves, token
+}
