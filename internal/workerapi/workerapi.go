@@ -1,0 +1,16 @@
+// Package workerapi names the calls that gateways make to workers.
+package workerapi
+
+import (
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+var (
+	// Execute carries a run to its receipt. An error means that the outcome is not known.
+	Execute = wire.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute"}
+	// Tail waits for a run's output. A worker remembers an ended run's output for a short while.
+	Tail = wire.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
+	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
+	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
+)
