@@ -80,10 +80,15 @@ type Calls interface {
 
 // A Repairer can fix its work after a conflict instead of starting again.
 type Repairer interface {
+	// ExpectRepair says that the agent will call Submit. Call it first: an attempt that can no longer
+	// commit is otherwise stopped early and run again.
+	ExpectRepair() error
 	// Submit declares the work done, as exiting 0 does, and waits for the verdict. It returns nothing if
 	// the run has ended, and the agent should then exit. Otherwise the branch has moved to a newer version
 	// and lost its writes to the stale paths. The agent reads those again, redoes them and submits again.
 	Submit() ([]Stale, error)
+	// Discard drops every change that the branch holds, and with them the duty to read stale paths again.
+	Discard() error
 }
 
 // File is one result of ReadFiles.

@@ -229,6 +229,12 @@ func (c *Client) Messages(mailbox string) ([][]byte, error) {
 	return c.call(1, "messages", []byte(mailbox))
 }
 
+// ExpectRepair implements Repairer.
+func (c *Client) ExpectRepair() error { return c.do("expect_repair") }
+
+// Discard implements Repairer.
+func (c *Client) Discard() error { return c.do("discard") }
+
 // Submit implements Repairer.
 func (c *Client) Submit() ([]Stale, error) { return records(c, 4, parseStale, "submit") }
 

@@ -345,6 +345,70 @@ func (x *Stop) GetRun() string {
 	return ""
 }
 
+// Kept is the stored form of the changes that an ended run did not commit.
+type Kept struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1.
+	Format uint32 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	// The snapshot that the changes were made on.
+	Fork uint64 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	// Every body is inline.
+	Mutations     []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Kept) Reset() {
+	*x = Kept{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Kept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Kept) ProtoMessage() {}
+
+func (x *Kept) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Kept.ProtoReflect.Descriptor instead.
+func (*Kept) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Kept) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *Kept) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
+func (x *Kept) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
 type Output_Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
@@ -356,7 +420,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +432,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +473,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\"\x91\x01\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\"\x91\x01\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -435,7 +499,11 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03runB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\x03run\x18\x01 \x01(\tR\x03run\"n\n" +
+	"\x04Kept\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
+	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutationsB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_worker_proto_rawDescOnce sync.Once
@@ -449,31 +517,34 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),      // 0: branchyard.cluster.Execute
 	(*Executed)(nil),     // 1: branchyard.cluster.Executed
 	(*Tail)(nil),         // 2: branchyard.cluster.Tail
 	(*Output)(nil),       // 3: branchyard.cluster.Output
 	(*Stop)(nil),         // 4: branchyard.cluster.Stop
-	(*Output_Frame)(nil), // 5: branchyard.cluster.Output.Frame
-	(*api.RunSpec)(nil),  // 6: branchyard.v1.RunSpec
-	(Response_Status)(0), // 7: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),  // 8: branchyard.v1.Receipt
-	(*Refusal)(nil),      // 9: branchyard.cluster.Refusal
+	(*Kept)(nil),         // 5: branchyard.cluster.Kept
+	(*Output_Frame)(nil), // 6: branchyard.cluster.Output.Frame
+	(*api.RunSpec)(nil),  // 7: branchyard.v1.RunSpec
+	(Response_Status)(0), // 8: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),  // 9: branchyard.v1.Receipt
+	(*Refusal)(nil),      // 10: branchyard.cluster.Refusal
+	(*Mutation)(nil),     // 11: branchyard.cluster.Mutation
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	6, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	7, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	8, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	9, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
-	3, // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	5, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	8,  // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	9,  // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	10, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
+	6,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	11, // 6: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
@@ -481,6 +552,7 @@ func file_branchyard_cluster_worker_proto_init() {
 	if File_branchyard_cluster_worker_proto != nil {
 		return
 	}
+	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_sequencer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -488,7 +560,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
