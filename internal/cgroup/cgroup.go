@@ -1,14 +1,198 @@
 // Package cgroup weights tenants' CPU and limits sandboxes' memory and processes.
+//
+// It works with both versions of Linux control groups, and only beneath the worker's own group:
+//
+//	<the worker's group>/branchyard-<random>/tenant-<name>/sandbox-<number>
+//
+// A tenant's group carries its CPU weight, and a sandbox's group its limits.
 package cgroup
 
-import "time"
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
 
 // Tree is the groups beneath the worker's own cgroup. It is safe for concurrent use.
-type Tree struct{}
+// The zero Tree makes no groups, and counts only the CPU that is charged to it.
+type Tree struct {
+	version *version
+	// tops holds the tree's top folder for each controller. Controllers may share one.
+	tops  map[string]string
+	locks []*os.File
+
+	sandboxes atomic.Uint64
+	mu        sync.Mutex
+	tenants   map[string]*Tenant
+}
+
+// Tenant is one tenant's group.
+type Tenant struct {
+	tree    *Tree
+	folder  string
+	charged atomic.Int64
+}
+
+// Enabled reports whether the tree makes real groups.
+func (t *Tree) Enabled() bool { return t.version != nil }
+
+// Tenant returns a tenant's group, and makes it on first use.
+func (t *Tree) Tenant(name string) (*Tenant, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if tenant, ok := t.tenants[name]; ok {
+		return tenant, nil
+	}
+	tenant := &Tenant{tree: t, folder: FolderName(name)}
+	for _, top := range t.tops {
+		if err := os.MkdirAll(filepath.Join(top, tenant.folder), 0o755); err != nil {
+			return nil, err
+		}
+	}
+	if t.version == &version2 {
+		if err := write(tenant.path(memory, subtreeControl), "+memory +pids"); err != nil {
+			return nil, err
+		}
+	}
+	if t.tenants == nil {
+		t.tenants = map[string]*Tenant{}
+	}
+	t.tenants[name] = tenant
+	return tenant, nil
+}
 
 // SetWeight sets a tenant's CPU weight, also while it runs. Only ratios matter. The default is 1,
 // and weights are clamped to the range from 0.01 to 100.
-func (t *Tree) SetWeight(string, float64) error { return nil }
+func (t *Tree) SetWeight(name string, weight float64) error {
+	tenant, err := t.Tenant(name)
+	if err != nil || !t.Enabled() {
+		return err
+	}
+	scaled := min(max(weight, 0.01), 100) * t.version.defaultWeight
+	return write(tenant.path(cpu, t.version.weight), strconv.Itoa(int(scaled+0.5)))
+}
 
 // Usage returns the CPU that each tenant has used since the tree was made, live commands included.
-func (t *Tree) Usage() map[string]time.Duration { return nil }
+// A tenant whose group cannot be read is left out.
+func (t *Tree) Usage() map[string]time.Duration {
+	t.mu.Lock()
+	tenants := maps.Clone(t.tenants)
+	t.mu.Unlock()
+	usage := make(map[string]time.Duration, len(tenants))
+	for name, tenant := range tenants {
+		used := time.Duration(tenant.charged.Load())
+		if t.Enabled() {
+			units, err := readNumber(tenant.path(cpuacct, t.version.usage), t.version.usageKey)
+			if err != nil {
+				continue
+			}
+			used += time.Duration(units) * t.version.usageUnit
+		}
+		usage[name] = used
+	}
+	return usage
+}
+
+// Close removes the groups, which must hold no processes.
+func (t *Tree) Close() error {
+	var err error
+	for _, lock := range t.locks {
+		err = errors.Join(err, removeGroups(lock.Name()), lock.Close())
+	}
+	t.locks = nil
+	return err
+}
+
+// Charge adds CPU that was used for the tenant outside its group.
+func (t *Tenant) Charge(used time.Duration) { t.charged.Add(int64(used)) }
+
+func (t *Tenant) path(controller string, names ...string) string {
+	return filepath.Join(t.tree.tops[controller], t.folder, filepath.Join(names...))
+}
+
+// Sandbox is one sandbox's group.
+type Sandbox struct {
+	tenant *Tenant
+	folder string
+}
+
+// NewSandbox makes a group with the given limits.
+func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
+	s := &Sandbox{tenant: t, folder: fmt.Sprintf("sandbox-%d", t.tree.sandboxes.Add(1))}
+	if !t.tree.Enabled() {
+		return s, nil
+	}
+	version, limit := t.tree.version, strconv.FormatUint(memoryBytes, 10)
+	err := errors.Join(
+		os.MkdirAll(s.path(memory, ""), 0o755),
+		os.MkdirAll(s.path(pids, ""), 0o755),
+		write(s.path(memory, version.memoryLimit), limit),
+		write(s.path(pids, "pids.max"), strconv.FormatUint(tasks, 10)),
+	)
+	if version == &version2 {
+		limit = "0" // its limit is on swap alone, where version 1's is on memory and swap together
+	}
+	// The file is missing where the kernel does not account for swap.
+	if swapErr := write(s.path(memory, version.swapLimit), limit); !errors.Is(swapErr, os.ErrNotExist) {
+		err = errors.Join(err, swapErr)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Remove())
+	}
+	return s, nil
+}
+
+// JoinFiles returns the files into which a thread writes 0 to put itself, and so its children, in the group.
+func (s *Sandbox) JoinFiles() []string {
+	version := s.tenant.tree.version
+	if version == nil {
+		return nil
+	}
+	files := []string{s.path(memory, version.join), s.path(pids, version.join)}
+	for _, controller := range []string{cpu, cpuacct} {
+		if tops := s.tenant.tree.tops; tops[controller] != tops[memory] && tops[controller] != tops[pids] {
+			files = append(files, s.tenant.path(controller, version.join))
+		}
+	}
+	return slices.Compact(files)
+}
+
+// OutOfMemory reports whether the kernel has ever killed one of the group's processes for lack of memory.
+func (s *Sandbox) OutOfMemory() (bool, error) {
+	if !s.tenant.tree.Enabled() {
+		return false, nil
+	}
+	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
+	return kills > 0, err
+}
+
+// Remove removes the group, which must hold no processes.
+func (s *Sandbox) Remove() error {
+	if !s.tenant.tree.Enabled() {
+		return nil
+	}
+	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")))
+}
+
+func (s *Sandbox) path(controller, file string) string {
+	return s.tenant.path(controller, s.folder, file)
+}
+
+// FolderName returns a file name that stands for one tenant only, whatever its name holds.
+func FolderName(tenant string) string {
+	const longest = 128
+	name := url.PathEscape(tenant)
+	if len(name) > longest {
+		name = fmt.Sprintf("%s-%x", name[:longest], sha256.Sum256([]byte(tenant)))
+	}
+	return "tenant-" + name
+}

@@ -1,55 +1,222 @@
 // Package sandbox runs untrusted programs in Linux namespaces.
+//
+// A sandbox belongs to one tenant and runs one command at a time. Its namespaces, root and cgroups are made
+// once and kept in a pool. Each command gets new scratch space, a new IPC namespace, a new socket and a new
+// mount, and ends with every process dead. A sandbox whose network was used, or that ran out of memory,
+// is thrown away. Package confine holds the half that runs inside; docs/security.md has the threat model.
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
+	"github.com/branchyard/branchyard/internal/sandbox/confine"
+)
+
+const (
+	maxIdle       = 128
+	idleLifetime  = time.Minute
+	sweepInterval = 250 * time.Millisecond
 )
 
 // Main must be the first call in main and in TestMain. In a process that this package started as its
 // launcher or as a sandbox's init, it does that job and never returns.
-func Main() {}
+func Main() { confine.Main() }
 
 // Options configures a Runner.
 type Options struct {
 	// Dir is a folder of the worker's own, for the tenants' build caches.
 	Dir string
+	// CacheBytes bounds each tenant's build cache. Zero means DefaultCacheBytes.
+	CacheBytes int64
 	// NoCgroups leaves CPU unweighted, and memory and processes bounded only by rlimits.
 	NoCgroups bool
-	Log       *slog.Logger
+	// Fresh gives every command a new sandbox.
+	Fresh bool
+	Log   *slog.Logger
 }
 
 // Runner runs commands in sandboxes. It is safe for concurrent use.
-type Runner struct{ groups *cgroup.Tree }
+type Runner struct {
+	log      *slog.Logger
+	fresh    bool
+	binary   string
+	groups   *cgroup.Tree
+	caches   *caches
+	launcher launcher
 
-// NewRunner starts the launcher. If the kernel gives no sandboxes, each Run says what is missing.
-func NewRunner(Options) (*Runner, error) { return &Runner{groups: &cgroup.Tree{}}, nil }
+	// ctx ends when the runner is closed, and work counts what Close then waits for.
+	ctx   context.Context
+	close context.CancelFunc
+	work  sync.WaitGroup
+
+	mu   sync.Mutex
+	idle []*sandbox // oldest first
+}
+
+// NewRunner prepares to run commands. If the kernel gives no sandboxes, each Run says what is missing.
+// If it gives no cgroups, NewRunner logs a warning and carries on as with NoCgroups.
+func NewRunner(options Options) (*Runner, error) {
+	r := &Runner{log: cmp.Or(options.Log, slog.Default()), fresh: options.Fresh, groups: &cgroup.Tree{}}
+	var err error
+	if r.binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	r.caches, err = openCaches(filepath.Join(options.Dir, "caches"), cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPrivate(r.caches.dir, confine.SystemFolders...); err != nil {
+		return nil, err
+	}
+	if !options.NoCgroups {
+		if groups, err := cgroup.New(); err != nil {
+			r.log.Warn("tenants' CPU is not weighted, and memory is limited only per process", "error", err)
+		} else {
+			r.groups = groups
+		}
+	}
+	r.ctx, r.close = context.WithCancel(context.Background())
+	r.work.Go(r.sweep)
+	return r, nil
+}
 
 // Run runs a command until it and all that it started have ended. Ending ctx kills it; the caller must
 // then stop the branch too, since a process that waits for the mount cannot die until it is answered.
 // An error that is not ErrCannotStart means that the sandbox broke while the command ran.
-func (r *Runner) Run(context.Context, *Command) (Result, error) {
-	return Result{}, errors.Join(ErrCannotStart, errors.ErrUnsupported)
+func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
+	if len(command.Argv) == 0 {
+		return Result{}, fmt.Errorf("%w: the command is empty", ErrCannotStart)
+	}
+	if ctx.Err() != nil {
+		return killed, nil
+	}
+	s, err := r.acquire(shapeOf(command))
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+
+	result, err := s.run(ctx, command)
+	if !r.groups.Enabled() {
+		s.tenant.Charge(result.CPU)
+	}
+	go r.release(s, !r.fresh && err == nil && !result.OutOfMemory)
+	return result, err
 }
 
 // Groups returns the tenants' CPU groups, for weights and usage.
 func (r *Runner) Groups() *cgroup.Tree { return r.groups }
 
 // Close kills every sandbox and removes the cgroups.
-func (r *Runner) Close() error { return nil }
-
-// Check is one thing that a worker needs from its machine.
-type Check struct {
-	Name string `json:"name"`
-	OK   bool   `json:"ok"`
-	// Required is false if a worker can run some agents without it.
-	Required bool `json:"required"`
-	// Problem says what is missing and how to get it.
-	Problem string `json:"problem,omitempty"`
+func (r *Runner) Close() error {
+	r.mu.Lock()
+	r.close()
+	r.mu.Unlock()
+	r.work.Wait()
+	r.evict(func(*sandbox) bool { return true })
+	r.launcher.stop()
+	return r.groups.Close()
 }
 
-// Doctor tries everything that a worker needs.
-func Doctor(context.Context) []Check { return nil }
+// acquire returns a sandbox that is ready for a command. The caller must release it.
+func (r *Runner) acquire(shape shape) (*sandbox, error) {
+	r.mu.Lock()
+	if r.ctx.Err() != nil {
+		r.mu.Unlock()
+		return nil, errors.New("the worker is stopping")
+	}
+	r.work.Add(1)
+	r.mu.Unlock()
+	for s := r.takeIdle(shape); s != nil; s = r.takeIdle(shape) {
+		if s.alive() {
+			return s, nil
+		}
+		r.discard(s)
+	}
+	s, err := r.create(shape)
+	if err != nil {
+		r.work.Done()
+	}
+	return s, err
+}
+
+func (r *Runner) takeIdle(shape shape) *sandbox {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, s := range slices.Backward(r.idle) {
+		if s.shape == shape {
+			r.idle = slices.Delete(r.idle, i, i+1)
+			return s
+		}
+	}
+	return nil
+}
+
+// release puts a sandbox back in the pool once its init has cleaned it, unless init chooses to exit.
+func (r *Runner) release(s *sandbox, reusable bool) {
+	defer r.work.Done()
+	if !reusable || s.awaitReady() != nil {
+		r.discard(s)
+		return
+	}
+	r.mu.Lock()
+	s.idleSince = time.Now()
+	r.idle = append(r.idle, s)
+	oldest, full := r.idle[0], len(r.idle) > maxIdle
+	if full {
+		r.idle = slices.Delete(r.idle, 0, 1)
+	}
+	r.mu.Unlock()
+	if full {
+		r.discard(oldest)
+	}
+}
+
+func (r *Runner) evict(unwanted func(*sandbox) bool) {
+	var evicted sync.WaitGroup
+	r.mu.Lock()
+	r.idle = slices.DeleteFunc(r.idle, func(s *sandbox) bool {
+		drop := unwanted(s)
+		if drop {
+			evicted.Go(func() { r.discard(s) })
+		}
+		return drop
+	})
+	r.mu.Unlock()
+	evicted.Wait()
+}
+
+func (r *Runner) discard(s *sandbox) {
+	if err := s.destroy(); err != nil {
+		r.log.Warn("a sandbox left something behind", "tenant", s.shape.tenant, "error", err)
+	}
+}
+
+// sweep keeps the pool and the build caches small.
+func (r *Runner) sweep() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case now := <-ticker.C:
+			r.evict(func(s *sandbox) bool { return now.Sub(s.idleSince) > idleLifetime })
+			if err := r.caches.trimIfGrown(now); err != nil {
+				r.log.Warn("cannot trim a build cache", "error", err)
+			}
+		}
+	}
+}

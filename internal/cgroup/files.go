@@ -1,0 +1,88 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The controllers in use. Version 2 has one hierarchy for them all.
+const (
+	cpu     = "cpu"
+	cpuacct = "cpuacct"
+	memory  = "memory"
+	pids    = "pids"
+)
+
+var controllers = []string{cpu, cpuacct, memory, pids}
+
+const subtreeControl = "cgroup.subtree_control"
+
+// version names the files of one version of cgroups.
+type version struct {
+	join          string
+	weight        string
+	defaultWeight float64
+	usage         string
+	usageKey      string
+	usageUnit     time.Duration
+	memoryLimit   string
+	swapLimit     string
+	memoryEvents  string
+}
+
+var version1 = version{
+	join:   "tasks",
+	weight: "cpu.shares", defaultWeight: 1024,
+	usage: "cpuacct.usage", usageUnit: time.Nanosecond,
+	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes", memoryEvents: "memory.oom_control",
+}
+
+var version2 = version{
+	join:   "cgroup.procs",
+	weight: "cpu.weight", defaultWeight: 100,
+	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
+	memoryLimit: "memory.max", swapLimit: "memory.swap.max", memoryEvents: "memory.events",
+}
+
+func write(path, value string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(value)
+	return errors.Join(err, file.Close())
+}
+
+// readNumber returns the number after key in a file, or the file's first if key is empty.
+func readNumber(path, key string) (uint64, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	fields := strings.Fields(string(content))
+	at := slices.Index(fields, key) + 1
+	if at == len(fields) || at == 0 && key != "" {
+		return 0, fmt.Errorf("%s has no number %q", path, key)
+	}
+	return strconv.ParseUint(fields[at], 10, 64)
+}
+
+// removeGroups removes a group and those beneath it, if they exist.
+func removeGroups(path string) error {
+	entries, err := os.ReadDir(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		if entry.IsDir() {
+			err = errors.Join(err, removeGroups(filepath.Join(path, entry.Name())))
+		}
+	}
+	return errors.Join(err, os.Remove(path))
+}

@@ -1,0 +1,160 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+)
+
+const topPrefix = "branchyard-"
+
+// leaf is where the worker moves itself under version 2, in which a group that has processes cannot
+// give controllers to its children.
+const leaf = "branchyard.worker"
+
+// New makes a tree beneath the calling process's own cgroup, and removes the trees that dead workers left there.
+func New() (*Tree, error) {
+	t := &Tree{tops: map[string]string{}}
+	if err := t.open(); err != nil {
+		return nil, fmt.Errorf("cannot create cgroups: %w: run the worker as root or alone in a delegated cgroup "+
+			"(systemd's Delegate=yes) with the cpu, memory and pids controllers", errors.Join(err, t.Close()))
+	}
+	return t, nil
+}
+
+func (t *Tree) open() error {
+	membership, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return err
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return err
+	}
+	var own map[string]string
+	if t.version, own, err = locate(string(membership), string(mounts)); err != nil {
+		return err
+	}
+	if t.version == &version2 {
+		if err := vacate(own[cpu]); err != nil {
+			return err
+		}
+	}
+	made := map[string]string{}
+	for _, controller := range controllers {
+		parent := own[controller]
+		if made[parent] == "" {
+			lock, err := makeTop(parent)
+			if err != nil {
+				return err
+			}
+			t.locks, made[parent] = append(t.locks, lock), lock.Name()
+		}
+		t.tops[controller] = made[parent]
+	}
+	if t.version == &version2 {
+		return write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids")
+	}
+	return nil
+}
+
+// locate finds the process's own group for each controller, given its cgroup and mountinfo files in /proc.
+func locate(membership, mounts string) (*version, map[string]string, error) {
+	groups := map[string]string{} // by controller; version 2's is under ""
+	for line := range strings.Lines(membership) {
+		if fields := strings.SplitN(strings.TrimSuffix(line, "\n"), ":", 3); len(fields) == 3 {
+			for controller := range strings.SplitSeq(fields[1], ",") {
+				groups[controller] = fields[2]
+			}
+		}
+	}
+	found, own := &version1, map[string]string{}
+	if groups[cpu] == "" {
+		found = &version2
+	}
+	for _, controller := range controllers {
+		kind, option, group := "cgroup", controller, groups[controller]
+		if found == &version2 {
+			kind, option, group = "cgroup2", "rw", strings.TrimSuffix(groups[""], leaf)
+		}
+		if own[controller] = findMounted(mounts, kind, option, group); own[controller] == "" {
+			return nil, nil, fmt.Errorf("this process's group for the %s controller is not mounted", controller)
+		}
+	}
+	return found, own, nil
+}
+
+// findMounted returns a group's folder in a mount of the given kind that has the given option.
+func findMounted(mounts, kind, option, group string) string {
+	for line := range strings.Lines(mounts) {
+		before, after, _ := strings.Cut(line, " - ")
+		mount, system := strings.Fields(before), strings.Fields(after)
+		if len(mount) < 5 || len(system) < 3 || system[0] != kind || !slices.Contains(strings.Split(system[2], ","), option) {
+			continue
+		}
+		if below, err := filepath.Rel(mount[3], group); err == nil && filepath.IsLocal(below) {
+			return filepath.Join(mount[4], below)
+		}
+	}
+	return ""
+}
+
+// vacate moves this process into a leaf of its group, and lets the group's children have controllers.
+func vacate(own string) error {
+	if err := os.MkdirAll(filepath.Join(own, leaf), 0o755); err != nil {
+		return err
+	}
+	if err := write(filepath.Join(own, leaf, version2.join), "0"); err != nil {
+		return err
+	}
+	err := write(filepath.Join(own, subtreeControl), "+cpu +memory +pids")
+	if err != nil {
+		// Other processes share the group. Go back to it; the leaf stays if another worker is in it.
+		err = errors.Join(err, write(filepath.Join(own, version2.join), "0"))
+		_ = os.Remove(filepath.Join(own, leaf))
+	}
+	return err
+}
+
+// makeTop makes a tree's top group and returns it locked. A top that nobody has locked is a dead worker's.
+func makeTop(parent string) (*os.File, error) {
+	guard, err := lock(parent, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer guard.Close()
+	siblings, err := guard.Readdirnames(0)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range siblings {
+		if !strings.HasPrefix(name, topPrefix) {
+			continue
+		}
+		if dead, err := lock(filepath.Join(parent, name), syscall.LOCK_NB); err == nil {
+			_ = removeGroups(dead.Name()) // its processes may still be dying; the next worker tries again
+			dead.Close()
+		}
+	}
+	top, err := os.MkdirTemp(parent, topPrefix)
+	if err != nil {
+		return nil, err
+	}
+	return lock(top, 0)
+}
+
+func lock(folder string, flags int) (*os.File, error) {
+	file, err := os.Open(folder)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|flags); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("lock %s: %w", folder, err)
+	}
+	return file, nil
+}

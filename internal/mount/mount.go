@@ -1,0 +1,142 @@
+// Package mount serves a branch as a FUSE file system.
+//
+// Each command gets a mount of its own, so the kernel's caches start empty and the first lookup of every
+// name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
+// and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
+// need not tell of opens, closes or syncs. Listings carry only names and types: READDIRPLUS would hand out
+// attributes that nobody recorded. Writes go straight through to the branch, and locks stay in the kernel.
+// Changes that do not come through the mount are pushed to the kernel as invalidations.
+package mount
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/branchyard/branchyard/internal/branch"
+)
+
+const (
+	// forever is how long the kernel may cache, in seconds.
+	forever = 1 << 30
+	// transferBytes is the size of the largest read or write.
+	transferBytes = 128 << 10
+	// concurrentRequests bounds the threads and buffers that one sandbox can make its worker use.
+	concurrentRequests = 16
+	// requestCost is about what one request costs the worker in CPU.
+	requestCost = 20 * time.Microsecond
+)
+
+// Options describes the sandbox that a mount serves.
+type Options struct {
+	// Owner is the user and group id of every file.
+	Owner uint32
+	// Program names a process, given its id in the sandbox.
+	Program func(pid uint32) string
+	// Charge hears of the CPU that serving costs.
+	Charge func(time.Duration)
+}
+
+// Mount is one branch's file system.
+type Mount struct {
+	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
+
+	branch  *branch.Branch
+	options Options
+	server  *fuse.Server
+	nodes   *tree
+
+	// paths is held for as long as a request uses a node's path, and exclusively to change what paths mean.
+	paths  sync.RWMutex
+	closed bool
+}
+
+// Serve answers the kernel on a mounted FUSE device, which it takes over, until the file system is unmounted.
+func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
+	m := &Mount{RawFileSystem: fuse.NewDefaultRawFileSystem(), branch: b, options: options, nodes: newTree()}
+	var err error
+	m.server, err = fuse.NewServer(m, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+		Name:                     "branchyard",
+		MaxWrite:                 transferBytes,
+		MaxBackground:            concurrentRequests,
+		MaxInflightRequestBytes:  concurrentRequests * transferBytes,
+		DisableReadDirPlus:       true,
+		DisableXAttrs:            true,
+		DisableSplice:            true,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests
+		PanicHandler:             func(cause any) fuse.Status { panic(cause) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("serve the workspace: %w", err)
+	}
+	b.OnChange(m.invalidate)
+	go m.server.Serve()
+	return m, nil
+}
+
+// Close waits for the requests in progress. The mount never touches the branch again.
+func (m *Mount) Close() {
+	m.branch.OnChange(nil)
+	m.paths.Lock()
+	defer m.paths.Unlock()
+	m.closed = true
+	m.nodes.closeHandles()
+}
+
+// request is one call from the kernel, about one node.
+type request struct {
+	fs   branch.FS
+	node *node
+	// path is the node's. It means nothing if the node is removed.
+	path    string
+	removed bool
+}
+
+// shared serves a request that leaves every path's meaning as it is.
+func (m *Mount) shared(header *fuse.InHeader, serve func(request) error) fuse.Status {
+	m.paths.RLock()
+	defer m.paths.RUnlock()
+	return m.dispatch(header, serve)
+}
+
+// exclusive serves a request that removes or moves a name.
+func (m *Mount) exclusive(header *fuse.InHeader, serve func(request) error) fuse.Status {
+	m.paths.Lock()
+	defer m.paths.Unlock()
+	return m.dispatch(header, serve)
+}
+
+func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
+	if m.closed {
+		return fuse.EIO
+	}
+	m.options.Charge(requestCost)
+	pid := header.Pid
+	r := request{fs: branch.FS{Branch: m.branch, Program: func() string { return m.options.Program(pid) }}}
+	if r.node, r.path, r.removed = m.nodes.resolve(header.NodeId); r.node == nil {
+		return fuse.Status(syscall.ESTALE)
+	}
+	return fuse.Status(branch.Errno(serve(r)))
+}
+
+// child returns the path of a name in the request's directory.
+func (r request) child(name string) (string, error) {
+	if r.removed {
+		return "", syscall.ENOENT
+	}
+	return join(r.path, name), nil
+}
+
+func join(dir, name string) string {
+	if dir == "" {
+		return name
+	}
+	return dir + "/" + name
+}

@@ -1,0 +1,226 @@
+package confine
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// SystemFolders are the host's folders that a sandbox sees whole.
+var SystemFolders = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32"}
+
+// systemSettings are patterns for the only parts of the host's /etc that a sandbox sees.
+var systemSettings = []string{
+	"alternatives", "ld.so.cache", "ld.so.conf", "ld.so.conf.d", "localtime", "os-release", "mime.types",
+	"protocols", "services", "terminfo", "fonts", "perl", "python3*", "java-*",
+	"ssl/certs", "ssl/cert.pem", "ssl/openssl.cnf", "ca-certificates", "pki/tls/certs", "pki/ca-trust", "crypto-policies",
+}
+
+// hidden are covered up: they hold the host's own settings, or facts about it that no program needs.
+var hidden = []string{
+	"/usr/etc", "/usr/local/etc", "/usr/local/var",
+	"/proc/cmdline", "/proc/kallsyms", "/proc/keys", "/proc/key-users", "/proc/timer_list", "/proc/acpi", "/proc/scsi",
+}
+
+// ownFolders are made by the sandbox, and never taken from a tenant's root file system.
+var ownFolders = []string{"/dev", "/proc", "/run", "/tmp", Workspace, Cache, filepath.Dir(BinaryDir), host}
+
+var ownFiles = map[string]string{
+	"/etc/passwd":        "root:x:0:0::/:/bin/sh\nagent:x:1000:1000::" + Home + ":/bin/sh\nnobody:x:65534:65534::/:/bin/false\n",
+	"/etc/group":         "root:x:0:\nagent:x:1000:\nnogroup:x:65534:\n",
+	"/etc/hosts":         "127.0.0.1 localhost " + hostname + "\n::1 localhost\n",
+	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
+}
+
+var ownLinks = map[string]string{
+	"/dev/fd": "/proc/self/fd", "/dev/stdin": "/proc/self/fd/0", "/dev/stdout": "/proc/self/fd/1",
+	"/dev/stderr": "/proc/self/fd/2", "/dev/shm": sharedMemory, "/dev/ptmx": "pts/ptmx",
+}
+
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
+
+const (
+	hostname = "sandbox"
+	// host is where the host's root is while the sandbox's is being built.
+	host     = "/.host"
+	inert    = unix.MS_NOSUID | unix.MS_NODEV
+	readOnly = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
+)
+
+// buildRoot replaces this mount namespace's root with a read-only one that holds only what is listed above.
+func buildRoot(setup *Setup) error {
+	if err := enterEmptyRoot(); err != nil {
+		return err
+	}
+	var err error
+	if setup.Rootfs == "" {
+		err = addHostSystem()
+	} else {
+		err = addRootfs(setup.Rootfs)
+	}
+	if err == nil {
+		err = addOwn(setup)
+	}
+	if err == nil {
+		err = hide()
+	}
+	if err != nil {
+		return err
+	}
+	if err := unix.Unmount(host, unix.MNT_DETACH); err != nil {
+		return fmt.Errorf("detach the host's root: %w", err)
+	}
+	if err := os.Remove(host); err != nil {
+		return err
+	}
+	return mount("", "/", "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|inert, "")
+}
+
+func enterEmptyRoot() error {
+	const staging = "/tmp" // any folder will do: pivot_root uncovers it again
+	if err := mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return fmt.Errorf("%w: %s", err, namespaceAdvice)
+	}
+	if err := mount("root", staging, "tmpfs", inert, "mode=755,size=1m"); err != nil {
+		return err
+	}
+	if err := os.Mkdir(staging+host, 0o700); err != nil {
+		return err
+	}
+	if err := unix.PivotRoot(staging, staging+host); err != nil {
+		return fmt.Errorf("pivot_root: %w", err)
+	}
+	return os.Chdir("/")
+}
+
+func addHostSystem() error {
+	paths := slices.Clone(SystemFolders)
+	for _, pattern := range systemSettings {
+		matches, err := filepath.Glob(host + "/etc/" + pattern)
+		if err != nil {
+			return err
+		}
+		for _, match := range matches {
+			paths = append(paths, match[len(host):])
+		}
+	}
+	for _, path := range paths {
+		if err := expose(path, path, readOnly); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := os.MkdirAll("/etc", 0o755); err != nil {
+		return err
+	}
+	for path, content := range ownFiles {
+		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func addRootfs(rootfs string) error {
+	entries, err := os.ReadDir(host + rootfs)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if path := "/" + entry.Name(); !slices.Contains(ownFolders, path) {
+			if err := expose(rootfs+path, path, readOnly); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func addOwn(setup *Setup) error {
+	for _, folder := range append(ownFolders, "/dev/pts") {
+		if err := os.MkdirAll(folder, 0o755); err != nil {
+			return err
+		}
+	}
+	for _, device := range devices {
+		if err := expose(device, device, readOnly&^unix.MOUNT_ATTR_NODEV); err != nil {
+			return err
+		}
+	}
+	for path, target := range ownLinks {
+		if err := os.Symlink(target, path); err != nil {
+			return err
+		}
+	}
+	if err := mount("proc", "/proc", "proc", inert|unix.MS_NOEXEC, "hidepid=invisible"); err != nil {
+		return fmt.Errorf("%w: a container must not mask parts of its /proc", err)
+	}
+	return errors.Join(
+		mount("devpts", "/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=666,max=32"),
+		expose(setup.Binary, BinaryDir+"/branchyard", readOnly),
+		expose(setup.Cache, Cache, readOnly&^unix.MOUNT_ATTR_RDONLY),
+	)
+}
+
+func hide() error {
+	for _, path := range hidden {
+		info, err := os.Lstat(path)
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			continue
+		case err != nil:
+		case info.IsDir():
+			err = mount("hidden", path, "tmpfs", inert|unix.MS_RDONLY, "mode=755")
+		case info.Mode().IsRegular():
+			err = mount("/dev/null", path, "", unix.MS_BIND, "")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expose shows a path of the host at target. A link is copied, and so leads only to what else is exposed.
+func expose(source, target string, attributes uint64) error {
+	info, err := os.Lstat(host + source)
+	if err != nil {
+		return fmt.Errorf("%s: %w", source, errors.Unwrap(err))
+	}
+	if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
+		return err
+	}
+	switch {
+	case info.Mode()&fs.ModeSymlink != 0:
+		link, err := os.Readlink(host + source)
+		if err != nil {
+			return err
+		}
+		return os.Symlink(link, target)
+	case info.IsDir():
+		err = os.MkdirAll(target, 0o755)
+	default:
+		err = unix.Mknod(target, unix.S_IFREG|0o644, 0)
+	}
+	if err == nil {
+		err = mount(host+source, target, "", unix.MS_BIND|unix.MS_REC, "")
+	}
+	if err != nil {
+		return err
+	}
+	if err := unix.MountSetattr(unix.AT_FDCWD, target, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: attributes}); err != nil {
+		return fmt.Errorf("restrict %s (this needs Linux 5.14 or later): %w", target, err)
+	}
+	return nil
+}
+
+func mount(source, target, kind string, flags uintptr, options string) error {
+	if err := unix.Mount(source, target, kind, flags, options); err != nil {
+		return fmt.Errorf("mount %s: %w", target, err)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package confine
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// forbidden calls fail with EPERM. Most need a capability anyway; the filter keeps their code out of reach.
+var forbidden = []uint32{
+	// Namespaces and mounts.
+	unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT,
+	unix.SYS_OPEN_TREE, unix.SYS_MOVE_MOUNT, unix.SYS_FSOPEN, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSPICK,
+	unix.SYS_MOUNT_SETATTR, unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_OPEN_BY_HANDLE_AT,
+	// Other processes.
+	unix.SYS_PTRACE, unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PROCESS_MADVISE,
+	unix.SYS_PIDFD_GETFD, unix.SYS_KCMP, unix.SYS_MIGRATE_PAGES, unix.SYS_MOVE_PAGES,
+	// Large parts of the kernel that ordinary programs do without.
+	unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_FANOTIFY_INIT,
+	unix.SYS_IO_URING_SETUP, unix.SYS_IO_URING_ENTER, unix.SYS_IO_URING_REGISTER,
+	// State that the whole machine shares.
+	unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_SYSLOG, unix.SYS_ACCT, unix.SYS_QUOTACTL,
+	unix.SYS_QUOTACTL_FD, unix.SYS_SWAPON, unix.SYS_SWAPOFF, unix.SYS_REBOOT, unix.SYS_KEXEC_LOAD,
+	unix.SYS_KEXEC_FILE_LOAD, unix.SYS_INIT_MODULE, unix.SYS_FINIT_MODULE, unix.SYS_DELETE_MODULE,
+	unix.SYS_SETTIMEOFDAY, unix.SYS_CLOCK_SETTIME, unix.SYS_CLOCK_ADJTIME, unix.SYS_VHANGUP,
+}
+
+// newestCall is the last system call that the lists here were checked against. Later ones get ENOSYS, as on
+// an older kernel, and so do those of the x32 ABI.
+const newestCall = unix.SYS_FCHMODAT2
+
+// socketFamilies are confined by a network namespace. Others, such as AF_VSOCK, are not.
+var socketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}
+
+var architectures = map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}
+
+// Offsets in the kernel's struct seccomp_data. Arguments are the low halves, on a little-endian machine.
+const (
+	numberOffset       = 0
+	architectureOffset = 4
+	firstArgument      = 16
+	thirdArgument      = 32
+)
+
+type filter = []unix.SockFilter
+
+// installFilter confines the calling thread and everything that it starts.
+func installFilter() error {
+	architecture, ok := architectures[runtime.GOARCH]
+	if !ok {
+		return fmt.Errorf("there is no filter for %s", runtime.GOARCH)
+	}
+	code := buildFilter(architecture)
+	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func buildFilter(architecture uint32) filter {
+	// The spawner itself asks for CLONE_NEWIPC, which needs a capability that no program has.
+	const namespaceFlags = namespaces&^unix.CLONE_NEWIPC | unix.CLONE_NEWCGROUP
+	allow := verdict(unix.SECCOMP_RET_ALLOW)
+
+	socket := load(firstArgument)
+	for _, family := range socketFamilies {
+		socket = join(socket, ifEqual(family, allow))
+	}
+	socket = join(socket, ifEqual(unix.AF_NETLINK, load(thirdArgument), ifEqual(unix.NETLINK_ROUTE, allow), fail(unix.EPERM)),
+		fail(unix.EAFNOSUPPORT))
+
+	calls := join(
+		load(numberOffset),
+		when(unix.BPF_JGT, newestCall, fail(unix.ENOSYS)),
+		// The filter cannot see clone3's flags. C libraries fall back on clone.
+		ifEqual(unix.SYS_CLONE3, fail(unix.ENOSYS)),
+		ifEqual(unix.SYS_CLONE, load(firstArgument), when(unix.BPF_JSET, namespaceFlags, fail(unix.EPERM)), allow),
+		ifEqual(unix.SYS_SOCKET, socket),
+		ifEqual(unix.SYS_SOCKETPAIR, socket),
+		// Init's limits pass to the next command, and under a worker that is not root it has the program's user id.
+		ifEqual(unix.SYS_PRLIMIT64, load(firstArgument), ifEqual(0, allow), fail(unix.EPERM)),
+		// fallocate could fill the cache's disk in an instant. C libraries fall back on writing.
+		ifEqual(unix.SYS_FALLOCATE, fail(unix.EOPNOTSUPP)),
+		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
+		ifEqual(unix.SYS_SYNC, fail(0)),
+		ifEqual(unix.SYS_SYNCFS, fail(0)),
+	)
+	for _, call := range forbidden {
+		calls = join(calls, ifEqual(call, fail(unix.EPERM)))
+	}
+	return join(load(architectureOffset), ifEqual(architecture, calls, allow), verdict(unix.SECCOMP_RET_KILL_PROCESS))
+}
+
+func load(offset uint32) filter {
+	return filter{{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}}
+}
+
+func verdict(action uint32) filter { return filter{{Code: unix.BPF_RET | unix.BPF_K, K: action}} }
+
+func fail(errno unix.Errno) filter { return verdict(unix.SECCOMP_RET_ERRNO | uint32(errno)) }
+
+func ifEqual(value uint32, body ...filter) filter { return when(unix.BPF_JEQ, value, body...) }
+
+// when runs body, which must end in a verdict, if the loaded word passes the test.
+func when(test uint16, value uint32, body ...filter) filter {
+	code := join(body...)
+	if len(code) > 255 {
+		panic("a seccomp jump is too long")
+	}
+	return append(filter{{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jf: uint8(len(code))}}, code...)
+}
+
+func join(parts ...filter) filter { return slices.Concat(parts...) }

@@ -1,0 +1,163 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/mount"
+	"github.com/branchyard/branchyard/internal/sandbox/confine"
+)
+
+var killed = Result{ExitCode: 128 + int(syscall.SIGKILL), Killed: true}
+
+// run runs one command in a ready sandbox.
+func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
+	services, err := s.serve(ctx, command)
+	defer services.stop()
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
+	}
+	streams, err := openStreams(command)
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
+	}
+	defer streams.finish(ctx)
+
+	result, err := s.execute(ctx, command, streams.remote)
+	if err != nil {
+		// Nothing of the command may run on once the caller has its answer.
+		s.init.kill()
+		err = errors.Join(err, s.init.wait())
+	}
+	var groupErr error
+	result.OutOfMemory, groupErr = s.group.OutOfMemory()
+	if err != nil && (ctx.Err() != nil || result.OutOfMemory) {
+		return Result{ExitCode: killed.ExitCode, Killed: ctx.Err() != nil, OutOfMemory: result.OutOfMemory}, nil
+	}
+	return result, errors.Join(err, groupErr)
+}
+
+// execute has init start the program, and waits until all of its processes are gone.
+func (s *sandbox) execute(ctx context.Context, command *Command, streams []int) (Result, error) {
+	// Until the program has started, the only way to stop it is to give up the sandbox.
+	spare := context.AfterFunc(ctx, s.init.kill)
+	start := confine.Start{Argv: toBytes(command.Argv), Env: toBytes(environment(command))}
+	err := s.control.Send(start, streams...)
+	var fds []int
+	if err == nil {
+		_, fds, err = s.receive(1)
+	}
+	if !spare() && err == nil {
+		confine.CloseAll(fds...)
+		err = ctx.Err()
+	}
+	if err != nil {
+		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
+	}
+	program := openProcess(fds[0])
+	defer program.Close()
+	spare = context.AfterFunc(ctx, program.kill)
+	exited, _, err := s.receive(0)
+	return Result{ExitCode: exited.ExitCode, CPU: exited.CPU, Killed: !spare()}, err
+}
+
+// services is what the worker serves to one command.
+type services struct {
+	listeners []*listener
+	mount     *mount.Mount
+}
+
+// serve takes over the sandbox's furnishings. The caller must stop the services, even after an error.
+func (s *sandbox) serve(ctx context.Context, command *Command) (*services, error) {
+	handlers := []func(context.Context, net.Conn){func(_ context.Context, conn net.Conn) {
+		if command.Socket != nil {
+			command.Socket(conn)
+		}
+	}}
+	if s.shape.proxy {
+		handlers = append(handlers, command.Proxy)
+	}
+	running := &services{}
+	for _, handle := range handlers {
+		l, err := startListener(ctx, s.takeFurnishing(), handle)
+		if err != nil {
+			return running, err
+		}
+		running.listeners = append(running.listeners, l)
+	}
+	if !s.shape.mount {
+		return running, nil
+	}
+	var err error
+	running.mount, err = mount.Serve(s.takeFurnishing(), command.Branch,
+		mount.Options{Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge})
+	return running, err
+}
+
+func (s *sandbox) takeFurnishing() int {
+	fd := s.furnishings[0]
+	s.furnishings = s.furnishings[1:]
+	return fd
+}
+
+func (s *services) stop() {
+	for _, l := range s.listeners {
+		l.stop()
+	}
+	if s.mount != nil {
+		s.mount.Close()
+	}
+}
+
+var defaultEnvironment = []string{
+	"PATH=" + confine.BinaryDir + ":/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin",
+	"HOME=" + confine.Home,
+	"PWD=" + confine.Workspace,
+	"USER=agent",
+	"LANG=C.UTF-8",
+	agent.SocketVariable + "=" + confine.SocketPath,
+	"XDG_CACHE_HOME=" + confine.Cache,
+	"GOCACHE=" + confine.Cache + "/go-build",
+	"GOMODCACHE=" + confine.Cache + "/go-mod",
+	// Otherwise importing a module would write bytecode into the workspace.
+	"PYTHONPYCACHEPREFIX=/tmp/pycache",
+}
+
+var proxyEnvironment = []string{
+	"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
+	"NO_PROXY=localhost", "no_proxy=localhost",
+}
+
+// environment returns the program's variables, each name once with its last value.
+func environment(command *Command) []string {
+	lists := [][]string{defaultEnvironment, nil, command.Env}
+	if command.Proxy != nil {
+		lists[1] = proxyEnvironment
+	}
+	var pairs []string
+	positions := map[string]int{}
+	for _, list := range lists {
+		for _, pair := range list {
+			name, _, _ := strings.Cut(pair, "=")
+			if at, ok := positions[name]; ok {
+				pairs[at] = pair
+			} else {
+				positions[name], pairs = len(pairs), append(pairs, pair)
+			}
+		}
+	}
+	return pairs
+}
+
+func toBytes(list []string) [][]byte {
+	converted := make([][]byte, len(list))
+	for i, item := range list {
+		converted[i] = []byte(item)
+	}
+	return converted
+}
