@@ -54,10 +54,12 @@ type Runner struct {
 	caches   *caches
 	launcher launcher
 
-	// ctx ends when the runner is closed, and work counts what Close then waits for.
-	ctx   context.Context
-	close context.CancelFunc
-	work  sync.WaitGroup
+	// ctx ends when the runner is closed.
+	ctx     context.Context
+	close   context.CancelFunc
+	sweeper sync.WaitGroup
+	// leased counts the sandboxes that are out of the pool.
+	leased sync.WaitGroup
 
 	mu   sync.Mutex
 	idle []*sandbox // oldest first
@@ -86,7 +88,7 @@ func NewRunner(options Options) (*Runner, error) {
 		}
 	}
 	r.ctx, r.close = context.WithCancel(context.Background())
-	r.work.Go(r.sweep)
+	r.sweeper.Go(r.sweep)
 	return r, nil
 }
 
@@ -124,7 +126,8 @@ func (r *Runner) Close() error {
 	r.mu.Lock()
 	r.close()
 	r.mu.Unlock()
-	r.work.Wait()
+	r.sweeper.Wait()
+	r.leased.Wait()
 	r.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
 	return r.groups.Close()
@@ -137,7 +140,7 @@ func (r *Runner) acquire(shape shape) (*sandbox, error) {
 		r.mu.Unlock()
 		return nil, errors.New("the worker is stopping")
 	}
-	r.work.Add(1)
+	r.leased.Add(1)
 	r.mu.Unlock()
 	for s := r.takeIdle(shape); s != nil; s = r.takeIdle(shape) {
 		if s.alive() {
@@ -147,7 +150,7 @@ func (r *Runner) acquire(shape shape) (*sandbox, error) {
 	}
 	s, err := r.create(shape)
 	if err != nil {
-		r.work.Done()
+		r.leased.Done()
 	}
 	return s, err
 }
@@ -166,7 +169,7 @@ func (r *Runner) takeIdle(shape shape) *sandbox {
 
 // release puts a sandbox back in the pool once its init has cleaned it, unless init chooses to exit.
 func (r *Runner) release(s *sandbox, reusable bool) {
-	defer r.work.Done()
+	defer r.leased.Done()
 	if !reusable || s.awaitReady() != nil {
 		r.discard(s)
 		return

@@ -20,8 +20,11 @@ package confine
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
+
+	"golang.org/x/sys/unix"
 )
 
 // The names, as argv[0], under which the binary does this package's jobs.
@@ -63,7 +66,12 @@ func Main() {
 	}
 	// A child's parent-death signal follows the thread that started it.
 	runtime.LockOSThread()
-	if err := job(inherited(controlFD)); err != nil {
+	// No descriptor that the worker was itself started with may reach a program.
+	err := os.NewSyscallError("close_range (this needs Linux 5.14 or later)", unix.CloseRange(controlFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC))
+	if err == nil {
+		err = job(channelAt(controlFD))
+	}
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
 		os.Exit(1)
 	}

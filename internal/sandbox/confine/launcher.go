@@ -28,7 +28,7 @@ func launch(worker Channel) error {
 		for _, fd := range fds {
 			pid, pidfd, err := cloneInit(fd)
 			// If the worker has given up on this sandbox, init finds its socket closed and exits.
-			control := inherited(fd)
+			control := channelAt(fd)
 			if err != nil {
 				_ = control.Send(Report{Error: explainClone(err)})
 			} else {

@@ -48,10 +48,7 @@ const maxFiles = 3
 // Channel carries messages and file descriptors over a Unix stream socket.
 type Channel struct{ *os.File }
 
-func inherited(fd int) Channel {
-	syscall.CloseOnExec(fd)
-	return Channel{os.NewFile(uintptr(fd), "control")}
-}
+func channelAt(fd int) Channel { return Channel{os.NewFile(uintptr(fd), "control")} }
 
 // NewChannel returns the worker's end of a new channel, and the descriptor of the other end.
 func NewChannel() (Channel, int, error) {
@@ -62,7 +59,7 @@ func NewChannel() (Channel, int, error) {
 	if err != nil {
 		return Channel{}, 0, os.NewSyscallError("socketpair", err)
 	}
-	return Channel{os.NewFile(uintptr(ends[0]), "control")}, ends[1], nil
+	return channelAt(ends[0]), ends[1], nil
 }
 
 // Send writes a message, and closes the descriptors that go with it.

@@ -1,0 +1,214 @@
+package sandbox
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/proxy"
+)
+
+func init() {
+	// dial connects, sends its input, and prints the answer.
+	roles["dial"] = func(args []string) error {
+		conn, err := net.Dial(args[0], args[1])
+		if err != nil {
+			return err
+		}
+		if _, err := io.Copy(conn, os.Stdin); err != nil {
+			return err
+		}
+		_, err = io.Copy(os.Stdout, conn)
+		return err
+	}
+}
+
+func TestStreamsEnvironmentAndExitCode(t *testing.T) {
+	t.Setenv("WORKER_SECRET", "leaked")
+	command := shell(`cat /dev/stdin; echo "$A $LANG$WORKER_SECRET $1 $PWD" >/dev/stderr; exit 7`, "\xff")
+	command.Stdin, command.Env = []byte("input\n"), []string{"A=first", "LANG=C", "A=last"}
+	result, output := run(t, newRunner(t, Options{}), command)
+	if want := "input\nlast C \xff /workspace"; result.ExitCode != 7 || result.Killed || output != want {
+		t.Errorf("got %+v and %q, want exit code 7 and %q", result, output, want)
+	}
+}
+
+func TestLargeInputNeedNotBeRead(t *testing.T) {
+	runner := newRunner(t, Options{})
+	for script, want := range map[string]string{"wc -c": "4194304", "true": ""} {
+		command := shell(script)
+		command.Stdin = bytes.Repeat([]byte("x"), 4<<20)
+		expect(t, runner, command, want)
+	}
+}
+
+func TestBadCommandsCannotStart(t *testing.T) {
+	runner := newRunner(t, Options{})
+	for reason, argv := range map[string][]string{
+		"empty": nil, "no such program": {"missing"}, "permission denied": {"/etc/passwd"},
+		"too long": {"true", strings.Repeat("x", 1<<20)}, "invalid argument": {"true", "\x00"},
+	} {
+		if _, err := runner.Run(t.Context(), &Command{Argv: argv}); !errors.Is(err, ErrCannotStart) || !strings.Contains(err.Error(), reason) {
+			t.Errorf("got %v, want ErrCannotStart and %q", err, reason)
+		}
+	}
+}
+
+func TestKillEndsEveryProcess(t *testing.T) {
+	runner := newRunner(t, Options{})
+	result := background(t, runner, shell(`trap '' TERM; setsid sleep 1000 & echo started; sleep 1000`))()
+	if !result.Killed || result.ExitCode != 137 {
+		t.Errorf("got %+v", result)
+	}
+}
+
+func TestSocketReachesTheWorker(t *testing.T) {
+	command := shell(`branchyard dial unix "$` + agent.SocketVariable + `"`)
+	command.Socket = func(conn net.Conn) { _, _ = io.WriteString(conn, "hello") }
+	expect(t, newRunner(t, Options{}), command, "hello")
+}
+
+func TestProxyServesOnlyAllowedHosts(t *testing.T) {
+	hello := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "from outside") })
+	allowed, other := httptest.NewServer(hello), httptest.NewServer(hello)
+	defer allowed.Close()
+	defer other.Close()
+	gate, err := proxy.New([]string{allowed.Listener.Addr().String()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	runner := newRunner(t, Options{})
+	for server, want := range map[*httptest.Server]string{allowed: "from outside", other: "not among the tenant's allowed hosts"} {
+		command := shell(`branchyard dial tcp "${HTTPS_PROXY#http://}"`)
+		command.Proxy = gate.Serve
+		command.Stdin = []byte("CONNECT " + server.Listener.Addr().String() + " HTTP/1.1\r\n\r\nGET / HTTP/1.0\r\n\r\n")
+		if _, output := run(t, runner, command); !strings.Contains(output, want) {
+			t.Errorf("got %q, want %q", output, want)
+		}
+	}
+}
+
+func TestManyCommandsAtOnce(t *testing.T) {
+	runner := newRunner(t, Options{})
+	var all sync.WaitGroup
+	for range 3 {
+		all.Go(func() {
+			for range 100 { // more than one init serves
+				if result, err := runner.Run(t.Context(), shell("exit 3")); err != nil || result.ExitCode != 3 {
+					t.Errorf("got %+v and %v", result, err)
+				}
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestLauncherIsReplacedAfterItsDeath(t *testing.T) {
+	runner := newRunner(t, Options{})
+	expect(t, runner, shell("echo one"), "one")
+	settle(runner)
+	if err := runner.launcher.process.Process.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	if err := runner.idle[0].init.wait(); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, runner, shell("echo two"), "two")
+}
+
+func TestCPUIsChargedToTheTenant(t *testing.T) {
+	for _, noCgroups := range []bool{false, true} {
+		runner := newRunner(t, Options{NoCgroups: noCgroups})
+		if err := runner.Groups().SetWeight("idle", 3); err != nil {
+			t.Fatal(err)
+		}
+		result, _ := run(t, runner, shell(`i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done`))
+		if usage := runner.Groups().Usage(); result.CPU <= 0 || usage["test"] < result.CPU/2 || usage["idle"] != 0 {
+			t.Errorf("the command used %v, and the tenants %v", result.CPU, usage)
+		}
+	}
+}
+
+func TestTenantRootfs(t *testing.T) {
+	need(t, CheckSandbox)
+	rootfs := t.TempDir()
+	for _, err := range []error{
+		os.Mkdir(filepath.Join(rootfs, "opt"), 0o755), os.WriteFile(filepath.Join(rootfs, "opt/tool"), []byte("#!x"), 0o666),
+		os.Symlink("opt/tool", filepath.Join(rootfs, "link")), os.Mkdir(filepath.Join(rootfs, "tmp"), 0o755),
+	} {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	runner := newRunner(t, Options{})
+	shape := shapeOf(&Command{Rootfs: rootfs})
+	s, err := runner.create(shape)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer runner.discard(s)
+	// The root has no programs to run, so look at it from outside.
+	root := fmt.Sprintf("/proc/%d/root", s.initPID)
+	if content, err := os.ReadFile(root + "/link"); err != nil || string(content) != "#!x" {
+		t.Errorf("the tenant's file reads %q, %v", content, err)
+	}
+	if err := os.WriteFile(root+"/link", nil, 0); !errors.Is(err, syscall.EROFS) {
+		t.Errorf("writing it gives %v", err)
+	}
+	if _, err := os.Stat(root + "/usr"); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the host's /usr gives %v", err)
+	}
+	for rootfs, reason := range map[string]string{"/": "must not hold the worker's folder", "relative": "absolute", "/no/such": "no such file"} {
+		if _, err := runner.Run(t.Context(), &Command{Argv: []string{"true"}, Rootfs: rootfs}); err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("the root %s gives %v, want %q", rootfs, err, reason)
+		}
+	}
+}
+
+func TestCacheIsKeptPerTenantAndBounded(t *testing.T) {
+	outside := filepath.Join(t.TempDir(), "outside")
+	if err := os.WriteFile(outside, nil, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	runner := newRunner(t, Options{CacheBytes: 1 << 20})
+	trim := func() {
+		if err := runner.caches.trim(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	expect(t, runner, shell(`cd "$XDG_CACHE_HOME"; mkdir d; echo kept >d/f; chmod 500 d; mkfifo pipe; ln -s "$1" out`, filepath.Dir(outside)), "")
+	trim()
+	expect(t, runner, shell(`cat /cache/d/f`), "kept")
+	other := shell("ls -A /cache")
+	other.Tenant = "../test"
+	expect(t, runner, other, "")
+
+	expect(t, runner, shell(`head -c 2000000 /dev/zero >/cache/big`), "")
+	trim()
+	expect(t, runner, shell("ls -A /cache"), "")
+	if _, err := os.Stat(outside); err != nil {
+		t.Error(err)
+	}
+}
+
+func BenchmarkTrue(b *testing.B) {
+	for name, options := range map[string]Options{"pooled": {}, "fresh": {Fresh: true}} {
+		b.Run(name, func(b *testing.B) {
+			runner := newRunner(b, options)
+			for b.Loop() {
+				run(b, runner, &Command{Argv: []string{"true"}})
+			}
+		})
+	}
+}
