@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/limits"
@@ -75,7 +74,11 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if s.tenant, err = r.groups.Tenant(shape.tenant); err != nil {
 		return nil, err
 	}
-	if s.control, err = r.launcher.launch(); err != nil {
+	// A launcher that dies takes the requests in its queue with it. The next request starts another.
+	if err = s.launch(&r.launcher); errors.Is(err, io.EOF) {
+		err = s.launch(&r.launcher)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := s.setUp(setup); err != nil {
@@ -106,12 +109,20 @@ func checkPrivate(private string, exposed ...string) error {
 	return nil
 }
 
-func (s *sandbox) setUp(setup confine.Setup) error {
+func (s *sandbox) launch(launcher *launcher) (err error) {
+	if s.control, err = launcher.launch(); err != nil {
+		return err
+	}
 	launched, fds, err := s.receive(1)
 	if err != nil {
+		s.control.Close()
 		return err
 	}
 	s.initPID, s.init = launched.PID, openProcess(fds[0])
+	return nil
+}
+
+func (s *sandbox) setUp(setup confine.Setup) (err error) {
 	if s.group, err = s.tenant.NewSandbox(s.shape.limits.MemoryBytes, setup.Processes); err != nil {
 		return err
 	}
@@ -150,7 +161,10 @@ func (s *sandbox) receive(count int) (confine.Report, []int, error) {
 }
 
 // alive reports whether an idle sandbox's init is still there.
-func (s *sandbox) alive() bool { return s.init.signal(0) == nil }
+func (s *sandbox) alive() bool {
+	ended, err := s.init.poll(0)
+	return !ended && err == nil
+}
 
 // program names a process, given its id in the sandbox.
 func (s *sandbox) program(pid uint32) string {
@@ -164,47 +178,10 @@ func (s *sandbox) program(pid uint32) string {
 // destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.
 func (s *sandbox) destroy() error {
 	confine.CloseAll(s.furnishings...)
-	err := s.control.Close()
-	if s.init != nil {
-		s.init.kill()
-		err = errors.Join(err, s.init.wait(), s.init.Close())
-	}
+	s.init.kill()
+	err := errors.Join(s.control.Close(), s.init.wait(), s.init.Close())
 	if s.group != nil {
 		err = errors.Join(err, s.group.Remove())
 	}
 	return err
-}
-
-// process is a pidfd. Unlike a process id, it can never come to mean another process.
-type process struct{ *os.File }
-
-func openProcess(pidfd int) *process { return &process{os.NewFile(uintptr(pidfd), "pidfd")} }
-
-func (p *process) signal(signal syscall.Signal) error {
-	return p.call(func(fd int) error { return unix.PidfdSendSignal(fd, signal, nil, 0) })
-}
-
-func (p *process) kill() {
-	_ = p.signal(syscall.SIGKILL) // it fails only if the process is gone
-}
-
-// wait returns once the process has ended. An init ends only after everything else in its namespace.
-func (p *process) wait() error {
-	return p.call(func(fd int) error {
-		for {
-			if _, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, -1); !errors.Is(err, unix.EINTR) {
-				return err
-			}
-		}
-	})
-}
-
-func (p *process) call(use func(fd int) error) error {
-	conn, err := p.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var useErr error
-	err = conn.Control(func(fd uintptr) { useErr = use(int(fd)) })
-	return errors.Join(err, useErr)
 }

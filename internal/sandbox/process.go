@@ -1,0 +1,47 @@
+package sandbox
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// process is a pidfd. Unlike a process id, it can never come to mean another process.
+type process struct{ *os.File }
+
+func openProcess(pidfd int) *process { return &process{os.NewFile(uintptr(pidfd), "pidfd")} }
+
+func (p *process) kill() {
+	// It fails only if the process is gone.
+	_ = p.call(func(fd int) error { return unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0) })
+}
+
+// wait returns once the process has ended. An init ends only after everything else in its namespace.
+func (p *process) wait() error {
+	_, err := p.poll(-1)
+	return err
+}
+
+// poll reports whether the process ends within a time, which is endless if negative.
+func (p *process) poll(milliseconds int) (ended bool, err error) {
+	err = p.call(func(fd int) error {
+		for {
+			ready, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, milliseconds)
+			if ended = ready > 0; !errors.Is(err, unix.EINTR) {
+				return err
+			}
+		}
+	})
+	return ended, err
+}
+
+func (p *process) call(use func(fd int) error) error {
+	conn, err := p.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var useErr error
+	err = conn.Control(func(fd uintptr) { useErr = use(int(fd)) })
+	return errors.Join(err, useErr)
+}
