@@ -11,10 +11,12 @@ import (
 
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/sequencer"
 )
 
 func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
+		folder.Sequencer: sequencer.Serve,
 		// ROLES
 	}[role]
 }

@@ -18,7 +18,7 @@ import (
 //
 // Raft assumes that a voter remembers every vote and acknowledgement that it gave. A disk restored from
 // a copy breaks that and passes every checksum, so a node trusts its disk at no start. Each start is a
-// new life, and an empty disk is merely the oldest possible copy. spec/rejoin.pml checks the rule.
+// new life, and an empty disk is merely the oldest possible copy. Package spec checks the rule.
 //
 // 1. Testimony. A new life takes no part in Raft until enough other voters have told it, in reply to
 // this life, their terms and where their logs end. Enough is a majority of the voters without counting
