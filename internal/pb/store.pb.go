@@ -808,7 +808,7 @@ func (x *ListReply) GetNextPage() []byte {
 	return nil
 }
 
-// ReadRequest reads bytes of the file at a path, or of a staged body.
+// ReadRequest reads bytes of the file that a version wrote at a path, or else of a run's body on a shard.
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1739,6 +1739,302 @@ func (x *Pieces) GetPieces() []*Piece {
 	return nil
 }
 
+// ShardState is how far one replica of a shard has come.
+type ShardState struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Index   uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// As in the last Batch applied.
+	Horizon          uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	OldestLiveSerial uint64 `protobuf:"varint,5,opt,name=oldest_live_serial,json=oldestLiveSerial,proto3" json:"oldest_live_serial,omitempty"`
+	// The highest horizon that rows may have been collected under.
+	Collected     uint64 `protobuf:"varint,6,opt,name=collected,proto3" json:"collected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardState) Reset() {
+	*x = ShardState{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardState) ProtoMessage() {}
+
+func (x *ShardState) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
+func (*ShardState) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ShardState) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardState) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ShardState) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *ShardState) GetOldestLiveSerial() uint64 {
+	if x != nil {
+		return x.OldestLiveSerial
+	}
+	return 0
+}
+
+func (x *ShardState) GetCollected() uint64 {
+	if x != nil {
+		return x.Collected
+	}
+	return 0
+}
+
+// StoreState is written in the same batch as the rows that it accounts for.
+type StoreState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Format     uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Shards     []*ShardState          `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	// Pieces before this place in the segments have rows, if they are still wanted.
+	IndexedSegment uint32 `protobuf:"varint,4,opt,name=indexed_segment,json=indexedSegment,proto3" json:"indexed_segment,omitempty"`
+	IndexedOffset  uint32 `protobuf:"varint,5,opt,name=indexed_offset,json=indexedOffset,proto3" json:"indexed_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *StoreState) Reset() {
+	*x = StoreState{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreState) ProtoMessage() {}
+
+func (x *StoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
+func (*StoreState) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *StoreState) GetFormat() uint32 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
+}
+
+func (x *StoreState) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *StoreState) GetShards() []*ShardState {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *StoreState) GetIndexedSegment() uint32 {
+	if x != nil {
+		return x.IndexedSegment
+	}
+	return 0
+}
+
+func (x *StoreState) GetIndexedOffset() uint32 {
+	if x != nil {
+		return x.IndexedOffset
+	}
+	return 0
+}
+
+// CopyRequest reads one page of a shard's rows for a peer that is rebuilding it.
+type CopyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Page          []byte                 `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRequest) Reset() {
+	*x = CopyRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRequest) ProtoMessage() {}
+
+func (x *CopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
+func (*CopyRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *CopyRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *CopyRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type CopyReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The state before the page was read.
+	State  *ShardState `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	Keys   [][]byte    `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte    `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
+	// Committed pieces, without their data.
+	Pieces        []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	NextPage      []byte   `protobuf:"bytes,5,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyReply) Reset() {
+	*x = CopyReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyReply) ProtoMessage() {}
+
+func (x *CopyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
+func (*CopyReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *CopyReply) GetState() *ShardState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *CopyReply) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *CopyReply) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *CopyReply) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *CopyReply) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 type VersionsReply_Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file after the change. Its kind is MISSING if it was deleted.
@@ -1750,7 +2046,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +2058,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +2218,32 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"StageReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\";\n" +
 	"\x06Pieces\x121\n" +
-	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces*<\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\"\xb8\x01\n" +
+	"\n" +
+	"ShardState\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12,\n" +
+	"\x12oldest_live_serial\x18\x05 \x01(\x04R\x10oldestLiveSerial\x12\x1c\n" +
+	"\tcollected\x18\x06 \x01(\x04R\tcollected\"\xcd\x01\n" +
+	"\n" +
+	"StoreState\x12\x16\n" +
+	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x126\n" +
+	"\x06shards\x18\x03 \x03(\v2\x1e.branchyard.cluster.ShardStateR\x06shards\x12'\n" +
+	"\x0findexed_segment\x18\x04 \x01(\rR\x0eindexedSegment\x12%\n" +
+	"\x0eindexed_offset\x18\x05 \x01(\rR\rindexedOffset\"7\n" +
+	"\vCopyRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xbd\x01\n" +
+	"\tCopyReply\x124\n" +
+	"\x05state\x18\x01 \x01(\v2\x1e.branchyard.cluster.ShardStateR\x05state\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x03 \x03(\fR\x06values\x121\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\x12\x1b\n" +
+	"\tnext_page\x18\x05 \x01(\fR\bnextPage*<\n" +
 	"\x05Space\x12\t\n" +
 	"\x05PATHS\x10\x00\x12\v\n" +
 	"\aCONTEXT\x10\x01\x12\f\n" +
@@ -1942,7 +2263,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -1970,32 +2291,39 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*StageRequest)(nil),         // 23: branchyard.cluster.StageRequest
 	(*StageReply)(nil),           // 24: branchyard.cluster.StageReply
 	(*Pieces)(nil),               // 25: branchyard.cluster.Pieces
-	(*VersionsReply_Change)(nil), // 26: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 27: branchyard.cluster.Body
-	(*End)(nil),                  // 28: branchyard.cluster.End
-	(*Edit)(nil),                 // 29: branchyard.cluster.Edit
+	(*ShardState)(nil),           // 26: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 27: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 28: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 29: branchyard.cluster.CopyReply
+	(*VersionsReply_Change)(nil), // 30: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 31: branchyard.cluster.Body
+	(*End)(nil),                  // 32: branchyard.cluster.End
+	(*Edit)(nil),                 // 33: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	5,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	27, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	31, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	0,  // 5: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
 	6,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	27, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	26, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	28, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	28, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	31, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	30, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	32, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	32, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
 	22, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
 	22, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	6,  // 13: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	29, // 14: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	26, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	26, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	22, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	6,  // 16: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	33, // 17: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -2011,7 +2339,7 @@ func file_branchyard_cluster_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,29 +1,21 @@
-// Package snapshot is the client of the stores: it reads the workspace at any version, reads the history
-// and stages bodies. Every call tries the replicas in turn until one answers or its context ends.
-//
-// Entries, ends and byte slices that it returns are shared with its caches. Callers must not change them.
 package snapshot
 
 import (
 	"context"
 	"errors"
-	"io"
-	"iter"
+	"fmt"
 	"math/big"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/rope"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
-// ErrCollected means that the version is below the history's horizon.
-var ErrCollected = errors.New("that version is older than the history that the cluster keeps")
-
-// A Client is safe for concurrent use. A process needs one.
-type Client struct{}
-
-// New returns a client of the stores that config names. Its caches hold about cacheBytes.
-func New(peers *wire.Pool, config func() *pb.Config, cacheBytes int64) *Client { panic("unwritten") }
+// maxNames bounds one lookup request, so that a store can share its time fairly.
+const maxNames = 1024
 
 // A Snapshot is the workspace at one committed version, read on behalf of one tenant.
 type Snapshot struct {
@@ -35,110 +27,217 @@ type Snapshot struct {
 // At returns a snapshot. It costs nothing.
 func (c *Client) At(tenant string, version uint64) Snapshot { return Snapshot{c, tenant, version} }
 
+func (c *Client) shardOf(ctx context.Context, space pb.Space, name string) (int, error) {
+	r, err := c.placed(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return storeapi.ShardOf(space, name, len(r.groups)), nil
+}
+
 // Lookup returns an entry for each path, in one round trip. Its kind is FILE, DIRECTORY or MISSING.
 // With content set, small files come with their bytes: see Entry.HasContent.
 func (s Snapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
-	panic("unwritten")
+	return s.lookup(ctx, pb.Space_PATHS, paths, content)
+}
+
+// A lookup is the names of one call that have no entry yet, and that one group of stores holds.
+type lookup struct {
+	group  *group
+	places []int
+}
+
+func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
+	entries := make([]*pb.Entry, len(names))
+	for wait := minPause; ; wait = min(2*wait, maxPause) {
+		r, err := s.client.placed(ctx)
+		if err != nil {
+			return nil, err
+		}
+		var lookups []lookup
+		for place, name := range names {
+			if entries[place] != nil {
+				continue
+			}
+			g := r.groups[storeapi.ShardOf(space, name, len(r.groups))]
+			i := slices.IndexFunc(lookups, func(l lookup) bool { return l.group == g })
+			if i < 0 {
+				i, lookups = len(lookups), append(lookups, lookup{g, make([]int, 0, min(len(names), 32))})
+			}
+			lookups[i].places = append(lookups[i].places, place)
+		}
+		err = each(len(lookups), func(i int) error { return s.lookupIn(ctx, lookups[i], space, names, content, entries) })
+		if again, err := retry(ctx, wait, err); err != nil {
+			return nil, err
+		} else if !again {
+			return entries, nil
+		}
+	}
+}
+
+// each calls do for every number below count at once, and returns the first error.
+func each(count int, do func(int) error) error {
+	if count == 1 {
+		return do(0)
+	}
+	var all errgroup.Group
+	for i := range count {
+		all.Go(func() error { return do(i) })
+	}
+	return all.Wait()
+}
+
+// lookupIn tells the store which version of each file is cached here, so that an unchanged one costs two bytes.
+func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, names []string, content bool, entries []*pb.Entry) error {
+	for len(l.places) > 0 {
+		count := min(len(l.places), maxNames)
+		request := &pb.LookupRequest{
+			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, Names: make([]string, count), Known: make([]uint64, count),
+		}
+		found := make([]*pb.Entry, 2*count)
+		found, known := found[:count], found[count:]
+		for i, place := range l.places[:count] {
+			if request.Names[i] = names[place]; space == pb.Space_PATHS {
+				known[i] = s.client.files.get(names[place])
+				request.Known[i] = known[i].GetVersion()
+			}
+		}
+		reply, err := askGroup(ctx, s.client, storeapi.Lookup, l.group, request, func(reply *pb.LookupReply) error {
+			return decodeEntries(reply.Entries, known, found)
+		})
+		if err != nil {
+			return err
+		}
+		for i, entry := range found[:len(reply.Entries)] {
+			if entries[l.places[i]] = entry; entry.HasContent && entry.Version > known[i].GetVersion() {
+				s.client.files.put(request.Names[i], entry, len(request.Names[i])+len(entry.Content))
+			}
+		}
+		l.places = l.places[len(reply.Entries):]
+	}
+	return nil
+}
+
+func decodeEntries(encoded [][]byte, known, into []*pb.Entry) error {
+	if len(encoded) == 0 || len(encoded) > len(into) {
+		return fmt.Errorf("it sent %d entries for %d names", len(encoded), len(into))
+	}
+	for i := range encoded {
+		if into[i] = known[i]; len(encoded[i]) == 0 && known[i] != nil {
+			continue
+		}
+		into[i] = &pb.Entry{}
+		if err := errors.Join(into[i].UnmarshalVT(encoded[i]), checkContent(into[i])); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // List returns a directory's entries, sorted by name. The root is "". A missing directory has none.
+// With content set, later lookups of its small files need not fetch them again.
 func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
-	panic("unwritten")
+	shard, err := s.client.shardOf(ctx, pb.Space_CONTEXT, dir) // A directory's entries are placed by its whole name.
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.list(ctx, shard, pb.Space_PATHS, dir, content)
+	for _, entry := range entries {
+		if entry.HasContent {
+			path := strings.TrimPrefix(dir+"/"+entry.Name, "/")
+			s.client.files.put(path, entry, len(path)+len(entry.Content))
+		}
+	}
+	return entries, err
 }
 
-// ReadFile returns the whole content of the file that Lookup or List found at path.
-func (s Snapshot) ReadFile(ctx context.Context, path string, file *pb.Entry) ([]byte, error) {
-	panic("unwritten")
-}
-
-// ReadRange returns up to length bytes of that file from offset, fewer only at its end.
-func (s Snapshot) ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
-	panic("unwritten")
-}
-
-// WriteTo streams that file to w, and fails at the end if its hash is wrong.
-func (s Snapshot) WriteTo(ctx context.Context, path string, file *pb.Entry, w io.Writer) error {
-	panic("unwritten")
-}
-
-// Versions yields the changes to the file at path, newest first, down to but not including version after.
-// A change that was a merged edit comes with its splices.
-func (s Snapshot) Versions(ctx context.Context, path string, after uint64) iter.Seq2[*pb.VersionsReply_Change, error] {
-	panic("unwritten")
+func (s Snapshot) list(ctx context.Context, shard int, space pb.Space, prefix string, content bool) (entries []*pb.Entry, err error) {
+	request := &pb.ListRequest{Tenant: s.Tenant, Version: s.Version, Shard: uint32(shard), Space: space, Prefix: prefix, Content: content}
+	for {
+		reply, err := ask(ctx, s.client, storeapi.List, shard, request, func(reply *pb.ListReply) (err error) {
+			for _, entry := range reply.Entries {
+				err = errors.Join(err, checkContent(entry))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, reply.Entries...)
+		if request.Page = reply.NextPage; len(request.Page) == 0 {
+			return entries, nil
+		}
+	}
 }
 
 // ContextGet returns the value of a context key, and whether it exists.
 func (s Snapshot) ContextGet(ctx context.Context, key string) ([]byte, bool, error) {
-	panic("unwritten")
+	entries, err := s.lookup(ctx, pb.Space_CONTEXT, []string{key}, true)
+	if err != nil {
+		return nil, false, err
+	}
+	return entries[0].Content, entries[0].Kind == pb.Entry_VALUE, nil
 }
 
 // ContextList returns the context keys with a prefix, sorted, in Entry.Name; and if asked their values, in Entry.Content.
 func (s Snapshot) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
-	panic("unwritten")
+	return s.Keys(ctx, pb.Space_CONTEXT, prefix, values)
 }
 
 // Keys is ContextList for any space but paths.
 func (s Snapshot) Keys(ctx context.Context, space pb.Space, prefix string, values bool) ([]*pb.Entry, error) {
-	panic("unwritten")
+	r, err := s.client.placed(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lists := make([][]*pb.Entry, len(r.groups))
+	err = each(len(lists), func(shard int) (err error) {
+		lists[shard], err = s.list(ctx, shard, space, prefix, values)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries := slices.Concat(lists...)
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, nil
 }
 
 // Counter returns a counter's value, which is zero if nothing was ever added.
-func (s Snapshot) Counter(ctx context.Context, key string) (*big.Int, error) { panic("unwritten") }
+func (s Snapshot) Counter(ctx context.Context, key string) (*big.Int, error) {
+	entries, err := s.lookup(ctx, pb.Space_COUNTERS, []string{key}, true)
+	if err != nil {
+		return nil, err
+	}
+	value := new(big.Int)
+	if entries[0].Kind == pb.Entry_MISSING {
+		return value, nil
+	}
+	return value, value.UnmarshalText(entries[0].Content)
+}
 
 // Messages returns up to limit of a mailbox's messages, oldest first, after skipping some; and how many it holds in all.
 func (s Snapshot) Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error) {
-	panic("unwritten")
-}
-
-// History yields the ends of the commits from version first to the snapshot's, in order, without inline bodies.
-// With uncommitted set it also yields the runs that ended otherwise while the head was in that range, as far as a replica knows yet.
-func (s Snapshot) History(ctx context.Context, first uint64, uncommitted bool) iter.Seq2[*pb.End, error] {
-	panic("unwritten")
-}
-
-// Commit returns the end of the run that made the snapshot's version.
-func (s Snapshot) Commit(ctx context.Context) (*pb.End, error) { panic("unwritten") }
-
-// Mutations yields everything that a commit changed: its chunks' mutations, then its own.
-func (c *Client) Mutations(ctx context.Context, tenant string, end *pb.End) iter.Seq2[*pb.Mutation, error] {
-	panic("unwritten")
-}
-
-// Receipt returns a run's end, without its commit, from a replica that has applied at least index.
-// If the run has none, the end is nil and at is an index at which that was so.
-func (c *Client) Receipt(ctx context.Context, tenant, run string, index uint64) (end *pb.End, at uint64, err error) {
-	panic("unwritten")
-}
-
-// RunBody returns the bytes of an ended run's End.Output or End.KeptChanges. A nil body has none.
-func (c *Client) RunBody(ctx context.Context, tenant, run string, body *pb.Body) ([]byte, error) {
-	panic("unwritten")
-}
-
-// An Upload is one body to stage.
-type Upload struct {
-	// Shard is keys.ShardOfPath for a file, and keys.ShardOfName of the run's id for its output and kept changes.
-	Shard int
-	// Body has its size, hash, serial and ordinal set.
-	Body *pb.Body
-	// Data holds the bytes, unless Source does. Neither may change until Stage returns, and Data not afterwards.
-	Data   []byte
-	Source io.ReaderAt
-}
-
-// Shards returns the number of shards in the cluster.
-func (c *Client) Shards() int { panic("unwritten") }
-
-// Stage sends bodies to every replica of their shards, and returns once a majority of each has synced them,
-// with one proof for each shard. Staging the same uploads again is safe.
-func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
-	panic("unwritten")
-}
-
-// JoinProofs returns the proofs that hold for the bodies of two calls to Stage together.
-func JoinProofs(a, b []*pb.StageProof) []*pb.StageProof { panic("unwritten") }
-
-// Rope returns the content of a file that may be large and often edited. It fetches only the splices that the client lacks.
-func (s Snapshot) Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error) {
-	panic("unwritten")
+	entries, err := s.lookup(ctx, pb.Space_MAILBOXES, []string{mailbox}, false)
+	if err != nil {
+		return nil, 0, err
+	}
+	total = int(entries[0].Next - entries[0].Oldest)
+	skip = min(max(skip, 0), total)
+	first := entries[0].Oldest + uint64(skip)
+	request := &pb.MessagesRequest{Tenant: s.Tenant, Version: s.Version, Mailbox: mailbox, First: first, End: first + uint64(min(max(limit, 0), total-skip))}
+	for request.First < request.End {
+		shard := storeapi.ShardOf(pb.Space_MAILBOXES, mailbox, s.client.Shards())
+		reply, err := ask(ctx, s.client, storeapi.Messages, shard, request, func(reply *pb.MessagesReply) error {
+			if len(reply.Messages) == 0 {
+				return fmt.Errorf("it lacks message %d of %q", request.First, mailbox)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, 0, err
+		}
+		messages, request.First = append(messages, reply.Messages...), request.First+uint64(len(reply.Messages))
+	}
+	return messages, total, nil
 }

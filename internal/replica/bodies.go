@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
+)
+
+// maxDamaged bounds the list of pieces to repair. The next scrub finds those that did not fit.
+const maxDamaged = 1 << 16
+
+// staged finds the pieces that are synced but that no commit has used yet.
+//
+// Nearly every piece is used within milliseconds, so it starts in memory only, and a restart finds it
+// again by reading the end of the segments. Each Sync gives rows to the pieces that were already here at
+// the Sync before, which bounds both the memory and that reading.
+type staged struct {
+	mutex            sync.Mutex
+	young, old       map[pieceID]location
+	youngEnd, oldEnd location // the place after each generation's last record
+	damaged          map[pieceID]struct{}
+}
+
+func newStaged() staged {
+	return staged{young: map[pieceID]location{}, damaged: map[pieceID]struct{}{}}
+}
+
+// add needs the mutex.
+func (s *staged) add(id pieceID, at location) { s.young[id], s.youngEnd = at, at.end() }
+
+func (s *staged) find(id pieceID) (location, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	at, ok := s.young[id]
+	if !ok {
+		at, ok = s.old[id]
+	}
+	return at, ok
+}
+
+func (s *staged) remove(ids []pieceID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range ids {
+		delete(s.young, id)
+		delete(s.old, id)
+	}
+}
+
+func (s *staged) empty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.young)+len(s.old) == 0
+}
+
+// indexStaged gives rows to the old generation and ages the young one. The caller holds writing.
+func (r *Replica) indexStaged() error {
+	batch := r.db.NewBatch()
+	r.staged.mutex.Lock()
+	for _, id := range sortedIDs(r.staged.old) {
+		if at := r.shards[id.shard].at.Load(); at != nil && id.serial >= at.oldestLive {
+			_ = batch.Set(id.key(tableStaged), r.staged.old[id].encode(), nil)
+		}
+	}
+	r.indexed = r.staged.oldEnd
+	r.staged.mutex.Unlock()
+	if err := r.commit(batch, nil, nil); err != nil {
+		return err
+	}
+	r.staged.mutex.Lock()
+	defer r.staged.mutex.Unlock()
+	r.staged.old, r.staged.oldEnd, r.staged.young = r.staged.young, r.staged.youngEnd, map[pieceID]location{}
+	return nil
+}
+
+func sortedIDs[V any](pieces map[pieceID]V) []pieceID {
+	return slices.SortedFunc(maps.Keys(pieces), func(a, b pieceID) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.serial, b.serial), cmp.Compare(a.ordinal, b.ordinal), cmp.Compare(a.number, b.number))
+	})
+}
+
+// CheckPieces returns the error that Stage would, short of one from the disk.
+func (r *Replica) CheckPieces(pieces []*pb.Piece) error {
+	for _, piece := range pieces {
+		if _, _, err := r.held(piece.Shard); err != nil {
+			return err
+		}
+		if piece.Serial == 0 || len(piece.Data) > storeapi.PieceSize {
+			return fmt.Errorf("%w: a piece needs a serial and at most %d bytes", storeapi.ErrInvalid, storeapi.PieceSize)
+		}
+	}
+	return nil
+}
+
+// Stage syncs pieces, all with one write. They are kept until a commit uses them or their run has ended.
+func (r *Replica) Stage(pieces []*pb.Piece) error {
+	if err := r.CheckPieces(pieces); err != nil {
+		return err
+	}
+	r.appending.Lock()
+	defer r.appending.Unlock()
+	locations, err := r.segments.append(pieces)
+	if err != nil {
+		return err
+	}
+	r.staged.mutex.Lock()
+	defer r.staged.mutex.Unlock()
+	for i, piece := range pieces {
+		r.staged.add(idOf(piece), locations[i])
+	}
+	return nil
+}
+
+// Restore syncs pieces that are already committed, and points their rows at the new copies.
+func (r *Replica) Restore(pieces []*pb.Piece) error { return r.rewrite(tablePieces, pieces) }
+
+func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
+	if err := r.CheckPieces(pieces); err != nil || len(pieces) == 0 {
+		return err
+	}
+	// Holding appending keeps the segment from being counted as finished before the rows exist.
+	r.appending.Lock()
+	defer r.appending.Unlock()
+	locations, err := r.segments.append(pieces)
+	if err != nil {
+		return err
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	batch := r.db.NewBatch()
+	r.staged.mutex.Lock()
+	for i, piece := range pieces {
+		if r.shards[piece.Shard].at.Load() != nil {
+			_ = batch.Set(idOf(piece).key(table), locations[i].encode(), nil)
+		}
+		delete(r.staged.damaged, idOf(piece))
+		r.staged.youngEnd = locations[i].end()
+	}
+	r.staged.mutex.Unlock()
+	return r.commit(batch, nil, nil)
+}
+
+// locate finds a piece, staged or committed. It looks in the order in which pieces move, so it misses none.
+func (r *Replica) locate(id pieceID) (location, bool, error) {
+	if at, ok := r.staged.find(id); ok {
+		return at, true, nil
+	}
+	at, staged, err := r.locateIn(tableStaged, id)
+	if committed, ok, err := r.locateIn(tablePieces, id); ok || err != nil {
+		return committed, ok, err
+	}
+	return at, staged, err
+}
+
+func (r *Replica) locateIn(table byte, id pieceID) (location, bool, error) {
+	value, found, err := r.get(id.key(table))
+	if !found {
+		return location{}, false, err
+	}
+	return parseLocation(value), true, err
+}
+
+// readPiece returns the data of a committed piece.
+func (r *Replica) readPiece(id pieceID) ([]byte, error) {
+	// The second try is for a piece that compaction moved between finding it and reading it.
+	for range 2 {
+		at, found, err := r.locateIn(tablePieces, id)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			return nil, fmt.Errorf("%w: it has no piece %d of body %d.%d", ErrBehind, id.number, id.serial, id.ordinal)
+		}
+		if data, ok := r.segments.read(id, at, nil); ok {
+			return data, nil
+		}
+	}
+	r.noteDamage(id)
+	return nil, fmt.Errorf("%w: piece %d of body %d.%d", ErrDamagedBody, id.number, id.serial, id.ordinal)
+}
+
+func (r *Replica) noteDamage(id pieceID) {
+	r.staged.mutex.Lock()
+	defer r.staged.mutex.Unlock()
+	if len(r.staged.damaged) < maxDamaged {
+		r.staged.damaged[id] = struct{}{}
+	}
+}
+
+// Damaged returns the pieces to fetch from a peer and Restore.
+func (r *Replica) Damaged() []*pb.Piece {
+	r.staged.mutex.Lock()
+	ids := sortedIDs(r.staged.damaged)
+	r.staged.mutex.Unlock()
+	var pieces []*pb.Piece
+	for _, id := range ids {
+		if _, wanted, err := r.locateIn(tablePieces, id); wanted || err != nil {
+			pieces = append(pieces, id.piece(nil))
+			continue
+		}
+		r.staged.mutex.Lock()
+		delete(r.staged.damaged, id)
+		r.staged.mutex.Unlock()
+	}
+	return pieces
+}
+
+// readBody returns a range that lies inside a staged body.
+func (r *Replica) readBody(shard uint32, body *pb.Body, offset, length uint64) ([]byte, error) {
+	var content []byte
+	for end := offset + length; offset < end; {
+		number, skip := offset/storeapi.PieceSize, offset%storeapi.PieceSize
+		data, err := r.readPiece(pieceID{body.Serial, shard, body.Ordinal, uint32(number)})
+		if err != nil {
+			return nil, err
+		}
+		take := min(end-offset, storeapi.PieceSize-skip)
+		if uint64(len(data)) < skip+take {
+			return nil, fmt.Errorf("%w: body %d.%d is shorter than %d bytes", ErrDamagedBody, body.Serial, body.Ordinal, body.Size)
+		}
+		if take == length {
+			return data[skip : skip+take], nil
+		}
+		content = append(slices.Grow(content, int(end-offset)), data[skip:skip+take]...)
+		offset += take
+	}
+	return content, nil
+}
+
+// Fetch returns the sound copies that the store has of some pieces, up to a few pages of them.
+func (r *Replica) Fetch(request *pb.Pieces) (*pb.Pieces, error) {
+	reply, size := &pb.Pieces{}, 0
+	for _, piece := range request.Pieces {
+		id := idOf(piece)
+		at, found, err := r.locate(id)
+		if err != nil {
+			return nil, err
+		} else if !found {
+			continue
+		}
+		if data, ok := r.segments.read(id, at, nil); !ok {
+			r.noteDamage(id)
+		} else if reply.Pieces, size = append(reply.Pieces, id.piece(data)), size+len(data); size >= 4*storeapi.PageSize {
+			break
+		}
+	}
+	return reply, nil
+}
+
+// piecesOf yields the id of each piece of a body, and nothing for one that is inline or nil.
+func piecesOf(shard uint32, body *pb.Body, yield func(pieceID)) {
+	if body.GetSerial() != 0 {
+		for number := range storeapi.Pieces(body.Size) {
+			yield(pieceID{body.Serial, shard, body.Ordinal, number})
+		}
+	}
+}

@@ -1,0 +1,270 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/slice"
+	"github.com/branchyard/branchyard/internal/storeapi"
+)
+
+// held returns a shard that the store holds, and its position.
+func (r *Replica) held(number uint32) (*shard, *position, error) {
+	if int(number) >= len(r.shards) {
+		return nil, nil, fmt.Errorf("%w: there is no shard %d", storeapi.ErrInvalid, number)
+	}
+	s := r.shards[number]
+	at := s.at.Load()
+	if at == nil {
+		return nil, nil, ErrNotHeld
+	}
+	return s, at, nil
+}
+
+// anyAge is the oldest version of a read that can tell by itself whether its rows were collected.
+const anyAge = math.MaxUint64
+
+// covers fails unless the shard holds every version from oldest to newest.
+func (s *shard) covers(oldest, newest uint64) error {
+	switch at := s.at.Load(); {
+	case at == nil:
+		return ErrNotHeld
+	case at.version < newest:
+		return ErrBehind
+	case oldest < at.horizon:
+		return fmt.Errorf("%w: it starts at version %d", storeapi.ErrCollected, at.horizon)
+	}
+	return nil
+}
+
+// reading runs read on a shard that covers some versions. Readers take no snapshot, so it checks again
+// afterwards: rows are deleted only once the position has ruled them out.
+func (r *Replica) reading(number int, oldest, newest uint64, read func(*shard) error) error {
+	s, _, err := r.held(uint32(number))
+	if err != nil {
+		return err
+	}
+	if err := s.covers(oldest, newest); err != nil {
+		return err
+	}
+	err = read(s)
+	return cmp.Or(s.covers(oldest, newest), err)
+}
+
+var scratchPool = sync.Pool{New: func() any { return new([headerSize + storeapi.SmallFile]byte) }}
+
+// Lookup answers a LookupRequest.
+func (r *Replica) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
+	shards := make([]*shard, len(request.Names))
+	for i, text := range request.Names {
+		shards[i] = r.shards[storeapi.ShardOf(request.Space, text, len(r.shards))]
+		if err := shards[i].covers(request.Version, request.Version); err != nil {
+			return nil, err
+		}
+	}
+	scratch := scratchPool.Get().(*[headerSize + storeapi.SmallFile]byte)
+	defer scratchPool.Put(scratch)
+	reply, size := &pb.LookupReply{Entries: make([][]byte, 0, len(shards))}, 0
+	for i, s := range shards {
+		found, err := r.find(s, name{request.Space, request.Names[i]}, request.Version)
+		if err = cmp.Or(s.covers(request.Version, request.Version), err); err != nil {
+			return nil, err
+		}
+		encoded := found.encoded
+		if i < len(request.Known) && request.Known[i] == found.version && found.version != 0 {
+			encoded = nil
+		} else if request.Content && found.small {
+			encoded = r.withContent(found, scratch[:])
+		}
+		reply.Entries = append(reply.Entries, encoded)
+		if size += len(encoded); size >= storeapi.PageSize {
+			break
+		}
+	}
+	return reply, nil
+}
+
+// withContent returns a small file's encoded entry with its content. It leaves out content that is damaged,
+// and the caller then asks for that by itself, here and at other replicas.
+func (r *Replica) withContent(found *current, scratch []byte) []byte {
+	content := found.inline
+	if found.piece.serial != 0 {
+		var sound bool
+		var err error
+		if content, sound = r.segments.read(found.piece, found.at, scratch); !sound {
+			if content, err = r.readPiece(found.piece); err != nil {
+				return found.encoded
+			}
+		}
+	}
+	const contentField, hasContentField = 9, 10
+	encoded := append(make([]byte, 0, len(found.encoded)+len(content)+8), found.encoded...)
+	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, contentField, protowire.BytesType), content)
+	return protowire.AppendVarint(protowire.AppendTag(encoded, hasContentField, protowire.VarintType), 1)
+}
+
+// List answers a ListRequest.
+func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
+	prefix := appendPartialText(spaceKey(request.Shard, request.Space), request.Prefix)
+	if request.Space == pb.Space_PATHS {
+		prefix = append(prefix, 0)
+	}
+	reply, size := &pb.ListReply{}, 0
+	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
+		return r.groups(s, later(prefix, request.Page), successor(prefix), request.Version, func(group []byte, entry *pb.Entry) bool {
+			if size >= storeapi.PageSize {
+				reply.NextPage = bytes.Clone(group)
+				return false
+			}
+			if _, entry.Name = parseGroup(group); request.Space == pb.Space_PATHS {
+				entry.Name = entry.Name[strings.LastIndexByte(entry.Name, '/')+1:]
+			}
+			if !request.Content {
+				entry.Content, entry.HasContent = nil, false
+			} else if isSmall(entry) && !entry.HasContent {
+				content, err := r.readBody(s.number, entry.Body, 0, entry.Size)
+				entry.Content, entry.HasContent = content, err == nil
+			}
+			reply.Entries, size = append(reply.Entries, entry), size+entry.SizeVT()
+			return true
+		})
+	})
+}
+
+// Read answers a ReadRequest, with a page at most.
+func (r *Replica) Read(request *pb.ReadRequest) (*pb.ReadReply, error) {
+	reply := &pb.ReadReply{}
+	clamp := func(size uint64) (offset, length uint64) {
+		offset = min(request.Offset, size)
+		return offset, min(uint64(request.Length), storeapi.PageSize, size-offset)
+	}
+	if body := request.Body; body != nil {
+		_, _, err := r.held(request.Shard)
+		if offset, length := clamp(body.Size); err == nil {
+			reply.Data, err = r.readBody(request.Shard, body, offset, length)
+		}
+		return reply, err
+	}
+	return reply, r.reading(keys.ShardOfPath(request.Path, len(r.shards)), anyAge, request.Version, func(s *shard) error {
+		file, err := r.entryAt(s, name{pb.Space_PATHS, request.Path}, request.Version)
+		if err != nil {
+			return err
+		} else if file.Kind != pb.Entry_FILE || file.Version != request.Version {
+			missing := fmt.Errorf("%w: version %d did not write %q", storeapi.ErrInvalid, request.Version, request.Path)
+			return cmp.Or(s.covers(request.Version, request.Version), missing)
+		}
+		offset, length := clamp(file.Size)
+		reply.Data, err = r.readFile(s, request.Path, file, offset, length)
+		return err
+	})
+}
+
+// readFile returns a range that lies inside a file whose entry came from the rows.
+func (r *Replica) readFile(s *shard, path string, file *pb.Entry, offset, length uint64) ([]byte, error) {
+	switch {
+	case file.Edits > 0:
+		content, err := r.mergedContent(s, path, file)
+		if err != nil {
+			return nil, err
+		}
+		return content.Slice(int64(offset), int64(length)), nil
+	case !file.HasContent:
+		return r.readBody(s.number, file.Body, offset, length)
+	case uint64(len(file.Content)) != file.Size:
+		return nil, fmt.Errorf("%w: %q has %d bytes of %d", ErrDamagedBody, path, len(file.Content), file.Size)
+	}
+	return file.Content[offset : offset+length], nil
+}
+
+// Versions answers a VersionsRequest. Below the horizon it lists what has not been collected.
+func (r *Replica) Versions(request *pb.VersionsRequest) (*pb.VersionsReply, error) {
+	reply, size := &pb.VersionsReply{}, 0
+	return reply, r.reading(keys.ShardOfPath(request.Path, len(r.shards)), anyAge, request.Version, func(s *shard) error {
+		return r.changes(s, groupKey(s.number, pb.Space_PATHS, request.Path, false), request.Version, func(row *change) bool {
+			if row.Entry.Version <= request.After {
+				return false
+			}
+			if reply.More = size >= storeapi.PageSize || request.Limit > 0 && len(reply.Changes) == int(request.Limit); reply.More {
+				return false
+			}
+			if row.Entry.Content, row.Entry.HasContent = nil, false; !request.Edits {
+				row.Edit = nil
+			}
+			reply.Changes, size = append(reply.Changes, row), size+row.SizeVT()
+			return true
+		})
+	})
+}
+
+// Messages answers a MessagesRequest.
+func (r *Replica) Messages(request *pb.MessagesRequest) (*pb.MessagesReply, error) {
+	reply, size := &pb.MessagesReply{}, 0
+	return reply, r.reading(keys.ShardOfName(request.Mailbox, len(r.shards)), request.Version, request.Version, func(s *shard) error {
+		first, end := messageKey(s.number, request.Mailbox, request.First), messageKey(s.number, request.Mailbox, request.End)
+		return r.scan(first, end, func(key, value []byte) (bool, error) {
+			reply.Messages, size = append(reply.Messages, slices.Clone(value)), size+len(key)+len(value)
+			return size < storeapi.PageSize, nil
+		})
+	})
+}
+
+// Receipt answers a ReceiptRequest.
+func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
+	s, at, err := r.held(uint32(keys.ShardOfName(request.Run, len(r.shards))))
+	if err != nil {
+		return nil, err
+	} else if at.index < request.Index {
+		return nil, ErrBehind
+	}
+	end := &pb.End{}
+	found, err := r.getMessage(receiptKey(s.number, request.Run), end)
+	if now := s.at.Load(); now == nil || now.index < at.index {
+		return nil, ErrNotHeld
+	} else if !found {
+		end = nil
+	}
+	return &pb.ReceiptReply{End: end, Index: at.index}, err
+}
+
+// History answers a HistoryRequest.
+func (r *Replica) History(request *pb.HistoryRequest) (*pb.HistoryReply, error) {
+	if request.First/keys.HistoryBlock != request.Last/keys.HistoryBlock {
+		return nil, fmt.Errorf("%w: versions %d and %d are in different blocks", storeapi.ErrInvalid, request.First, request.Last)
+	}
+	reply, size := &pb.HistoryReply{}, 0
+	return reply, r.reading(keys.ShardOfVersion(request.First, len(r.shards)), request.First, request.Last, func(s *shard) error {
+		lower := later(historyKey(s.number, request.First), request.Page)
+		return r.scan(lower, historyKey(s.number, request.Last+1), func(key, value []byte) (bool, error) {
+			if committed := key[tablePrefix+8] == 0; !committed && !request.Uncommitted {
+				return true, nil
+			} else if size >= storeapi.PageSize {
+				reply.NextPage = bytes.Clone(key)
+				return false, nil
+			}
+			end := &pb.End{}
+			reply.Ends, size = append(reply.Ends, end), size+len(value)
+			return true, end.UnmarshalVT(value)
+		})
+	})
+}
+
+// Chunk answers a ChunkRequest.
+func (r *Replica) Chunk(request *pb.ChunkRequest) (*pb.Chunk, error) {
+	chunk := &pb.Chunk{}
+	return chunk, r.reading(slice.ShardOfChunks(request.Serial, len(r.shards)), request.Version, request.Version, func(s *shard) error {
+		found, err := r.getMessage(chunkKey(s.number, request.Serial, request.Number), chunk)
+		if err == nil && !found {
+			return fmt.Errorf("%w: run %d has no chunk %d", storeapi.ErrInvalid, request.Serial, request.Number)
+		}
+		return err
+	})
+}

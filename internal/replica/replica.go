@@ -1,0 +1,365 @@
+// Package replica holds one store's copies of its shards: every version of every name, bodies, history
+// and receipts. It has no goroutine, clock or socket of its own; package store drives it.
+//
+// Rows are facts. The log determines each one, none is ever changed, and a read at a version ignores
+// those after it. So applying an entry twice, or merging in a peer's rows, is harmless. That lets Pebble
+// run without a write-ahead log: a shard's position is written in the same batch as its rows, a crash
+// returns both to some earlier moment, and the cluster's log supplies the rest. Bodies cannot be replayed,
+// so they go to synced segments before any row refers to them. docs/storage.md has the formats.
+//
+// Every method is safe for concurrent use, but Close must come after all others have returned.
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/cache"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+const format = 1
+
+var (
+	// ErrBehind means that the replica has not reached the version or index yet.
+	ErrBehind = errors.New("this replica is behind")
+	// ErrNotHeld means that the shard is not on this store.
+	ErrNotHeld = errors.New("this store does not hold the shard")
+	// ErrDamagedBody means that a piece is missing or fails its checksum. It is then listed by Damaged.
+	ErrDamagedBody = errors.New("this replica's copy of a body is damaged")
+	// ErrDamagedRows means that the folder must be set aside and the shards rebuilt.
+	ErrDamagedRows = errors.New("the store's rows are damaged")
+)
+
+// Options configures a replica. A zero size means its default.
+type Options struct {
+	// Shards is the number of shards in the cluster.
+	Shards int
+	// MemoryBytes is about how much the caches and write buffers may hold together.
+	MemoryBytes int64
+	// SegmentBytes is the size at which a segment is closed.
+	SegmentBytes uint32
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// A Replica is one store's data.
+type Replica struct {
+	db       *pebble.DB
+	segments *segments
+	shards   []*shard
+	staged   staged
+	merged   merged
+	broken   atomic.Bool // Pebble found damage
+
+	appending sync.Mutex // held from writing pieces until they can be found; taken before writing
+	writing   sync.Mutex // held by whoever writes rows
+	indexed   location   // guarded by writing: as in StoreState
+	dirty     bool       // guarded by writing: there is something for Sync to do
+}
+
+// A position is a ShardState.
+type position struct{ index, version, horizon, oldestLive, collected uint64 }
+
+func (p position) state(shard uint32) *pb.ShardState {
+	return &pb.ShardState{
+		Shard: shard, Index: p.index, Version: p.version, Horizon: p.horizon, OldestLiveSerial: p.oldestLive, Collected: p.collected,
+	}
+}
+
+func positionOf(s *pb.ShardState) position {
+	return position{s.Index, s.Version, s.Horizon, s.OldestLiveSerial, s.Collected}
+}
+
+// A shard is what memory holds of one shard. Only the holder of Replica.writing changes any of it but current.
+type shard struct {
+	number uint32
+	// at is nil unless the store holds the shard. It changes under mutex, together with current.
+	at      atomic.Pointer[position]
+	durable atomic.Uint64
+
+	mutex     sync.Mutex
+	current   *cache.Cache[name, *current]
+	published map[uint64]uint64 // tableImports
+}
+
+// Open opens or creates a replica in dir, whose parent must exist.
+func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
+	memory := cmp.Or(options.MemoryBytes, 1<<30)
+	r := &Replica{staged: newStaged(), merged: newMerged(memory / 4)}
+	for number := range options.Shards {
+		r.shards = append(r.shards, &shard{
+			number: uint32(number), published: map[uint64]uint64{}, current: cache.New[name, *current](memory / 2 / int64(options.Shards)),
+		})
+	}
+	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
+	err := errors.Join(fs.MkdirAll(rows, 0o700), fs.MkdirAll(bodies, 0o700), syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
+	if err != nil {
+		return nil, err
+	}
+	if r.segments, err = openSegments(fs, bodies, cmp.Or(options.SegmentBytes, 256<<20)); err != nil {
+		return nil, err
+	}
+	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, memory, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
+		// The system's refusals pass. Anything else is about what the files hold, or a file that is gone.
+		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
+		}
+		return nil, errors.Join(err, r.segments.close())
+	}
+	if err := r.load(); err != nil {
+		if r.Broken() {
+			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
+		}
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) pebbleOptions(fs vfs.FS, memory int64, log *slog.Logger) *pebble.Options {
+	var failures atomic.Uint64
+	options := &pebble.Options{
+		FS:                          fs,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   memory / 4,
+		MemTableSize:                uint64(memory / 32),
+		MemTableStopWritesThreshold: 6,
+		L0CompactionThreshold:       8,
+		L0StopWritesThreshold:       200,
+		LBaseMaxBytes:               512 << 20,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		Logger:                      pebbleLogger{log},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(pebble.DataCorruptionInfo) { r.broken.Store(true) },
+			BackgroundError: func(err error) {
+				// Pebble tries again at once, for as long as the disk refuses.
+				if count := failures.Add(1); count&(count-1) == 0 {
+					log.Error("writing rows failed", "error", err, "times", count)
+				}
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	return options
+}
+
+type pebbleLogger struct{ log *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLogger) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return: Pebble calls it when it no longer knows what its manifest holds.
+func (l pebbleLogger) Fatalf(format string, args ...any) {
+	l.log.Error("the store cannot go on; start it again once its disk works", "error", fmt.Sprintf(format, args...))
+	os.Exit(1)
+}
+
+func (r *Replica) load() error {
+	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards))}
+	if _, err := r.getMessage(stateKey, state); err != nil {
+		return err
+	}
+	if state.Format != format {
+		return fmt.Errorf("the store's data has format %d, and this program reads format %d", state.Format, format)
+	}
+	if int(state.ShardCount) != len(r.shards) {
+		return fmt.Errorf("the store's data is split into %d shards, and the cluster has %d", state.ShardCount, len(r.shards))
+	}
+	for _, saved := range state.Shards {
+		s, at := r.shards[saved.Shard], positionOf(saved)
+		s.at.Store(&at)
+		s.durable.Store(at.index)
+		if err := r.loadImports(s); err != nil {
+			return err
+		}
+	}
+	r.indexed = location{segment: state.IndexedSegment, offset: state.IndexedOffset}
+	r.staged.oldEnd, r.staged.youngEnd = r.indexed, r.indexed
+	return r.segments.recover(r.indexed, r.staged.add)
+}
+
+func (r *Replica) loadImports(s *shard) error {
+	return r.scanPrefix(tableKey(s.number, tableImports), nil, func(key, value []byte) (bool, error) {
+		s.publish(binary.BigEndian.Uint64(key[tablePrefix:]), binary.BigEndian.Uint64(value))
+		return true, nil
+	})
+}
+
+// Close releases the files. Whatever was applied since the last Sync may be lost.
+func (r *Replica) Close() error { return errors.Join(r.db.Close(), r.segments.close()) }
+
+// Broken reports whether damaged rows were found. None was served.
+func (r *Replica) Broken() bool { return r.broken.Load() }
+
+// Progress returns the position of each shard that the store holds.
+func (r *Replica) Progress() []*pb.ShardProgress {
+	var all []*pb.ShardProgress
+	for _, s := range r.shards {
+		if at := s.at.Load(); at != nil {
+			all = append(all, &pb.ShardProgress{Shard: s.number, AppliedIndex: at.index, AppliedVersion: at.version, DurableIndex: s.durable.Load()})
+		}
+	}
+	return all
+}
+
+// Hold makes the store hold a shard, from index 0 if it did not before.
+func (r *Replica) Hold(number uint32) error {
+	if r.shards[number].at.Load() != nil {
+		return nil
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	s := r.shards[number]
+	return r.commit(r.db.NewBatch(), map[*shard]*position{s: cmp.Or(s.at.Load(), &position{})}, nil)
+}
+
+// Drop deletes a shard that has moved away. Its bodies go when their segments are next compacted.
+func (r *Replica) Drop(number uint32) error {
+	s := r.shards[number]
+	if s.at.Load() == nil {
+		return nil
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	// Readers look at the position again when they finish, so it must go before the rows do.
+	s.mutex.Lock()
+	s.at.Store(nil)
+	s.current.Clear()
+	clear(s.published)
+	s.mutex.Unlock()
+	s.durable.Store(0)
+	batch := r.db.NewBatch()
+	_ = batch.DeleteRange(tableKey(number, 0), tableKey(number, 0xff), nil)
+	return r.commit(batch, nil, nil)
+}
+
+// commit writes a batch together with the shards' positions, some of them new, and then shows readers those.
+// It calls update for each moved shard under its lock. The caller holds writing.
+//
+// A batch without an index cannot fail to take a key, which is why callers drop those errors.
+func (r *Replica) commit(batch *pebble.Batch, moved map[*shard]*position, update func(*shard)) error {
+	defer batch.Close()
+	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards)), IndexedSegment: r.indexed.segment, IndexedOffset: r.indexed.offset}
+	for _, s := range r.shards {
+		if at := cmp.Or(moved[s], s.at.Load()); at != nil {
+			state.Shards = append(state.Shards, at.state(s.number))
+		}
+	}
+	setMessage(batch, stateKey, state)
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	r.dirty = true
+	for _, s := range r.shards {
+		if at := moved[s]; at != nil {
+			s.mutex.Lock()
+			if update != nil {
+				update(s)
+			}
+			s.at.Store(at)
+			s.mutex.Unlock()
+		}
+	}
+	return nil
+}
+
+// Sync makes everything applied so far survive power loss, and moves the durable indexes up to it.
+func (r *Replica) Sync() error {
+	r.writing.Lock()
+	if !r.dirty && r.staged.empty() {
+		r.writing.Unlock()
+		return nil
+	}
+	err := r.indexStaged()
+	r.dirty = err != nil
+	flushed := r.Progress()
+	r.writing.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := r.db.Flush(); err != nil {
+		return err
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	for _, progress := range flushed {
+		s := r.shards[progress.Shard]
+		if at := s.at.Load(); at != nil && at.index >= progress.AppliedIndex {
+			s.durable.Store(progress.AppliedIndex)
+		}
+	}
+	return nil
+}
+
+type message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// setMessage encodes straight into the batch. Encoding into a buffer of the right size cannot fail.
+func setMessage(batch *pebble.Batch, key []byte, m message) {
+	set := batch.SetDeferred(len(key), m.SizeVT())
+	copy(set.Key, key)
+	_, _ = m.MarshalToSizedBufferVT(set.Value)
+	_ = set.Finish()
+}
+
+// get returns a copy of a row's value.
+func (r *Replica) get(key []byte) (value []byte, found bool, err error) {
+	value, closer, err := r.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	return bytes.Clone(value), true, closer.Close()
+}
+
+func (r *Replica) getMessage(key []byte, m message) (found bool, err error) {
+	value, found, err := r.get(key)
+	if !found || err != nil {
+		return false, err
+	}
+	return true, m.UnmarshalVT(value)
+}
+
+// scan visits the rows from lower up to upper, until visit returns false. The slices last only for the visit.
+func (r *Replica) scan(lower, upper []byte, visit func(key, value []byte) (bool, error)) error {
+	if bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	rows, err := r.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	for more := rows.First(); more; more = more && err == nil && rows.Next() {
+		var value []byte
+		if value, err = rows.ValueAndErr(); err == nil {
+			more, err = visit(rows.Key(), value)
+		}
+	}
+	return errors.Join(err, rows.Close())
+}
+
+// scanPrefix visits the rows with a prefix, starting at page if that is later.
+func (r *Replica) scanPrefix(prefix, page []byte, visit func(key, value []byte) (bool, error)) error {
+	return r.scan(later(prefix, page), successor(prefix), visit)
+}
+
+func later(a, b []byte) []byte { return slices.MaxFunc([][]byte{a, b}, bytes.Compare) }

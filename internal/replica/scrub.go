@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
+)
+
+// A Scrub is one pass over everything on the disk. It reads every row and piece, so that damage is found
+// while another copy exists, and it gives back the space of segments that are mostly garbage.
+//
+// It is a mark and sweep. The first walk checks each piece and adds up what is live in each segment. If
+// some segments are less than half live, a second walk moves their pieces to the end, and then they are
+// deleted. Only finished segments take part: those whose every wanted piece had a row before the pass.
+// A new row can point into one only by taking over from a staged row, so the walks go over those first.
+type Scrub struct {
+	replica *Replica
+	check   bool
+	live    map[uint32]int64 // bytes, in each finished segment
+	moving  bool             // the second walk: live holds the segments to empty
+	ranges  [][2][]byte      // what is left of the walk
+	scratch []byte
+}
+
+// NewScrub starts a pass. Without check it only reclaims space, which reads far less.
+func (r *Replica) NewScrub(check bool) *Scrub {
+	s := &Scrub{replica: r, check: check, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
+	r.writing.Lock()
+	finished := r.indexed.segment
+	r.writing.Unlock()
+	for _, number := range r.segments.numbers() {
+		if number < finished {
+			s.live[number] = 0
+		}
+	}
+	s.plan()
+	return s
+}
+
+func (s *Scrub) plan() {
+	for number := range uint32(len(s.replica.shards)) {
+		first := byte(tablePieces)
+		if s.check && !s.moving {
+			first = 0
+			s.ranges = append(s.ranges, [2][]byte{tableKey(number, tableStaged+1), tableKey(number, 0xff)})
+		}
+		s.ranges = append(s.ranges,
+			[2][]byte{tableKey(number, tableStaged), tableKey(number, tableStaged+1)},
+			[2][]byte{tableKey(number, first), tableKey(number, tablePieces+1)})
+	}
+}
+
+// Step does a little of the pass, and reports whether that was the end.
+func (s *Scrub) Step() (done bool, err error) {
+	if len(s.ranges) > 0 {
+		return false, s.walk()
+	} else if s.moving {
+		return true, s.removeEmptied()
+	}
+	for _, number := range slices.Sorted(maps.Keys(s.live)) {
+		size, err := s.replica.segments.size(number)
+		if err != nil {
+			return false, err
+		} else if s.live[number] > 0 && s.live[number]*2 >= size {
+			delete(s.live, number)
+		}
+	}
+	if s.moving = len(s.live) > 0; s.moving {
+		s.plan()
+	}
+	return !s.moving, nil
+}
+
+func (s *Scrub) walk() error {
+	r, bounds := s.replica, s.ranges[0]
+	var moved []*pb.Piece
+	var next []byte
+	work := 0
+	err := r.scan(bounds[0], bounds[1], func(key, value []byte) (bool, error) {
+		if work >= storeapi.PageSize {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		work += storeapi.PageSize/stepRows + len(value)
+		table := key[tablePrefix-1]
+		if table != tablePieces && table != tableStaged {
+			return true, nil
+		}
+		id, at := parsePieceKey(key), parseLocation(value)
+		_, candidate := s.live[at.segment]
+		if candidate {
+			s.live[at.segment] += headerSize + int64(at.length)
+		}
+		if s.moving && !candidate || !s.moving && !s.check {
+			return true, nil
+		}
+		work += int(at.length)
+		data, sound := r.segments.read(id, at, s.scratch)
+		if !sound {
+			r.noteDamage(id)
+			delete(s.live, at.segment) // The read may succeed another time, and this may be the last copy.
+		} else if s.moving {
+			moved = append(moved, id.piece(bytes.Clone(data)))
+		}
+		return true, nil
+	})
+	if s.ranges[0][0] = next; next == nil {
+		s.ranges = s.ranges[1:]
+	}
+	if err != nil {
+		return err
+	}
+	return r.rewrite(bounds[1][tablePrefix-1]-1, moved)
+}
+
+// removeEmptied deletes segments once no row that a crash could bring back points into them.
+func (s *Scrub) removeEmptied() error {
+	if err := s.replica.db.Flush(); err != nil {
+		return err
+	}
+	var err error
+	for _, number := range slices.Sorted(maps.Keys(s.live)) {
+		err = errors.Join(err, s.replica.segments.remove(number))
+	}
+	return err
+}

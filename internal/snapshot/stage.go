@@ -1,0 +1,241 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
+)
+
+const (
+	// A store has at most stageWindow requests of one call in hand, each of about stageBytes at most.
+	stageWindow, stageBytes = 4, 2 << 20
+	// stageRetry paces the stores that failed, and the look at whether the shards have moved.
+	stageRetry = 50 * time.Millisecond
+)
+
+var errMoved = errors.New("the shards moved")
+
+// An Upload is one body to stage.
+type Upload struct {
+	// Shard is keys.ShardOfPath for a file, and keys.ShardOfName of the run's id for its output and kept changes.
+	Shard int
+	// Body has its size, hash, serial and ordinal set.
+	Body *pb.Body
+	// Data holds the bytes, unless Source does. Neither may change until Stage returns.
+	Data   []byte
+	Source io.ReaderAt
+}
+
+// Stage sends bodies to every replica of their shards, and returns once a majority of each has synced them,
+// with one proof for each shard. Staging the same uploads again is safe.
+func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
+	for len(uploads) > 0 {
+		r, err := c.placed(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s := &staging{client: c, tenant: tenant, routes: r}
+		if err := s.plan(uploads); err != nil {
+			return nil, err
+		}
+		if proofs, err := s.run(ctx); !errors.Is(err, errMoved) {
+			return proofs, err
+		}
+	}
+	return nil, nil
+}
+
+// A staging is one call to Stage. Each store is fed at its own pace, so a slow one holds back nobody; it
+// gets from its peers whatever it still lacks when the majority is done.
+type staging struct {
+	client    *Client
+	tenant    string
+	routes    *routes
+	shards    []int
+	transfers []*transfer
+	answers   chan stageAnswer
+}
+
+// A transfer is everything that goes to one store. It counts only if one incarnation synced all of it.
+type transfer struct {
+	store       *store
+	uploads     []*Upload
+	upload      int    // the next to send
+	piece       uint32 // its next piece
+	inFlight    int
+	incarnation uint64
+	failure     error // set until the transfer starts again
+}
+
+type stageAnswer struct {
+	transfer    *transfer
+	incarnation uint64
+	err         error
+}
+
+func (t *transfer) complete() bool {
+	return t.failure == nil && t.inFlight == 0 && t.upload == len(t.uploads)
+}
+
+func (s *staging) transferTo(to *store) *transfer {
+	for _, t := range s.transfers {
+		if t.store == to {
+			return t
+		}
+	}
+	s.transfers = append(s.transfers, &transfer{store: to})
+	return s.transfers[len(s.transfers)-1]
+}
+
+func (s *staging) plan(uploads []Upload) error {
+	for i := range uploads {
+		upload := &uploads[i]
+		if upload.Shard >= len(s.routes.groups) || upload.Source == nil && uint64(len(upload.Data)) != upload.Body.Size {
+			return fmt.Errorf("body %d.%d has the wrong shard or size", upload.Body.Serial, upload.Body.Ordinal)
+		}
+		if !slices.Contains(s.shards, upload.Shard) {
+			s.shards = append(s.shards, upload.Shard)
+		}
+		for _, to := range s.routes.groups[upload.Shard].stores {
+			t := s.transferTo(to)
+			t.uploads = append(t.uploads, upload)
+		}
+	}
+	s.answers = make(chan stageAnswer, stageWindow*len(s.transfers))
+	return nil
+}
+
+func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
+	tick := time.NewTicker(stageRetry)
+	defer tick.Stop()
+	var last error
+	for !s.done() {
+		for _, t := range s.transfers {
+			if err := s.send(t); err != nil {
+				return nil, err
+			}
+		}
+		select {
+		case a := <-s.answers:
+			t := a.transfer
+			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
+				a.err = errors.New("it restarted")
+			}
+			if t.incarnation = a.incarnation; a.err != nil {
+				if final := storeapi.Final(a.err); final != nil {
+					return nil, final
+				}
+				t.failure, last = a.err, fmt.Errorf("%s: %w", t.store.name, a.err)
+			}
+		case <-tick.C:
+			if s.moved() {
+				return nil, errMoved
+			}
+			for _, t := range s.transfers {
+				if t.failure != nil && t.inFlight == 0 {
+					*t = transfer{store: t.store, uploads: t.uploads}
+				}
+			}
+		case <-ctx.Done():
+			return nil, gaveUp(ctx, last)
+		}
+	}
+	return s.proofs(), nil
+}
+
+func (s *staging) moved() bool {
+	now := s.client.currentRoutes()
+	return slices.ContainsFunc(s.shards, func(shard int) bool {
+		a, b := s.routes.groups[shard], now.groups[shard]
+		return a.replicas != b.replicas || !slices.Equal(a.stores, b.stores)
+	})
+}
+
+// send fills a transfer's window.
+func (s *staging) send(t *transfer) error {
+	for t.failure == nil && t.inFlight < stageWindow && t.upload < len(t.uploads) {
+		request := &pb.StageRequest{Tenant: s.tenant}
+		for size := 0; size < stageBytes && t.upload < len(t.uploads); {
+			upload := t.uploads[t.upload]
+			piece, err := upload.piece(t.piece)
+			if err != nil {
+				return err
+			}
+			request.Pieces, size = append(request.Pieces, piece), size+64+len(piece.Data)
+			if t.piece++; t.piece == storeapi.Pieces(upload.Body.Size) {
+				t.upload, t.piece = t.upload+1, 0
+			}
+		}
+		t.inFlight++
+		storeapi.Stage.Go(t.store.wire, request, func(reply *pb.StageReply, err error) {
+			s.answers <- stageAnswer{t, reply.GetIncarnation(), err}
+		})
+	}
+	return nil
+}
+
+func (u *Upload) piece(number uint32) (*pb.Piece, error) {
+	piece := &pb.Piece{Shard: uint32(u.Shard), Serial: u.Body.Serial, Ordinal: u.Body.Ordinal, Number: number}
+	start := uint64(number) * storeapi.PieceSize
+	end := min(u.Body.Size, start+storeapi.PieceSize)
+	if u.Source == nil {
+		piece.Data = u.Data[start:end]
+		return piece, nil
+	}
+	piece.Data = make([]byte, end-start)
+	if n, err := u.Source.ReadAt(piece.Data, int64(start)); n < len(piece.Data) {
+		return nil, fmt.Errorf("read a body to stage: %w", err)
+	}
+	return piece, nil
+}
+
+func (s *staging) done() bool {
+	for _, shard := range s.shards {
+		g, count := s.routes.groups[shard], 0
+		for _, replica := range g.stores[:g.replicas] {
+			if s.transferTo(replica).complete() {
+				count++
+			}
+		}
+		if count < g.quorum {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *staging) proofs() []*pb.StageProof {
+	proofs := make([]*pb.StageProof, len(s.shards))
+	for i, shard := range s.shards {
+		stores := s.routes.groups[shard].stores
+		proofs[i] = &pb.StageProof{Shard: uint32(shard), Incarnations: make([]uint64, 0, len(stores))}
+		for _, to := range stores {
+			if t := s.transferTo(to); t.complete() {
+				proofs[i].Incarnations = append(proofs[i].Incarnations, t.incarnation)
+			}
+		}
+	}
+	return proofs
+}
+
+// JoinProofs returns the proofs that hold for the bodies of two calls to Stage together. Two calls
+// often reach different majorities, and then these fall short: stage what commits together in one call.
+func JoinProofs(a, b []*pb.StageProof) []*pb.StageProof {
+	joined := slices.Clone(a)
+	for _, proof := range b {
+		i := slices.IndexFunc(joined, func(p *pb.StageProof) bool { return p.Shard == proof.Shard })
+		if i < 0 {
+			joined = append(joined, proof)
+			continue
+		}
+		both := slices.DeleteFunc(slices.Clone(proof.Incarnations), func(n uint64) bool { return !slices.Contains(joined[i].Incarnations, n) })
+		joined[i] = &pb.StageProof{Shard: proof.Shard, Incarnations: both}
+	}
+	return joined
+}

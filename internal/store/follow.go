@@ -1,0 +1,189 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/slice"
+)
+
+const (
+	feedBytes = 1 << 20
+	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
+	nearby = 256
+	// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked.
+	feedPatience = 150 * time.Millisecond
+	// leaderPatience is how long a store feeds from the leader before it tries for a follower again.
+	leaderPatience = 2 * time.Second
+	// stagePatience is how long a few missing pieces are expected from their worker, before peers are asked.
+	stagePatience = 20 * time.Millisecond
+	fewPieces     = 1024
+	retryDelay    = 20 * time.Millisecond
+)
+
+var (
+	errTrimmed = errors.New("the log no longer holds what this store needs next")
+	errStalled = errors.New("the sequencer has nothing new, though others may")
+)
+
+// A follower pulls the log for some shards. A store has two: one for the shards at the front, and one
+// for any that are far behind, so that rebuilding a shard does not hold back those that serve.
+type follower struct {
+	*server
+	front bool
+
+	turn     int // which sequencer feeds it
+	switched time.Time
+	failures int  // in a row
+	trimmed  bool // one of those was for that reason
+}
+
+func (f *follower) run(ctx context.Context, r *replica.Replica) {
+	// Stores with consecutive names start at different sequencers.
+	f.turn = int(f.node.Name[len(f.node.Name)-1])
+	for ctx.Err() == nil {
+		assigned := f.assigned.next()
+		request := f.request(r)
+		if len(request.Shards) == 0 || f.diskState() == diskFull {
+			select {
+			case <-assigned:
+			case <-time.After(10 * retryDelay):
+			case <-ctx.Done():
+			}
+			continue
+		}
+		sequencers := f.sequencers()
+		reply, err := f.pull(ctx, sequencers[f.turn%len(sequencers)], request, assigned)
+		if err != nil {
+			f.fail(ctx, r, request, err, len(sequencers))
+		} else if reply != nil {
+			f.failures, f.trimmed = 0, false
+			f.target.CompareAndSwap(0, reply.CommitIndex+1)
+			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
+				sleep(ctx, 10*retryDelay)
+			}
+			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
+				f.next()
+			}
+		}
+	}
+}
+
+func (f *follower) next() { f.turn, f.switched = f.turn+1, time.Now() }
+
+// fail turns to the next sequencer. Once all have failed it pauses, or turns to the peers if the log is trimmed.
+func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.FeedRequest, err error, sequencers int) {
+	f.next()
+	f.failures, f.trimmed = f.failures+1, f.trimmed || errors.Is(err, errTrimmed)
+	if f.failures < sequencers {
+		return
+	}
+	if !f.trimmed || f.complain("rebuilding", f.rebuildOldest(ctx, r, request)) {
+		sleep(ctx, retryDelay)
+	}
+	f.failures, f.trimmed = 0, false
+}
+
+func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
+	progress, furthest := r.Progress(), uint64(0)
+	for _, shard := range progress {
+		furthest = max(furthest, shard.AppliedIndex)
+	}
+	request := &pb.FeedRequest{FromIndex: furthest + 1, MaxBytes: feedBytes}
+	for _, shard := range progress {
+		if near := shard.AppliedIndex+nearby >= furthest; near == f.front {
+			request.Shards, request.FromIndex = append(request.Shards, shard.Shard), min(request.FromIndex, shard.AppliedIndex+1)
+		}
+	}
+	return request
+}
+
+func (f *follower) sequencers() (addresses []string) {
+	for _, member := range f.node.Settings.Sequencers {
+		addresses = append(addresses, member.Address)
+	}
+	for _, known := range f.config().Nodes {
+		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	return addresses
+}
+
+// pull waits for the next stretch of the log. It returns nothing if the shards change meanwhile.
+func (f *follower) pull(ctx context.Context, address string, request *pb.FeedRequest, assigned <-chan struct{}) (*pb.FeedReply, error) {
+	type result struct {
+		reply *pb.FeedReply
+		err   error
+	}
+	client, results := f.node.Peers.To(address), make(chan result, 1)
+	slice.Feed.Go(client, request, func(reply *pb.FeedReply, err error) { results <- result{reply, err} })
+	tick := time.NewTicker(feedPatience)
+	defer tick.Stop()
+	for {
+		select {
+		case result := <-results:
+			switch result.reply.GetStatus() {
+			case pb.FeedReply_TRIMMED:
+				return nil, errTrimmed
+			case pb.FeedReply_OUT_OF_TOUCH:
+				return nil, errStalled
+			}
+			return result.reply, result.err
+		case <-tick.C:
+			// A call that is given up is lost, so on a slow network patience grows with each failure.
+			if client.Silence() >= feedPatience*time.Duration(1+f.failures) || f.failures == 0 && f.front && f.starved.Swap(false) {
+				return nil, errStalled
+			}
+		case <-assigned:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
+}
+
+// apply applies a stretch of the log, getting any body that it lacks first.
+func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.FeedRequest, reply *pb.FeedReply) error {
+	feed, err := replica.NewFeed(request, reply)
+	if err != nil {
+		return err
+	}
+	var expected <-chan time.Time
+	for patient := reply.ThroughIndex+nearby >= reply.CommitIndex; ; {
+		synced := f.stager.synced.next()
+		missing, err := r.Apply(feed)
+		f.noteProgress(r)
+		if err != nil || len(missing) == 0 {
+			return err
+		}
+		if patient && len(missing) <= fewPieces {
+			if expected == nil {
+				expected = time.After(stagePatience)
+			}
+			select {
+			case <-synced:
+				continue
+			case <-expected:
+				patient = false
+			}
+		}
+		lacking, err := f.fetch(ctx, missing, r.Stage)
+		if err != nil {
+			return err
+		} else if len(lacking) == len(missing) {
+			// Peers that are far ahead may have collected it, and then their rows are the way forward.
+			piece := lacking[0]
+			if err := f.rebuild(ctx, r, piece.Shard); err != nil {
+				return fmt.Errorf("no store that answers has body %d.%d of shard %d: %w", piece.Serial, piece.Ordinal, piece.Shard, err)
+			}
+			return nil
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+const (
+	// fetchPieces is how many pieces one request names, and fetchWrite about how many bytes share a sync.
+	fetchPieces, fetchWrite = 2048, 4 << 20
+	// peerPatience is how long a peer may be silent before the next is asked, and peerTimeout bounds any call.
+	peerPatience, peerTimeout = 150 * time.Millisecond, 30 * time.Second
+	// parallelRebuilds is how many shards are copied at once.
+	parallelRebuilds = 4
+)
+
+// peers returns the other holders of a shard in random order, with the silent ones last.
+func (s *server) peers(shard uint32) []*wire.Client {
+	config := s.config()
+	if int(shard) >= len(config.Shards) {
+		return nil
+	}
+	holders := storeapi.Holders(config.Shards[shard])
+	var live, silent []*wire.Client
+	for _, i := range rand.Perm(len(config.Nodes)) {
+		if known := config.Nodes[i]; known.Name != s.node.Name && slices.Contains(holders, known.Name) {
+			if client := s.node.Peers.To(known.Address); client.Silence() < peerPatience {
+				live = append(live, client)
+			} else {
+				silent = append(silent, client)
+			}
+		}
+	}
+	return append(live, silent...)
+}
+
+// callPeer gives up early on a silent peer, unless it is the last one to try.
+func callPeer[Request, Reply any](ctx context.Context, method wire.Method[Request, Reply], peer *wire.Client, last bool, request *Request) (*Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	if !last {
+		go func() {
+			for sleep(ctx, peerPatience/3) && peer.Silence() < peerPatience {
+				continue
+			}
+			cancel()
+		}()
+	}
+	return method.Call(ctx, peer, request)
+}
+
+// fetch gets pieces from peers and gives them to keep. It returns those that no peer gave.
+func (s *server) fetch(ctx context.Context, wanted []*pb.Piece, keep func([]*pb.Piece) error) (lacking []*pb.Piece, err error) {
+	byShard := map[uint32][]*pb.Piece{}
+	for _, piece := range wanted {
+		byShard[piece.Shard] = append(byShard[piece.Shard], piece)
+	}
+	var got []*pb.Piece
+	size := 0
+	flush := func() error {
+		if len(got) == 0 {
+			return nil
+		}
+		s.metrics.fetchedPieces.Add(float64(len(got)))
+		defer func() { got, size = nil, 0 }()
+		return keep(got)
+	}
+	for shard, rest := range byShard {
+		peers := s.peers(shard)
+		for i, peer := range peers {
+			var refused []*pb.Piece
+			for len(rest) > 0 {
+				asked := rest[:min(len(rest), fetchPieces)]
+				reply, err := callPeer(ctx, storeapi.Fetch, peer, i == len(peers)-1, &pb.Pieces{Pieces: asked})
+				if err != nil {
+					break
+				}
+				var skipped []*pb.Piece
+				skipped, rest = settle(rest, len(asked), reply.Pieces)
+				refused, got, size = append(refused, skipped...), append(got, reply.Pieces...), size+reply.SizeVT()
+				if size >= fetchWrite {
+					if err := flush(); err != nil {
+						return nil, err
+					}
+				}
+			}
+			rest = append(refused, rest...)
+		}
+		lacking = append(lacking, rest...)
+	}
+	return lacking, cmp.Or(flush(), ctx.Err())
+}
+
+// settle compares a reply with the first pieces of wanted, which were asked for. Replies keep the order
+// and may stop early, so it returns the pieces that the peer lacks, and those still to ask it for.
+func settle(wanted []*pb.Piece, asked int, got []*pb.Piece) (lacked, rest []*pb.Piece) {
+	if len(got) == 0 {
+		return wanted[:asked], wanted[asked:]
+	}
+	for i, piece := range wanted[:asked] {
+		if next := got[0]; next.Serial != piece.Serial || next.Ordinal != piece.Ordinal || next.Number != piece.Number {
+			lacked = append(lacked, piece)
+		} else if got = got[1:]; len(got) == 0 {
+			return lacked, wanted[i+1:]
+		}
+	}
+	return lacked, wanted[asked:]
+}
+
+// rebuildOldest rebuilds the shards that made a request start before the log does.
+func (s *server) rebuildOldest(ctx context.Context, r *replica.Replica, request *pb.FeedRequest) error {
+	var all errgroup.Group
+	all.SetLimit(parallelRebuilds)
+	oldest := slices.DeleteFunc(r.Progress(), func(p *pb.ShardProgress) bool {
+		return p.AppliedIndex >= request.FromIndex || !slices.Contains(request.Shards, p.Shard)
+	})
+	// One wave at a time, so that finished shards rejoin the log before it is trimmed past them too.
+	for _, shard := range oldest[:min(len(oldest), parallelRebuilds)] {
+		all.Go(func() error { return s.rebuild(ctx, r, shard.Shard) })
+	}
+	return all.Wait()
+}
+
+// rebuild brings a shard up to the position of any peer that is ahead.
+func (s *server) rebuild(ctx context.Context, r *replica.Replica, shard uint32) error {
+	err := errors.New("it has no other replica")
+	for _, peer := range s.peers(shard) {
+		started := time.Now()
+		if err = s.copyFrom(ctx, r, shard, peer); err == nil {
+			s.node.Log.Info("rebuilt a shard", "shard", shard, "from", peer.Address(), "took", time.Since(started))
+			s.metrics.rebuilds.Inc()
+			s.noteProgress(r)
+			s.assigned.fire()
+			return nil
+		}
+	}
+	return fmt.Errorf("shard %d: %w", shard, err)
+}
+
+func (s *server) copyFrom(ctx context.Context, r *replica.Replica, shard uint32, peer *wire.Client) error {
+	rebuild := r.NewRebuild(shard)
+	for done := false; !done; {
+		if s.diskState() == diskFull {
+			return errDiskFull
+		}
+		page, err := callPeer(ctx, storeapi.Copy, peer, true, rebuild.Request())
+		if err != nil {
+			return err
+		}
+		missing, err := rebuild.Missing(page)
+		if err != nil {
+			return err
+		}
+		if lacking, err := s.fetch(ctx, missing, r.Restore); err != nil {
+			return err
+		} else if len(lacking) > 0 {
+			return fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
+		}
+		if done, err = rebuild.Add(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}

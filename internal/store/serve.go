@@ -1,0 +1,238 @@
+// Package store is the process around a replica. It pulls the log, answers reads, syncs staged bodies in
+// groups, and heals the replica from its peers.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/storeapi"
+)
+
+// Folders inside the node's.
+const (
+	dataDir = "store"
+	// damagedPrefix starts the name of a data folder that was set aside.
+	damagedPrefix = "damaged-store-"
+)
+
+var errClosed = errors.New("the store is starting or stopping")
+
+type server struct {
+	node    *node.Node
+	link    atomic.Pointer[link.Link]
+	metrics *metrics
+	reads   *fair.Gate
+	stager  *stager
+
+	// life is held shared while a call uses the replica, and alone to replace it.
+	life    sync.RWMutex
+	replica *replica.Replica
+
+	applied  signal // some shard has moved
+	assigned signal // the set of shards may have changed
+
+	configured atomic.Bool   // the shards of some configuration have been taken on
+	ready      atomic.Bool   // the replica has caught up since it was opened
+	target     atomic.Uint64 // one more than a commit index that a sequencer reported since then
+	starved    atomic.Bool   // a read has waited long for its version
+	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
+	disk       atomic.Int32  // a diskState
+	trouble    atomic.Pointer[trouble]
+}
+
+// Serve runs a store until ctx ends.
+func Serve(ctx context.Context, n *node.Node) error {
+	s := &server{node: n}
+	s.metrics = newMetrics(s)
+	s.stager = newStager(s)
+	s.handle()
+	if err := n.Listen(); err != nil {
+		return err
+	}
+	s.link.Store(link.Start(ctx, n, s.report))
+	for ctx.Err() == nil {
+		err := s.run(ctx)
+		if errors.Is(err, replica.ErrDamagedRows) {
+			err = s.setAside(err)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// run opens the replica and drives it until ctx ends or it turns out to be damaged.
+func (s *server) run(parent context.Context) error {
+	r, err := replica.Open(vfs.Default, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
+	if err != nil {
+		return err
+	}
+	s.setReplica(r)
+	ctx, cancel := context.WithCancel(parent)
+	var loops sync.WaitGroup
+	front, behind := &follower{server: s, front: true}, &follower{server: s}
+	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.stager.run, s.persist, s.repair, s.tidy} {
+		loops.Go(func() { loop(ctx, r) })
+	}
+	for !r.Broken() && sleep(ctx, 250*time.Millisecond) {
+		s.measureDisk()
+	}
+	cancel()
+	loops.Wait()
+	s.setReplica(nil)
+	if r.Broken() {
+		return errors.Join(replica.ErrDamagedRows, r.Close())
+	} else if s.diskState() != diskFull {
+		err = r.Sync()
+	}
+	return errors.Join(err, r.Close())
+}
+
+func (s *server) setReplica(r *replica.Replica) {
+	s.life.Lock()
+	defer s.life.Unlock()
+	s.replica = r
+	s.configured.Store(false)
+	s.ready.Store(false)
+	s.target.Store(0)
+}
+
+func (s *server) with(use func(*replica.Replica) error) error {
+	s.life.RLock()
+	defer s.life.RUnlock()
+	if s.replica == nil {
+		return errClosed
+	}
+	return use(s.replica)
+}
+
+// setAside makes room for a fresh replica. The damaged one may hold the last copy of something,
+// so it is deleted only once every shard has been rebuilt.
+func (s *server) setAside(cause error) error {
+	aside := filepath.Join(s.node.Dir, fmt.Sprint(damagedPrefix, time.Now().UnixNano()))
+	s.node.Log.Error("setting damaged data aside, and rebuilding it", "folder", aside, "error", cause)
+	s.metrics.setAside.Inc()
+	return vfs.Default.Rename(filepath.Join(s.node.Dir, dataDir), aside)
+}
+
+func (s *server) config() *pb.Config { return s.link.Load().Config() }
+
+// assign keeps the replica's shards, and the tenants' weights, as the configuration says.
+func (s *server) assign(ctx context.Context, r *replica.Replica) {
+	for {
+		changed, config := s.link.Load().Changed(), s.config()
+		for _, tenant := range config.Tenants {
+			s.reads.SetWeight(tenant.Name, tenant.Weight)
+			s.stager.setWeight(tenant.Name, tenant.Weight)
+		}
+		for number, shard := range config.Shards[:min(len(config.Shards), s.node.Settings.Shards)] {
+			if slices.Contains(storeapi.Holders(shard), s.node.Name) {
+				s.complain("taking on a shard", r.Hold(uint32(number)))
+			} else if len(shard.Replicas) > 0 {
+				s.complain("dropping a shard", r.Drop(uint32(number)))
+			}
+		}
+		s.configured.Store(len(config.Nodes) > 0)
+		s.assigned.fire()
+		s.noteProgress(r)
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// caughtUp reports whether every shard has passed a commit index that was heard after the replica was opened.
+func (s *server) caughtUp(r *replica.Replica, index func(*pb.ShardProgress) uint64) bool {
+	target := s.target.Load()
+	return s.configured.Load() && !slices.ContainsFunc(r.Progress(), func(p *pb.ShardProgress) bool { return target == 0 || index(p) < target-1 })
+}
+
+func (s *server) noteProgress(r *replica.Replica) {
+	s.applied.fire()
+	if !s.ready.Load() && s.caughtUp(r, (*pb.ShardProgress).GetAppliedIndex) {
+		s.ready.Store(true)
+		s.link.Load().Poke()
+	}
+}
+
+func (s *server) report(heartbeat *pb.Heartbeat) {
+	_ = s.with(func(r *replica.Replica) error {
+		heartbeat.Shards = r.Progress()
+		return nil
+	})
+	heartbeat.Ready, heartbeat.DiskLow = s.ready.Load(), s.diskState() != diskFine
+	if t := s.trouble.Load(); t != nil && time.Since(t.at) < troubleLasts {
+		heartbeat.Note = t.text
+	} else if heartbeat.DiskLow {
+		heartbeat.Note = "its disk is nearly full"
+	} else if !heartbeat.Ready {
+		heartbeat.Note = "catching up with the log"
+	}
+}
+
+// A trouble is the last thing that went wrong in the background. Status shows it for troubleLasts.
+type trouble struct {
+	text string
+	at   time.Time
+}
+
+const troubleLasts = 3 * time.Second
+
+// complain logs a background error, about once a second at most, and reports whether there was one.
+func (s *server) complain(doing string, err error) bool {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err != nil
+	}
+	if last := s.trouble.Load(); last == nil || time.Since(last.at) > time.Second {
+		s.trouble.Store(&trouble{doing + ": " + err.Error(), time.Now()})
+		s.node.Log.Warn(doing, "error", err)
+	}
+	return true
+}
+
+// sleep reports whether ctx is still live afterwards.
+func sleep(ctx context.Context, length time.Duration) bool {
+	select {
+	case <-time.After(length):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// A signal wakes everyone who waits for the next event of some kind. Take next before looking at the state.
+type signal struct {
+	channel atomic.Pointer[chan struct{}]
+}
+
+func (s *signal) next() <-chan struct{} {
+	for {
+		if channel := s.channel.Load(); channel != nil {
+			return *channel
+		}
+		s.channel.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+func (s *signal) fire() {
+	if channel := s.channel.Swap(nil); channel != nil {
+		close(*channel)
+	}
+}

@@ -1,0 +1,145 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+)
+
+const (
+	// groupBytes bounds one write, so that a small body never waits long behind large ones.
+	groupBytes = 4 << 20
+	// Past crowdedBytes of waiting pieces a tenant may add only up to its own tenantBytes, and past maxBytes nobody may.
+	crowdedBytes, tenantBytes, maxBytes = 256 << 20, 16 << 20, 1 << 30
+)
+
+var (
+	errCrowded  = errors.New("the store has too much waiting to be staged")
+	errDiskFull = errors.New("the store's disk is full")
+)
+
+// A stager syncs whatever has arrived during the previous sync as one group, taking from tenants in fair order.
+type stager struct {
+	server *server
+	wake   chan struct{}
+	synced signal
+
+	mutex    sync.Mutex
+	queue    *fair.Queue[stageCall]
+	open     bool
+	waiting  int            // bytes
+	byTenant map[string]int // bytes, of the tenants that have any
+}
+
+type stageCall struct {
+	pieces []*pb.Piece
+	size   int
+	reply  func(*pb.StageReply, error)
+}
+
+func newStager(s *server) *stager {
+	queue := fair.NewQueue[stageCall](fair.Options{FIFO: s.node.Settings.FIFO})
+	return &stager{server: s, wake: make(chan struct{}, 1), queue: queue, byTenant: map[string]int{}}
+}
+
+func (s *stager) setWeight(tenant string, weight uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue.SetWeight(tenant, weight)
+}
+
+func (s *stager) add(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
+	call := stageCall{pieces: request.Pieces, reply: reply}
+	for _, piece := range request.Pieces {
+		const overhead = 256
+		call.size += overhead + len(piece.Data)
+	}
+	if err := s.push(request.Tenant, call); err != nil {
+		reply(nil, err)
+		return
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stager) push(tenant string, call stageCall) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case !s.open:
+		return errClosed
+	case s.server.diskState() == diskFull:
+		return errDiskFull
+	case s.waiting > maxBytes || s.waiting > crowdedBytes && s.byTenant[tenant] > tenantBytes:
+		return errCrowded
+	}
+	if err := s.queue.Push(tenant, uint64(call.size), call); err != nil {
+		return err
+	}
+	s.waiting += call.size
+	s.byTenant[tenant] += call.size
+	return nil
+}
+
+// take removes about limit bytes of calls, and says whether more may be added.
+func (s *stager) take(calls []stageCall, limit int, open bool) []stageCall {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.open = open
+	for size := 0; size < limit && s.queue.Len() > 0; {
+		tenant, call, _ := s.queue.Pop()
+		calls, size, s.waiting = append(calls, call), size+call.size, s.waiting-call.size
+		if s.byTenant[tenant] -= call.size; s.byTenant[tenant] == 0 {
+			delete(s.byTenant, tenant)
+		}
+	}
+	return calls
+}
+
+func (s *stager) run(ctx context.Context, r *replica.Replica) {
+	var calls []stageCall
+	for ctx.Err() == nil {
+		if calls = s.take(calls[:0], groupBytes, true); len(calls) > 0 {
+			s.sync(r, calls)
+			clear(calls)
+			continue
+		}
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+		}
+	}
+	for _, call := range s.take(nil, 2*maxBytes, false) {
+		call.reply(nil, errClosed)
+	}
+}
+
+func (s *stager) sync(r *replica.Replica, calls []stageCall) {
+	var pieces []*pb.Piece
+	accepted, size := calls[:0], 0
+	for _, call := range calls {
+		if err := r.CheckPieces(call.pieces); err != nil {
+			call.reply(nil, err)
+		} else {
+			accepted, pieces, size = append(accepted, call), append(pieces, call.pieces...), size+call.size
+		}
+	}
+	if len(accepted) == 0 {
+		return
+	}
+	err := r.Stage(pieces)
+	s.server.complain("staging", err)
+	s.synced.fire()
+	reply := &pb.StageReply{Incarnation: s.server.node.Incarnation}
+	for _, call := range accepted {
+		call.reply(reply, err)
+	}
+	s.server.metrics.stagedBytes.Add(float64(size))
+	s.server.metrics.stageSyncs.Inc()
+}

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+)
+
+const (
+	// syncInterval is about how much of the log a crash makes the store apply again.
+	syncInterval   = 2 * time.Second
+	repairInterval = 500 * time.Millisecond
+	// tidyInterval is the pause between passes that collect garbage. Every checkInterval one also reads all data.
+	tidyInterval  = 15 * time.Second
+	checkInterval = 10 * time.Minute
+	// After each step of such a pass the store rests this many times as long as the step took.
+	idleRest, busyRest = 50, 3
+	// copyGrace is how long after a peer's last request for rows no collection starts.
+	copyGrace = 10 * time.Second
+)
+
+// A diskState is how much room is left.
+type diskState int32
+
+const (
+	diskFine diskState = iota
+	// diskLow has the leader refuse new runs: under a tenth of the disk, and under 2 GiB, is free.
+	diskLow
+	// diskFull stops staging and applying at an eighth of that, which leaves Pebble room to finish its writes.
+	diskFull
+)
+
+func (s *server) diskState() diskState { return diskState(s.disk.Load()) }
+
+func (s *server) measureDisk() {
+	usage, err := vfs.Default.GetDiskUsage(s.node.Dir)
+	if s.complain("measuring the disk", err) {
+		return
+	}
+	state := diskFine
+	if low := min(usage.TotalBytes/10, 2<<30); usage.AvailBytes < low/8 {
+		state = diskFull
+	} else if usage.AvailBytes < low {
+		state = diskLow
+	}
+	s.disk.Store(int32(state))
+	s.metrics.freeBytes.Set(float64(usage.AvailBytes))
+}
+
+// persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
+func (s *server) persist(ctx context.Context, r *replica.Replica) {
+	for replaced := false; sleep(ctx, syncInterval); {
+		if s.diskState() == diskFull || s.complain("syncing", r.Sync()) {
+			continue
+		}
+		if !replaced && len(r.Progress()) > 0 && s.caughtUp(r, (*pb.ShardProgress).GetDurableIndex) {
+			replaced = !s.complain("deleting damaged data", s.deleteSetAside())
+		}
+	}
+}
+
+func (s *server) deleteSetAside() error {
+	names, err := vfs.Default.List(s.node.Dir)
+	for _, name := range names {
+		if aside, _ := filepath.Match(damagedPrefix+"*", name); aside && err == nil {
+			err = vfs.Default.RemoveAll(filepath.Join(s.node.Dir, name))
+		}
+	}
+	return err
+}
+
+// repair replaces damaged pieces from peers, and writes the checkpoints of merged files.
+func (s *server) repair(ctx context.Context, r *replica.Replica) {
+	for sleep(ctx, repairInterval) {
+		if s.diskState() == diskFull {
+			continue
+		}
+		s.complain("writing a checkpoint", r.Checkpoint())
+		damaged := r.Damaged()
+		lacking, err := s.fetch(ctx, damaged, r.Restore)
+		if s.complain("repairing bodies", err) {
+			continue
+		}
+		if repaired := len(damaged) - len(lacking); repaired > 0 {
+			s.node.Log.Warn("repaired damaged bodies from a peer", "pieces", repaired)
+			s.metrics.repairedPieces.Add(float64(repaired))
+		}
+		if s.metrics.damagedPieces.Set(float64(len(lacking))); len(lacking) > 0 {
+			s.complain("repairing bodies", fmt.Errorf("no store that answers has a sound copy of %d pieces", len(lacking)))
+		}
+	}
+}
+
+// tidy collects garbage and scrubs the disk, slowly.
+func (s *server) tidy(ctx context.Context, r *replica.Replica) {
+	var checked time.Time
+	for sleep(ctx, tidyInterval) {
+		for _, shard := range r.Progress() {
+			if time.Since(time.Unix(0, s.copiedAt.Load())) < copyGrace {
+				break
+			}
+			collection, err := r.NewCollection(shard.Shard)
+			if err == nil {
+				err = s.pace(ctx, collection.Step)
+			}
+			s.complain("collecting garbage", err)
+		}
+		check := time.Since(checked) > checkInterval
+		if !s.complain("scrubbing", s.pace(ctx, r.NewScrub(check).Step)) && check {
+			checked = time.Now()
+			s.metrics.scrubs.Inc()
+		}
+	}
+}
+
+// pace takes a pass to its end. It works harder when there is space to win back, or need of it.
+func (s *server) pace(ctx context.Context, step func() (bool, error)) error {
+	for {
+		started := time.Now()
+		if done, err := step(); done || err != nil {
+			return err
+		}
+		rest := time.Duration(idleRest)
+		if s.config().KeepVersions > 0 || s.diskState() != diskFine {
+			rest = busyRest
+		}
+		if !sleep(ctx, min(rest*time.Since(started), time.Second)) {
+			return ctx.Err()
+		}
+	}
+}
