@@ -12,11 +12,13 @@ import (
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/sequencer"
+	"github.com/branchyard/branchyard/internal/store"
 )
 
 func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
 		folder.Sequencer: sequencer.Serve,
+		"store":          store.Serve,
 		// ROLES
 	}[role]
 }
