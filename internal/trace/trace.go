@@ -104,3 +104,12 @@ func (t *Tree) Dir(i int64) string {
 
 // Path is the path of the tree's file i.
 func (t *Tree) Path(i int64) string { return t.Dir(i) + "/" + strconv.FormatInt(i, 10) + ".txt" }
+
+// FileCount is the number of initial files.
+func (h *Header) FileCount() int64 {
+	count := int64(len(h.Files))
+	for _, tree := range h.Trees {
+		count += tree.Count
+	}
+	return count
+}

@@ -1,0 +1,83 @@
+// Package bench replays a trace against a cluster, has the answers checked, and reports.
+//
+// A benchmark has three phases. Load makes the workspace the trace's initial one. Offer sends the
+// runs and records what comes back. Judge checks the record and sums it up. Run does all three;
+// when several machines share a trace, each of them offers a part and one does the rest.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/trace"
+)
+
+// Settings say how runs are made.
+type Settings struct {
+	// Name is the scenario's or the trace file's, and Scenario is nil for a file.
+	Name     string         `json:"name"`
+	Scenario *trace.Options `json:"scenario,omitempty"`
+	// Agents is Process or Inline.
+	Agents string `json:"agents"`
+	// Repair, unless nil, makes agents repair in that fraction of their think time.
+	Repair     *float64 `json:"repair,omitempty"`
+	PlainRetry bool     `json:"plain_retry,omitempty"`
+	// Concurrency is the number of agents in a closed loop.
+	Concurrency int `json:"concurrency,omitempty"`
+}
+
+// The kinds of agent.
+const (
+	Process = "process"
+	Inline  = "inline"
+)
+
+// Bench is one trace on one cluster.
+type Bench struct {
+	Settings
+	// Client has the operator's token, and does not retry refusals.
+	Client *client.Client
+	Source trace.Source
+	// Progress gets a line now and then.
+	Progress io.Writer
+
+	// Part, counted from 0, is this machine's among Parts. Zero Parts means one.
+	Part, Parts int
+	// StartAt is the trace's time 0. The zero time means at once.
+	StartAt time.Time
+	// Drain, unless zero, is how long to wait for receipts once arrivals have stopped.
+	Drain time.Duration
+	// PlainP99, unless zero, is the p99 of added wait that plain retry had on this trace.
+	PlainP99 time.Duration
+}
+
+// Run loads the trace and offers it, which gives all that Judge needs.
+func (b *Bench) Run(ctx context.Context) (*Recording, error) {
+	if err := b.Load(ctx); err != nil {
+		return nil, err
+	}
+	return b.Offer(ctx)
+}
+
+// Judge checks a recording of the whole trace against the cluster, which must have done nothing since.
+func (b *Bench) Judge(ctx context.Context, recording *Recording) (*Report, error) {
+	b.say("checking %d runs", len(recording.Records))
+	var err error
+	if recording.Head, err = b.Client.Head(ctx); err != nil {
+		return nil, err
+	}
+	if err := b.sampleHistory(ctx, &recording.History); err != nil {
+		return nil, fmt.Errorf("read past snapshots: %w", err)
+	}
+	verdict, err := checker.Check(b.Source, &recording.History, snapshots{ctx, b.Client})
+	if err != nil {
+		return nil, err
+	}
+	return newReport(recording, verdict, b.PlainP99), nil
+}
+
+func (b *Bench) say(format string, args ...any) { fmt.Fprintf(b.Progress, format+"\n", args...) }

@@ -1,0 +1,255 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/trace"
+)
+
+const (
+	// leadTime lets the streams open and the first runs be prepared.
+	leadTime = 200 * time.Millisecond
+	// warmUp comes before the measured part of a closed loop.
+	warmUp = 2 * time.Second
+	// prepareAhead is how many runs are parsed and encoded before they are due.
+	prepareAhead  = 512
+	askAgainAfter = 100 * time.Millisecond
+	progressEvery = 5 * time.Second
+	// silenceAllowed, on top of six passes of the longest script, is how long no run may end before the rest are given up.
+	silenceAllowed = 5 * time.Minute
+)
+
+var errGaveUp = errors.New("none came in time")
+
+// offering is the state of the load phase.
+type offering struct {
+	*Bench
+	ctx      context.Context
+	stop     context.CancelCauseFunc
+	session  session
+	pipeline *client.Pipeline
+	start    time.Time
+
+	outstanding    sync.WaitGroup
+	offered, ended atomic.Int64
+	longestUs      atomic.Int64
+	// latest is the commit that was acknowledged last.
+	latest atomic.Pointer[checker.Record]
+}
+
+// Offer sends this machine's part of the runs to a loaded cluster, and returns when all have ended.
+func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
+	o := &offering{Bench: b}
+	recording, err := o.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer o.pipeline.Close()
+	var watchers sync.WaitGroup
+	watchers.Go(func() { recording.Samples = o.sampleLive() })
+	watchers.Go(func() { recording.CPU = o.measureCPU() })
+	watchers.Go(o.watch)
+
+	if generator, ok := b.Source.(*trace.Generator); ok && generator.ClosedLoop() {
+		recording.Records = o.closedLoop()
+	} else {
+		recording.Records = o.openLoop()
+	}
+	o.outstanding.Wait()
+	o.sleepUntil(b.Source.Header().Duration())
+	cause := context.Cause(o.ctx)
+	o.stop(nil)
+	watchers.Wait()
+	if cause != nil {
+		o.killRest()
+	}
+	if cause != nil && !errors.Is(cause, errGaveUp) {
+		return nil, cause
+	}
+	return recording, b.fetchOutputs(ctx, recording.Records)
+}
+
+func (o *offering) open(ctx context.Context) (recording *Recording, err error) {
+	if o.session, err = lastSession(ctx, o.Client); err != nil {
+		return nil, err
+	}
+	if o.session.base == 0 {
+		return nil, errors.New("the cluster is not loaded; run the same command with --load-only first")
+	}
+	tenants, err := o.Client.Tenants(ctx)
+	if err != nil {
+		return nil, err
+	}
+	recording = &Recording{Format: recordingFormat, Settings: o.Settings, Part: o.Part, Parts: max(o.Parts, 1)}
+	recording.Base, recording.DurationUs = o.session.base, o.Source.Header().Duration().Microseconds()
+	recording.History.PlainRetry, recording.LiveQuota = o.PlainRetry, map[string]int{}
+	for _, tenant := range tenants {
+		recording.LiveQuota[tenant.Name] = int(cmp.Or(tenant.MaxLiveRuns, limits.DefaultLiveRuns))
+	}
+	o.start = time.Now().Add(leadTime)
+	if o.Concurrency > 0 {
+		o.start = o.start.Add(warmUp)
+	}
+	if !o.StartAt.IsZero() {
+		if o.StartAt.Before(o.start) {
+			return nil, fmt.Errorf("the start, %s, has passed or is too near", o.StartAt.Format(time.RFC3339))
+		}
+		o.start = time.Now().Add(time.Until(o.StartAt))
+	}
+	recording.Start = o.start
+	o.ctx, o.stop = context.WithCancelCause(ctx)
+	o.pipeline, err = o.Client.NewPipeline(o.ctx)
+	return recording, err
+}
+
+func (o *offering) nowUs() int64 { return time.Since(o.start).Microseconds() }
+
+// sleepUntil returns false if the offering stopped first.
+func (o *offering) sleepUntil(at time.Duration) bool {
+	if wait := at - time.Since(o.start); wait > 0 {
+		select {
+		case <-time.After(wait):
+		case <-o.ctx.Done():
+		}
+	}
+	return o.ctx.Err() == nil
+}
+
+// openLoop offers each run when it is due, whatever became of the earlier ones.
+func (o *offering) openLoop() (records []*checker.Record) {
+	type prepared struct {
+		spec   *api.RunSpec
+		record *checker.Record
+	}
+	ready := make(chan prepared, prepareAhead)
+	go func() {
+		defer close(ready)
+		number := 0
+		for run, err := range o.Source.Runs() {
+			if err != nil {
+				o.stop(err)
+			}
+			if o.ctx.Err() != nil {
+				return
+			}
+			if number%max(o.Parts, 1) == o.Part {
+				spec, record := o.request(o.session, run)
+				ready <- prepared{spec, record}
+			}
+			number++
+		}
+	}()
+	for next := range ready {
+		if o.sleepUntil(time.Duration(next.record.ArrivalUs) * time.Microsecond) {
+			records = append(records, next.record)
+			o.send(next.spec, next.record, func() {})
+		}
+	}
+	return records
+}
+
+// closedLoop has each agent start a run as soon as its last has ended. The warm-up's times are negative.
+func (o *offering) closedLoop() (records []*checker.Record) {
+	var agents sync.WaitGroup
+	var started atomic.Int64
+	byAgent := make([][]*checker.Record, o.Concurrency)
+	for agent := range byAgent {
+		agents.Go(func() {
+			ended := make(chan struct{}, 1)
+			for o.sleepUntil(-warmUp) && time.Since(o.start) < o.Source.Header().Duration() {
+				run, err := o.Source.Fetch((started.Add(1)-1)*int64(max(o.Parts, 1)) + int64(o.Part))
+				if err != nil {
+					o.stop(err)
+					return
+				}
+				spec, record := o.request(o.session, run)
+				record.ArrivalUs = o.nowUs()
+				byAgent[agent] = append(byAgent[agent], record)
+				o.send(spec, record, func() { ended <- struct{}{} })
+				<-ended
+			}
+		})
+	}
+	agents.Wait()
+	for _, own := range byAgent {
+		records = append(records, own...)
+	}
+	return records
+}
+
+// send offers a run once. While its outcome is unknown it asks again by the same id, which starts nothing twice.
+func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) {
+	o.outstanding.Add(1)
+	o.offered.Add(1)
+	if record.OwnUs > o.longestUs.Load() {
+		o.longestUs.Store(record.OwnUs)
+	}
+	record.SentUs = o.nowUs()
+	var answered func(*api.RunResult, error)
+	answered = func(result *api.RunResult, err error) {
+		record.EndedUs = o.nowUs()
+		refusal, refused := errors.AsType[*client.RefusedError](err)
+		_, unknown := errors.AsType[*client.UnknownOutcomeError](err)
+		switch {
+		case err == nil:
+			if complete(record, result); record.Outcome == api.Committed {
+				o.latest.Store(record)
+			}
+		case refused:
+			record.Outcome, record.Reason, record.RetryAfterUs = checker.Refused, shared(refusal.Quota), refusal.RetryAfter.Microseconds()
+		case o.ctx.Err() != nil:
+			record.Detail = context.Cause(o.ctx).Error()
+		case unknown || errors.Is(err, client.ErrUnavailable):
+			time.AfterFunc(askAgainAfter, func() { o.pipeline.Go(spec, answered) })
+			return
+		default:
+			o.stop(fmt.Errorf("run %s: %w", spec.Id, err))
+		}
+		o.ended.Add(1)
+		then()
+		o.outstanding.Done()
+	}
+	o.pipeline.Go(spec, answered)
+}
+
+// watch reports progress, and gives up on receipts that do not come.
+func (o *offering) watch() {
+	duration := o.Source.Header().Duration()
+	var lastEnded int64
+	var lastProgress time.Duration
+	for at := time.Second; o.sleepUntil(at); at += time.Second {
+		offered, ended := o.offered.Load(), o.ended.Load()
+		if at%progressEvery == 0 {
+			o.say("%s: %d runs offered, %d live", at, offered, offered-ended)
+		}
+		if ended != lastEnded || ended == offered {
+			lastEnded, lastProgress = ended, at
+		}
+		patience := silenceAllowed + limits.Attempts*time.Duration(o.longestUs.Load())*time.Microsecond
+		if ended < offered && (at-lastProgress > patience || o.Drain > 0 && at > duration+o.Drain) {
+			o.stop(errGaveUp)
+		}
+	}
+}
+
+// killRest leaves the cluster idle after an offering that was cut short.
+func (o *offering) killRest() {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 10*time.Second)
+	defer cancel()
+	for _, tenant := range o.Source.Header().Tenants {
+		if err := o.Client.KillTenant(ctx, tenant.ID); err != nil {
+			o.say("some runs may still be live: %v", err)
+			return
+		}
+	}
+}

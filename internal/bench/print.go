@@ -1,0 +1,139 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/branchyard/branchyard/internal/checker"
+)
+
+// String prints a wait to about three digits.
+func (m Milliseconds) String() string {
+	switch {
+	case math.IsInf(float64(m), 0):
+		return "inf"
+	case m < 100:
+		return strconv.FormatFloat(float64(m), 'f', 1, 64)
+	}
+	return strconv.FormatFloat(float64(m), 'f', 0, 64)
+}
+
+// String prints p50, p99, p99.9 and the maximum.
+func (q Quantiles) String() string {
+	return fmt.Sprintf("%v / %v / %v / %v", q.P50, q.P99, q.P999, q.Max)
+}
+
+// printable keeps a trace's own words from acting on the terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+func (s Settings) describeAgents() string {
+	text := s.Agents + " agents"
+	if s.Concurrency > 0 {
+		text = fmt.Sprintf("a closed loop of %d %s", s.Concurrency, text)
+	}
+	if s.Repair != nil {
+		text += fmt.Sprintf(" that repair in %g of their think time", *s.Repair)
+	}
+	if s.PlainRetry {
+		text += " with plain retry"
+	}
+	return text
+}
+
+// Print writes the report for a person.
+func (r *Report) Print(out io.Writer) {
+	title := printable(r.Name)
+	if s := r.Scenario; s != nil {
+		title = fmt.Sprintf("%s, scale %g, seed %d", strings.TrimSpace(s.Scenario+" "+s.Variant), s.Scale, s.Seed)
+	}
+	fmt.Fprintf(out, "%s: %g s, %s\n", title, r.DurationS, r.describeAgents())
+	fmt.Fprintf(out, "%.1f commits/s; %d of %d runs committed, and %d ought to\n\n", r.CommitsPerS, r.Committed, r.Offered, r.OughtToCommit)
+	r.printGroups(out)
+	for _, why := range slices.Sorted(maps.Keys(r.NotLanded)) {
+		failure := r.NotLanded[why]
+		fmt.Fprintf(out, "Not landed: %d %s, such as %s %s\n", failure.Runs, why, failure.Example, printable(strings.TrimSpace(failure.Detail)))
+	}
+	var roles []string
+	for _, role := range slices.Sorted(maps.Keys(r.CPUUsPerCommit)) {
+		roles = append(roles, fmt.Sprintf("%s %.0f", role, r.CPUUsPerCommit[role]))
+	}
+	if len(roles) > 0 {
+		fmt.Fprintf(out, "CPU per commit, in microseconds: %s\n", strings.Join(roles, ", "))
+	}
+	fmt.Fprintf(out, "Offered late by, in ms: %v\n", r.SendLag)
+	for _, fairness := range r.Fairness {
+		printFairness(out, fairness)
+	}
+	if r.Name == "tidewater" {
+		fmt.Fprintln(out, "\nThe headline's conditions:")
+		for _, c := range r.Headline {
+			fmt.Fprintf(out, "  %-10s  %s: %s\n", c.Status, c.Name, c.Detail)
+		}
+	}
+	r.PrintVerdict(out)
+}
+
+func (r *Report) printGroups(out io.Writer) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\toffered\trefused\tcommitted\taborted\tkilled\tattempts\tworst\tparked\tcommit latency, ms\tadded wait, ms")
+	fmt.Fprintln(table, "\t\t\t\t\t\ta commit\taborts\t\tp50 / p99 / p99.9 / max\tp50 / p99 / p99.9 / max")
+	row := func(name string, g Group) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%d\t%.1f%%\t%v\t%v\n", name, g.Offered, g.Refused, g.Committed, g.Aborted, g.Killed,
+			g.AttemptsPerCommit, g.MaxConflictAborts, 100*g.ParkedShare, g.CommitLatency, g.AddedWait)
+	}
+	rows := func(kind string, groups map[string]Group) {
+		for _, name := range slices.Sorted(maps.Keys(groups)) {
+			if len(groups) > 1 {
+				row(kind+" "+printable(name), groups[name])
+			}
+		}
+	}
+	row("all", r.Group)
+	rows("label", r.Labels)
+	rows("tenant", r.Tenants)
+	fmt.Fprintln(table)
+	table.Flush()
+}
+
+func printFairness(out io.Writer, f checker.Fairness) {
+	if len(f.Tenants) == 0 {
+		fmt.Fprintf(out, "Fair shares of %s: not judged; %d of %d windows were saturated\n", f.Resource, f.SaturatedWindows, f.Windows)
+		return
+	}
+	fmt.Fprintf(out, "Fair shares of %s: %d of %d windows were saturated. Each tenant's worst:\n", f.Resource, f.SaturatedWindows, f.Windows)
+	for _, w := range f.Tenants {
+		fmt.Fprintf(out, "  %3.0f%%  %s, from %.1f s: got %.0f of a share of %.0f, with a demand of %.0f\n", 100*w.Ratio, printable(w.Tenant), w.StartS, w.Got, w.Share, w.Demand)
+	}
+}
+
+// PrintVerdict writes what was checked and what was found.
+func (r *Report) PrintVerdict(out io.Writer) {
+	c := r.Checked
+	fmt.Fprintf(out, "\nChecked: %d commits replayed, what %d agents saw, %d files, %d snapshot reads, %d answers asked for again\n",
+		c.Commits, c.Witnesses, c.Files, c.Samples, c.ReceiptsAgain)
+	if len(r.Violations) == 0 {
+		fmt.Fprintln(out, "No violations.")
+		return
+	}
+	for _, kind := range slices.Sorted(maps.Keys(r.Counts)) {
+		fmt.Fprintf(out, "VIOLATED (%s), %d times:\n", kind, r.Counts[kind])
+		for _, v := range r.Violations {
+			if v.Kind == kind && v.Run != "" {
+				fmt.Fprintf(out, "  run %s: %s\n", v.Run, printable(v.Detail))
+			} else if v.Kind == kind {
+				fmt.Fprintf(out, "  %s\n", printable(v.Detail))
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package bench
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"strconv"
+	"unique"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/trace"
+)
+
+var agentCommand = []string{"branchyard", script.Command}
+
+// request turns a run into what the cluster is sent, and the record that its answer will complete.
+func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Record) {
+	header := b.Source.Header()
+	timeoutMs := min(cmp.Or(run.TimeoutMs, header.TimeoutMs), limits.MaxTimeout.Milliseconds())
+	spec := &api.RunSpec{Id: s.runID(run), Tenant: run.Tenant, Message: commitMessage, TimeoutMs: uint32(timeoutMs), PlainRetry: b.PlainRetry}
+	agent := script.Script{Seed: header.Seed, RunID: run.ID, Steps: run.Steps}
+	if b.Repair != nil {
+		agent.Repair, agent.RepairPerMillion = true, int64(math.Round(*b.Repair*1e6))
+	}
+	if b.Agents == Inline {
+		spec.InlineScript = agent.Encode()
+	} else {
+		spec.Command, spec.Stdin = agentCommand, agent.Encode()
+	}
+
+	record := &checker.Record{
+		ID: spec.Id, Ref: run.Ref, Tenant: shared(run.Tenant), Label: shared(run.Label), Clock: b.Part,
+		ArrivalUs: 1000 * run.AtMs, Outcome: checker.Unknown,
+	}
+	limitUs := 1000 * timeoutMs
+	for i := 0; i < len(run.Steps) && !record.Doomed; i++ {
+		switch step := &run.Steps[i]; step.Op {
+		case script.Burn:
+			record.BurnUs += 1000 * min(step.Number, timeoutMs)
+			fallthrough
+		case script.Think:
+			record.OwnUs = min(record.OwnUs+1000*min(step.Number, timeoutMs), limitUs)
+		case script.Hang:
+			record.OwnUs = limitUs
+		case script.Crash:
+			record.Doomed = true
+		}
+		record.Doomed = record.Doomed || record.OwnUs == limitUs
+	}
+	return spec, record
+}
+
+// shared keeps one copy of a word that millions of records hold.
+func shared(word string) string { return unique.Make(word).Value() }
+
+// complete copies a run's result into its record.
+func complete(record *checker.Record, result *api.RunResult) {
+	receipt := result.Receipt
+	record.Outcome, record.Reason, record.ExitCode = shared(receipt.Outcome), shared(receipt.Reason), receipt.ExitCode
+	record.Attempts, record.ConflictAborts, record.Cost = receipt.Attempts, receipt.ConflictAborts, receipt.Cost
+	record.Fork, record.Version, record.ReceiptHash = receipt.Fork, receipt.Version, receiptHash(receipt)
+	record.CommitUs, record.ParkedUs = int64(result.CommitUs), int64(receipt.ParkedUs)
+	record.WaitedUs, record.CPUUs = int64(receipt.WaitedUs), int64(receipt.CpuUs)
+	record.Detail = ""
+	if receipt.Outcome != api.Committed && !record.Doomed {
+		record.Detail = receipt.Detail
+	}
+	if receipt.Id != record.ID || receipt.Tenant != record.Tenant {
+		record.Outcome, record.Detail = checker.Unknown, "it was answered with the receipt of run "+receipt.Id+" of "+receipt.Tenant
+	}
+	readOutput(record, result.Output)
+}
+
+// readOutput takes the last witness that the agent printed, and keeps any complaint of its last attempt.
+func readOutput(record *checker.Record, frames []*api.OutputFrame) {
+	var stdout []byte
+	for _, frame := range frames {
+		if !frame.Stderr {
+			stdout = append(stdout, frame.Data...)
+		} else if frame.Attempt == record.Attempts && record.Outcome != api.Committed {
+			record.Detail += " " + string(frame.Data)
+		}
+	}
+	stdout = bytes.TrimSuffix(stdout, []byte("\n"))
+	witness, err := strconv.ParseUint(string(stdout[bytes.LastIndexByte(stdout, '\n')+1:]), 16, 64)
+	record.Witness, record.Witnessed = witness, err == nil
+}
+
+// receiptHash is never 0.
+func receiptHash(receipt *api.Receipt) uint64 {
+	encoded, _ := receipt.MarshalVT() // A receipt has no field that can fail to encode.
+	return xxhash.Sum64(encoded) | 1
+}
