@@ -1,8 +1,8 @@
 // Package bench replays a trace against a cluster, has the answers checked, and reports.
 //
 // A benchmark has three phases. Load makes the workspace the trace's initial one. Offer sends the
-// runs and records what comes back. Judge checks the record and sums it up. Run does all three;
-// when several machines share a trace, each of them offers a part and one does the rest.
+// runs and records what comes back. Judge checks the record and sums it up.
+// When several machines share a trace, each of them offers a part and one does the rest.
 package bench
 
 import (
@@ -53,14 +53,6 @@ type Bench struct {
 	Drain time.Duration
 	// PlainP99, unless zero, is the p99 of added wait that plain retry had on this trace.
 	PlainP99 time.Duration
-}
-
-// Run loads the trace and offers it, which gives all that Judge needs.
-func (b *Bench) Run(ctx context.Context) (*Recording, error) {
-	if err := b.Load(ctx); err != nil {
-		return nil, err
-	}
-	return b.Offer(ctx)
 }
 
 // Judge checks a recording of the whole trace against the cluster, which must have done nothing since.

@@ -9,6 +9,9 @@ import (
 
 // How windows are judged.
 //
+// Idle time earns no credit, so a share is no more than the tenant's shares of the window's ticks add
+// up to. Otherwise a flood that began in the last tick would be owed its part of the whole window.
+//
 // The promise holds under saturation, so a window counts only if its demand was well above what the
 // cluster delivered. A share of a few runs is mostly chance (one of them may be waiting for a
 // reservation), so it is not judged. And a tenant is charged for work that its client cannot count.
@@ -50,18 +53,19 @@ func checkFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
 		fairness := Fairness{Resource: name, Windows: windows, Tenants: []WorstWindow{}}
 		worst := make([]WorstWindow, len(all))
 		for start := range windows {
-			w := newWindow(all, resource, start)
+			w := newWindow(all, resource, windowAt(start))
 			if w.saturated {
 				fairness.SaturatedWindows++
 			}
 			for i, u := range all {
 				over := w.demands[i] > 1.001*w.shares[i]
 				a := &u.accounts[resource]
-				if !w.saturated || w.shares[i] == 0 || w.shares[i] < leastJudgedRuns*a.perRun || over && w.excuses(u) {
+				share := min(w.shares[i], a.earned.in(w.span))
+				if !w.saturated || share == 0 || share < leastJudgedRuns*a.perRun || over && w.excuses(u) {
 					continue
 				}
-				if got := a.delivered.in(start); worst[i].Tenant == "" || got/w.shares[i] < worst[i].Ratio {
-					worst[i] = WorstWindow{u.ID, float64(start) * tickUs / 1e6, w.demands[i], w.shares[i], got, got / w.shares[i]}
+				if got := a.delivered.in(w.span); worst[i].Tenant == "" || got/share < worst[i].Ratio {
+					worst[i] = WorstWindow{u.ID, float64(start) * tickUs / 1e6, w.demands[i], share, got, got / share}
 				}
 			}
 		}
@@ -78,24 +82,25 @@ func checkFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
 	checkRefusals(all, history, verdict)
 }
 
-// window is ten seconds of one resource.
+// window is the division of one resource over a span.
 type window struct {
-	resource, start int
+	span
+	resource        int
 	demands, shares []float64
 	// delivered totals each resource over all tenants.
 	delivered [len(resourceNames)]float64
 	saturated bool
 }
 
-func newWindow(all []*usage, resource, start int) *window {
-	w := &window{resource: resource, start: start, demands: make([]float64, len(all)), shares: make([]float64, len(all))}
+func newWindow(all []*usage, resource int, s span) *window {
+	w := &window{resource: resource, span: s, demands: make([]float64, len(all)), shares: make([]float64, len(all))}
 	var demand, weight float64
 	order := make([]int, len(all))
 	for i, u := range all {
-		order[i], w.demands[i] = i, u.accounts[resource].demand(start)
+		order[i], w.demands[i] = i, u.accounts[resource].demand(s)
 		demand, weight = demand+w.demands[i], weight+float64(u.Weight)
 		for each := range w.delivered {
-			w.delivered[each] += u.accounts[each].delivered.in(start)
+			w.delivered[each] += u.accounts[each].delivered.in(s)
 		}
 	}
 	w.saturated = demand > saturatedDemand*w.delivered[resource]
@@ -114,7 +119,7 @@ func newWindow(all []*usage, resource, start int) *window {
 // excuses reports whether a tenant's other costs explain a shortfall.
 func (w *window) excuses(u *usage) bool {
 	other := 1 - w.resource
-	got, gotOther := u.accounts[w.resource].delivered.in(w.start), u.accounts[other].delivered.in(w.start)
-	return u.failed.in(w.start) > u.landed.in(w.start) ||
+	got, gotOther := u.accounts[w.resource].delivered.in(w.span), u.accounts[other].delivered.in(w.span)
+	return u.failed.in(w.span) > u.landed.in(w.span) ||
 		gotOther*(w.delivered[w.resource]-got) > lopsidedUse*got*(w.delivered[other]-gotOther)
 }

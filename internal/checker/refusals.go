@@ -35,9 +35,9 @@ func overShare(u *usage, all []*usage, tick int) bool {
 	for resource := range u.accounts {
 		var delivered, weight float64
 		for _, other := range all {
-			delivered, weight = delivered+other.accounts[resource].delivered.in(start), weight+float64(other.Weight)
+			delivered, weight = delivered+other.accounts[resource].delivered.in(windowAt(start)), weight+float64(other.Weight)
 		}
-		if u.accounts[resource].demand(start) > delivered*float64(u.Weight)/weight {
+		if u.accounts[resource].demand(windowAt(start)) > delivered*float64(u.Weight)/weight {
 			return true
 		}
 	}

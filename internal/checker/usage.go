@@ -29,20 +29,26 @@ func (c curve) accumulate() {
 	}
 }
 
-// in is the amount in the window that starts at a tick.
-func (c curve) in(start int) float64 { return c[start+windowTicks] - c[start] }
+// span is the ticks from one up to another.
+type span struct{ from, to int }
+
+func windowAt(start int) span { return span{start, start + windowTicks} }
+
+func (c curve) in(s span) float64 { return c[s.to] - c[s.from] }
 
 // account is one tenant's use of one resource.
 type account struct {
 	// due is accepted work, placed where an idle cluster would have done it.
 	due, refused, delivered curve
+	// earned is its share of each tick by itself.
+	earned curve
 	// perRun is the mean of its runs.
 	perRun float64
 }
 
-// demand is the work that a window could have done: what it began behind with, what fell due, and what was refused.
-func (a *account) demand(start int) float64 {
-	return max(a.due[start+windowTicks]-a.delivered[start], a.delivered.in(start)) + a.refused.in(start)
+// demand is the work that a span could have done: what it began behind with, what fell due, and what was refused.
+func (a *account) demand(s span) float64 {
+	return max(a.due[s.to]-a.delivered[s.from], a.delivered.in(s)) + a.refused.in(s)
 }
 
 // The resources, each judged by itself.
@@ -86,6 +92,19 @@ func measure(tenants []trace.Tenant, history *History) []*usage {
 			c.accumulate()
 		}
 		all[i] = u
+	}
+	for resource := range resourceNames {
+		earned := make([]float64, len(all))
+		for tick := range int(history.DurationUs/tickUs) + 1 {
+			for i, u := range all {
+				u.accounts[resource].earned = append(u.accounts[resource].earned, earned[i])
+			}
+			if tick < int(history.DurationUs/tickUs) {
+				for i, share := range newWindow(all, resource, span{tick, tick + 1}).shares {
+					earned[i] += share
+				}
+			}
+		}
 	}
 	return all
 }

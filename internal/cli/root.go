@@ -72,6 +72,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	addGroup(root, "Clusters", newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
 	addGroup(root, "Proof",
 		newVerify(),
+		newBench(),
 	)
 	return root
 }

@@ -23,6 +23,9 @@ func Main() int {
 		fmt.Fprintln(os.Stderr, Command+":", err)
 		return failedExitCode
 	}
+	if code < 0 || code > 255 {
+		return 255 // Cut to eight bits, it might pass for success.
+	}
 	return code
 }
 
