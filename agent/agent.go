@@ -87,6 +87,9 @@ type Repairer interface {
 	// the run has ended, and the agent should then exit. Otherwise the branch has moved to a newer version
 	// and lost its writes to the stale paths. The agent reads those again, redoes them and submits again.
 	Submit() ([]Stale, error)
+	// SubmitOrRestart is Submit for an agent that keeps its work in its own memory. After a conflict it
+	// reports true, and the branch is then a fresh one at a newer version.
+	SubmitOrRestart() (restarted bool, err error)
 	// Discard drops every change that the branch holds, and with them the duty to read stale paths again.
 	Discard() error
 }

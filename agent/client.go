@@ -238,6 +238,12 @@ func (c *Client) Discard() error { return c.do("discard") }
 // Submit implements Repairer.
 func (c *Client) Submit() ([]Stale, error) { return records(c, 4, parseStale, "submit") }
 
+// SubmitOrRestart implements Repairer.
+func (c *Client) SubmitOrRestart() (bool, error) {
+	_, restarted, err := c.optional("submit_or_restart")
+	return restarted, err
+}
+
 // Stale returns what the current repair has to fix. It is how a repair command learns its task.
 func (c *Client) Stale() ([]Stale, error) { return records(c, 4, parseStale, "stale") }
 

@@ -1,0 +1,322 @@
+package branch
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"math"
+	"math/big"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// What receipts and repairs put before the name of anything but a path.
+const (
+	contextKind = "context:"
+	counterKind = "counter:"
+	mailboxKind = "mailbox:"
+)
+
+var errEmptyKey = withErrno(errors.New("the name is empty"), syscall.EINVAL)
+
+// data holds a branch's changes to the context store, counters and mailboxes.
+type data struct {
+	// In the order made. One whose key has been cleared is cancelled.
+	mutations []*pb.Mutation
+	// The live mutations of each context key, counter and mailbox, by its name with its kind.
+	byName map[string][]*pb.Mutation
+	bytes  int64
+}
+
+func (d *data) add(kind string, m *pb.Mutation) error {
+	size := int64(len(m.Key) + len(m.Value))
+	err := cmp.Or(
+		limits.Check("a value's size", int64(len(m.Value)), limits.ValueSize),
+		limits.Check("the size of one attempt's messages and context values", d.bytes+size, limits.LoggedBytes),
+		limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), limits.CommitPaths))
+	if err != nil {
+		return withErrno(err, syscall.EFBIG)
+	}
+	if d.byName == nil {
+		d.byName = map[string][]*pb.Mutation{}
+	}
+	d.mutations, d.bytes = append(d.mutations, m), d.bytes+size
+	d.byName[kind+m.Key] = append(d.byName[kind+m.Key], m)
+	return nil
+}
+
+// cancel drops a name's mutations for which drop is true.
+func (d *data) cancel(name string, drop func(*pb.Mutation) bool) {
+	if len(d.byName[name]) == 0 {
+		return
+	}
+	d.byName[name] = slices.DeleteFunc(d.byName[name], func(m *pb.Mutation) bool {
+		if !drop(m) {
+			return false
+		}
+		d.bytes -= int64(len(m.Key) + len(m.Value))
+		m.Key, m.Value = "", nil
+		return true
+	})
+}
+
+// read records the read of a key that belongs to no path. The caller then asks b.snapshot, which may have moved.
+func (b *Branch) read(key keys.Key, name string) error {
+	if _, recorded := b.otherNames[key]; !recorded {
+		if err := b.admit(1, name, func() []keys.Key { return []keys.Key{key} }); err != nil {
+			return err
+		}
+		b.record(key, name)
+	}
+	delete(b.owed, name)
+	return nil
+}
+
+func (b *Branch) record(key keys.Key, name string) {
+	if _, recorded := b.otherNames[key]; recorded {
+		return
+	}
+	if b.otherNames == nil {
+		b.otherNames = map[keys.Key]string{}
+	}
+	b.otherReads, b.otherNames[key] = append(b.otherReads, key), name
+	b.readCount++
+}
+
+// stored passes on the result of a store read, and fails the branch on an error.
+func (b *Branch) stored(err error) error {
+	if err != nil {
+		return b.fail(err)
+	}
+	return nil
+}
+
+func checkKey(key string) error {
+	if key == "" {
+		return errEmptyKey
+	}
+	return withErrno(limits.Check("a name's length", int64(len(key)), limits.KeyLength), syscall.ENAMETOOLONG)
+}
+
+// CounterAdd implements agent.Calls.
+func (b *Branch) CounterAdd(key string, amount int64) error {
+	return b.do(nil, "add to counter", key, func() error {
+		if err := checkKey(key); err != nil || amount == 0 {
+			return err
+		}
+		if earlier := b.data.byName[counterKind+key]; len(earlier) > 0 {
+			last := earlier[len(earlier)-1]
+			if sum := last.Amount + amount; (sum > last.Amount) == (amount > 0) {
+				last.Amount = sum
+				return nil
+			}
+		}
+		return b.data.add(counterKind, &pb.Mutation{Op: pb.Mutation_ADD_COUNTER, Key: key, Amount: amount})
+	})
+}
+
+// CounterGet implements agent.Calls.
+func (b *Branch) CounterGet(key string) (*big.Int, error) {
+	return call(b, nil, "get counter", key, func() (*big.Int, error) {
+		if err := checkKey(key); err != nil {
+			return nil, err
+		}
+		if err := b.read(keys.Counter(key), counterKind+key); err != nil {
+			return nil, err
+		}
+		committed, err := b.snapshot.Counter(b.ctx, key)
+		if err != nil {
+			return nil, b.fail(err)
+		}
+		value := new(big.Int).Set(committed)
+		for _, m := range b.data.byName[counterKind+key] {
+			value.Add(value, big.NewInt(m.Amount))
+		}
+		return value, nil
+	})
+}
+
+func (b *Branch) checkContextKey(key string) error {
+	if !b.owns(ContextOwner(key)) {
+		return b.forbid("use the context key", key)
+	}
+	return checkKey(key)
+}
+
+// ContextGet implements agent.Calls.
+func (b *Branch) ContextGet(key string) (value []byte, found bool, err error) {
+	err = b.do(nil, "get context key", key, func() (err error) {
+		if err := b.checkContextKey(key); err != nil {
+			return err
+		}
+		if own := b.data.byName[contextKind+key]; len(own) > 0 {
+			value, found = own[0].Value, own[0].Op == pb.Mutation_PUT_CONTEXT
+			return nil
+		}
+		if err := b.read(keys.Context(key), contextKind+key); err != nil {
+			return err
+		}
+		value, found, err = b.snapshot.ContextGet(b.ctx, key)
+		return b.stored(err)
+	})
+	return value, found, err
+}
+
+func (b *Branch) changeContext(verb string, m *pb.Mutation) error {
+	return b.do(nil, verb, m.Key, func() error {
+		if err := b.checkContextKey(m.Key); err != nil {
+			return err
+		}
+		if err := b.data.add(contextKind, m); err != nil {
+			return err
+		}
+		b.data.cancel(contextKind+m.Key, func(other *pb.Mutation) bool { return other != m })
+		delete(b.owed, contextKind+m.Key)
+		return nil
+	})
+}
+
+// ContextPut implements agent.Calls.
+func (b *Branch) ContextPut(key string, value []byte) error {
+	return b.changeContext("put context key", &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: bytes.Clone(value)})
+}
+
+// ContextDelete implements agent.Calls.
+func (b *Branch) ContextDelete(key string) error {
+	return b.changeContext("delete context key", &pb.Mutation{Op: pb.Mutation_DELETE_CONTEXT, Key: key})
+}
+
+// ContextList implements agent.Calls. It leaves out other tenants' private keys.
+func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
+	return call(b, nil, "list context keys", prefix, func() (pairs []agent.Pair, err error) {
+		if prefix != "" {
+			if err := b.checkContextKey(prefix); err != nil {
+				return nil, err
+			}
+		}
+		if err := b.read(keys.ContextRange(prefix), contextKind+keys.Parent(prefix)+"*"); err != nil {
+			return nil, err
+		}
+		committed, err := b.snapshot.ContextList(b.ctx, prefix, true)
+		if err != nil {
+			return nil, b.fail(err)
+		}
+		for _, stored := range committed {
+			if b.owns(ContextOwner(stored.Name)) && len(b.data.byName[contextKind+stored.Name]) == 0 {
+				pairs = append(pairs, agent.Pair{Key: stored.Name, Value: stored.Content})
+			}
+		}
+		for _, m := range b.data.mutations {
+			if m.Op == pb.Mutation_PUT_CONTEXT && m.Key != "" && strings.HasPrefix(m.Key, prefix) {
+				pairs = append(pairs, agent.Pair{Key: m.Key, Value: m.Value})
+			}
+		}
+		slices.SortFunc(pairs, func(a, b agent.Pair) int { return strings.Compare(a.Key, b.Key) })
+		return pairs, nil
+	})
+}
+
+// openMailbox returns a mailbox's full name. Anyone may send, and only the owner may read.
+func (b *Branch) openMailbox(name string, reading bool) (string, error) {
+	tenants := b.world.Settings().Tenants
+	fullName, owner := mailbox(b.options.Tenant.GetName(), name, func(owner string) bool { return tenants[owner] != nil })
+	if reading && !b.owns(owner) {
+		return "", b.forbid("read the mailbox", name)
+	}
+	return fullName, cmp.Or(checkKey(name), checkKey(fullName))
+}
+
+// Send implements agent.Calls.
+func (b *Branch) Send(name string, message []byte) error {
+	return b.do(nil, "send to", name, func() error {
+		fullName, err := b.openMailbox(name, false)
+		if err != nil {
+			return err
+		}
+		return b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
+	})
+}
+
+// pending returns the branch's receipt of a mailbox's messages, if any, and its own sends to it.
+func (d *data) pending(mailbox string) (receive *pb.Mutation, sends []*pb.Mutation) {
+	for _, m := range d.byName[mailboxKind+mailbox] {
+		if m.Op == pb.Mutation_RECEIVE {
+			receive = m
+		} else {
+			sends = append(sends, m)
+		}
+	}
+	return receive, sends
+}
+
+// peek records a read, and returns up to limit of the committed messages that the branch has not received.
+func (b *Branch) peek(mailbox string, key keys.Key, limit int) ([][]byte, error) {
+	if err := b.read(key, mailboxKind+mailbox); err != nil || limit == 0 {
+		return nil, err
+	}
+	receive, _ := b.data.pending(mailbox)
+	messages, _, err := b.snapshot.Messages(b.ctx, mailbox, int(receive.GetAmount()), limit)
+	return messages, b.stored(err)
+}
+
+// Receive implements agent.Calls. Only a receive that finds no committed message conflicts with sends.
+func (b *Branch) Receive(name string) (message []byte, found bool, err error) {
+	err = b.do(nil, "receive from", name, func() error {
+		fullName, err := b.openMailbox(name, true)
+		if err != nil {
+			return err
+		}
+		messages, err := b.peek(fullName, keys.Oldest(fullName), 1)
+		if err == nil && len(messages) == 0 {
+			messages, err = b.peek(fullName, keys.Newest(fullName), 1)
+		}
+		receive, sends := b.data.pending(fullName)
+		switch {
+		case err != nil:
+			return err
+		case len(messages) > 0 && receive != nil:
+			receive.Amount++
+		case len(messages) > 0:
+			if err := b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: fullName, Amount: 1}); err != nil {
+				return err
+			}
+		case len(sends) > 0:
+			messages = [][]byte{sends[0].Value}
+			b.data.cancel(mailboxKind+fullName, func(m *pb.Mutation) bool { return m == sends[0] })
+		default:
+			return nil
+		}
+		message, found = messages[0], true
+		return nil
+	})
+	return message, found, err
+}
+
+// Messages implements agent.Calls.
+func (b *Branch) Messages(name string) ([][]byte, error) {
+	return call(b, nil, "list mailbox", name, func() ([][]byte, error) {
+		fullName, err := b.openMailbox(name, true)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := b.peek(fullName, keys.Oldest(fullName), 0); err != nil {
+			return nil, err
+		}
+		messages, err := b.peek(fullName, keys.Newest(fullName), math.MaxInt32)
+		if err != nil {
+			return nil, err
+		}
+		_, sends := b.data.pending(fullName)
+		messages = slices.Clip(messages)
+		for _, m := range sends {
+			messages = append(messages, m.Value)
+		}
+		return messages, nil
+	})
+}

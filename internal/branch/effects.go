@@ -1,0 +1,268 @@
+package branch
+
+import (
+	"cmp"
+	"io"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/edit"
+	"github.com/branchyard/branchyard/internal/gitignore"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/merge"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// ignoreFileSize is the size above which a .gitignore file is not read.
+const ignoreFileSize = 1 << 20
+
+// Effects is what an attempt asks to commit.
+type Effects struct {
+	Fork  uint64
+	Reads []keys.Key
+	// Removals come first. Each PUT_FILE has a Body with only its size set, and an entry in Contents.
+	Mutations []*pb.Mutation
+	Contents  []Content
+	// Merged lists the files changed by an edit, and Excused the files whose read a rule excuses.
+	Merged, Excused []string
+	// Ignored counts the new files that are scratch.
+	Ignored int
+	// LoggedBytes is the size of the paths, edits and values.
+	LoggedBytes int64
+
+	// The files for which Base stands in for File, unless something reads them strictly after all.
+	spared map[*entry]bool
+}
+
+// Content is the bytes of one written file: Data, or else Source. Data never changes.
+// Source is valid until the branch is repaired or closed.
+type Content struct {
+	Mutation *pb.Mutation
+	Data     []byte
+	Source   io.ReaderAt
+}
+
+// Seal works out the net effects. The branch then refuses every call until it is repaired.
+func (b *Branch) Seal() (*Effects, error) {
+	defer b.leave()
+	if err := b.enter(nil); err != nil {
+		return nil, err
+	}
+	// What is read from here on is the runtime's own business, and takes no quota.
+	defer func(quota int) { b.options.MaxReads = quota }(b.options.MaxReads)
+	b.options.MaxReads = 0
+
+	s := sealer{Branch: b, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
+	// Deciding on a new file may read a .gitignore, which adds entries.
+	for i := 0; i < len(b.entries); i++ {
+		if err := s.settle(b.entries[i]); err != nil {
+			return nil, err
+		}
+	}
+	effects := s.effects
+	effects.Mutations = append(s.removals, effects.Mutations...)
+	for _, m := range b.data.mutations {
+		if m.Key != "" && (m.Op != pb.Mutation_ADD_COUNTER || m.Amount != 0) {
+			effects.Mutations = append(effects.Mutations, m)
+		}
+	}
+	s.gatherReads()
+	effects.Fork = b.version
+	effects.LoggedBytes += b.data.bytes
+	err := cmp.Or(
+		limits.Check("the number of changes in one commit", int64(len(effects.Mutations)), limits.CommitPaths),
+		limits.Check("the size of one commit's paths, edits and values", effects.LoggedBytes, limits.LoggedBytes),
+		limits.Check("the size of one commit's files", s.fileBytes, limits.CommitBytes))
+	if err != nil {
+		return nil, err
+	}
+	b.sealed = effects
+	return effects, nil
+}
+
+type sealer struct {
+	*Branch
+	effects   *Effects
+	removals  []*pb.Mutation
+	fileBytes int64
+	ignores   *gitignore.Matcher
+	created   []string
+}
+
+// settle adds the net effect at one path.
+func (s *sealer) settle(e *entry) error {
+	switch {
+	case !e.changed:
+		return s.settleRead(e)
+	case e.file != nil && e.wasFile():
+		return s.settleRewrite(e)
+	case e.file != nil:
+		return s.settleCreation(e)
+	case e.wasFile():
+		s.removals = append(s.removals, &pb.Mutation{Op: pb.Mutation_DELETE_FILE, Key: e.path})
+		return s.account(e.path, 0)
+	}
+	return nil
+}
+
+func (s *sealer) account(path string, logged int) error {
+	if !s.mayWrite(path) {
+		return s.forbid("change", path)
+	}
+	s.effects.LoggedBytes += int64(len(path) + logged)
+	return nil
+}
+
+func (s *sealer) spare(e *entry) {
+	if s.effects.spared == nil {
+		s.effects.spared = map[*entry]bool{}
+	}
+	s.effects.spared[e] = true
+}
+
+func (s *sealer) settleRead(e *entry) error {
+	if !s.mayBeExcused(e) {
+		return nil
+	}
+	if e.reliance == excusable && !s.guess(e.path).Tolerate {
+		return nil
+	}
+	match, err := s.match(e.path)
+	if match.Tolerate || (e.reliance == served && match.Rule.Kind != merge.None) {
+		s.spare(e)
+	}
+	return err
+}
+
+func (s *sealer) settleRewrite(e *entry) error {
+	change, err := s.editOf(e)
+	switch {
+	case err != nil:
+		return err
+	case change != nil && len(change.Splices) == 0:
+		return nil
+	case change != nil:
+		s.spare(e)
+		s.effects.Merged = append(s.effects.Merged, e.path)
+		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change})
+		return s.account(e.path, change.SizeVT())
+	case e.file.mode == e.base.Mode:
+		if same, err := s.sameContent(e.file, s.originOf(e)); same || err != nil {
+			return err
+		}
+	}
+	return s.put(e, false)
+}
+
+// editOf returns the change to a file as an edit under its rule, or nil if it can only be a replacement.
+func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
+	f := e.file
+	if e.replaced || f.isLink() || f.mode != e.base.Mode {
+		return nil, nil
+	}
+	match, err := s.match(e.path)
+	if err != nil || match.Rule.Kind == merge.None {
+		return nil, err
+	}
+	if f.draft == nil && f.origin.stored == e.base {
+		if f.own.size == 0 || f.own.size > limits.EditSize {
+			return nil, nil
+		}
+		if match.Rule.Kind == merge.Append {
+			text := make([]byte, f.own.size)
+			return edit.Append(e.base.Version, e.base.Size, text), f.own.read(&s.space, text, 0)
+		}
+	}
+	if (f.draft == nil || f.draftFor != e) && (s.space.drafts+max(f.size(), int64(e.base.Size)) > draftMemory || s.space.check(f.size()) != nil) {
+		return nil, nil
+	}
+	draft, err := s.draftOf(f)
+	if err != nil {
+		return nil, err
+	}
+	if change, err := draft.Edit(e.base.Version); err == nil && edit.Validate(change) == nil {
+		return change, nil
+	}
+	return nil, nil
+}
+
+func (s *sealer) settleCreation(e *entry) error {
+	if s.ignores == nil {
+		s.ignores = gitignore.New(s.readIgnoreFile)
+	}
+	switch ignored, err := s.ignores.Ignores(e.path); {
+	case err != nil:
+		return err
+	case ignored:
+		s.effects.Ignored++
+		return nil
+	}
+	s.created = append(s.created, e.path)
+	return s.put(e, true)
+}
+
+func (s *sealer) readIgnoreFile(path string) ([]byte, error) {
+	// Its read is excused if the rule says so, like that of any file which git would open in the mount.
+	e, err := s.resolve(path, excusable)
+	if err != nil || !e.isFile() || s.fileOf(e).isLink() || e.file.size() > ignoreFileSize {
+		return nil, err
+	}
+	if !e.changed {
+		delete(s.effects.spared, e)
+		if err := s.settleRead(e); err != nil {
+			return nil, err
+		}
+	}
+	return s.readAll(e.file)
+}
+
+func (s *sealer) put(e *entry, creates bool) error {
+	f := e.file
+	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, MtimeNs: f.commitTime(), Body: &pb.Body{Size: uint64(f.size())}}
+	content := Content{Mutation: m}
+	if int64(len(f.own.memory)) == f.size() {
+		content.Data = f.own.memory
+		f.own.lent = true
+	} else {
+		content.Source = sealedFile{s.Branch, f}
+	}
+	s.effects.Mutations, s.effects.Contents = append(s.effects.Mutations, m), append(s.effects.Contents, content)
+	s.fileBytes += f.size()
+	return s.account(e.path, 0)
+}
+
+// gatherReads lists the keys to validate.
+func (s *sealer) gatherReads() {
+	reads := make([]keys.Key, 0, s.readCount+len(s.effects.spared))
+	for _, e := range s.entries {
+		if s.effects.spared[e] {
+			reads = append(reads, keys.Base(e.path))
+		}
+		if s.effects.spared[e] && e.reliance < strict {
+			if e.reliance == excusable {
+				s.effects.Excused = append(s.effects.Excused, e.path)
+			}
+		} else if e.reliance != unread {
+			reads = append(reads, keys.File(e.path))
+		}
+		if e.dirRead {
+			reads = append(reads, keys.Dir(e.path))
+		}
+		if e.namesRead {
+			reads = append(reads, keys.Names(e.path))
+		}
+	}
+	reads = append(reads, s.otherReads...)
+	// The recorded reads imply these, but the sequencer cannot tell, and asks for them.
+	for _, path := range s.created {
+		reads = append(reads, keys.Dir(path))
+		for ; path != ""; path = keys.Parent(path) {
+			reads = append(reads, keys.File(path))
+		}
+	}
+	if len(s.created) > 0 || len(s.effects.spared) > 0 {
+		slices.Sort(reads)
+		reads = slices.Compact(reads)
+	}
+	s.effects.Reads = reads
+}

@@ -1,0 +1,200 @@
+package branch
+
+import (
+	"context"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/merge"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// freshFor is how long after a check a new key is served without another.
+const freshFor = 250 * time.Millisecond
+
+// Judge is the sequencer, as a running attempt sees it. Both calls return a head, and which of the
+// keys changed between since and that head.
+type Judge interface {
+	Check(ctx context.Context, since uint64, served []keys.Key) (head uint64, stale []*pb.Stale, err error)
+	// Reserve first waits until the attempt holds the wanted keys.
+	Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (head uint64, stale []*pb.Stale, err error)
+}
+
+// Guard says how a branch keeps its attempt able to commit. With the zero Guard it stays at one version.
+//
+// A snapshot may advance to the head when nothing that was served has changed, since the agent then cannot
+// tell that it did not start there. "Served" is wider than "validated": an excused read of a hot file
+// does not stop the commit, but it does pin the snapshot.
+//
+// An optimistic branch tries to advance before it serves a new key, if it has not lately. A reserving
+// branch holds each key before serving it, and advances if the key changed before it was held. The token
+// holder holds all that it was served, so it can always advance, and so it can never be stale.
+type Guard struct {
+	Judge Judge
+	// StopEarly fails the branch with a *Conflict as soon as it cannot commit.
+	StopEarly bool
+	Reserving bool
+	Token     bool
+	// Held is what the attempt had reserved, for reading or for writing, when it started.
+	Held *pb.Footprint
+}
+
+type guardState struct {
+	Guard
+	checked time.Time
+	held    map[keys.Key]bool
+	pinned  bool // something served has changed, so the snapshot can never advance
+}
+
+func (g *guardState) holds(key keys.Key) bool {
+	if g.held == nil {
+		g.held = map[keys.Key]bool{}
+		for _, key := range slices.Concat(g.Held.GetReads(), g.Held.GetWrites()) {
+			g.held[key] = true
+		}
+	}
+	return g.held[key]
+}
+
+// Conflict is the error of an attempt that cannot commit, because what it read has changed.
+type Conflict struct{ Stale []*pb.Stale }
+
+func (*Conflict) Error() string { return "another run changed what this attempt read" }
+
+// Unwrap returns ESTALE.
+func (*Conflict) Unwrap() error { return syscall.ESTALE }
+
+// keyToHold returns the key that a reserving attempt holds before it looks up a path. Holding all of a hot
+// file would stop every merged edit, so only the token holder does, or an attempt that depends on all of it.
+func (b *Branch) keyToHold(path string, level reliance) keys.Key {
+	if kind := b.guess(path).Rule.Kind; b.guard.Token || level == strict || kind == merge.None || kind == merge.Lines {
+		return keys.File(path)
+	}
+	return keys.Base(path)
+}
+
+// admit comes before count new keys are served. It may move the snapshot.
+func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
+	if err := b.spend(count, name); err != nil {
+		return err
+	}
+	switch g := &b.guard; {
+	case g.Reserving:
+		return b.reserve(slices.DeleteFunc(wanted(), g.holds), name)
+	case g.Judge != nil && !g.pinned && b.world.Now().Sub(g.checked) > freshFor:
+		return b.check()
+	}
+	return nil
+}
+
+func (b *Branch) reserve(wanted []keys.Key, name string) error {
+	if len(wanted) == 0 {
+		return nil
+	}
+	g := &b.guard
+	footprint := &pb.Footprint{Reads: wanted, Names: []string{name}}
+	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
+	if err != nil {
+		return b.fail(err)
+	}
+	for _, key := range wanted {
+		g.held[key] = true
+	}
+	if len(stale) == 0 {
+		return nil
+	}
+	served := b.keyNames()
+	return b.react(head, slices.DeleteFunc(stale, func(s *pb.Stale) bool { return served[s.Key] == "" }))
+}
+
+func (b *Branch) check() error {
+	head, stale, err := b.guard.Judge.Check(b.ctx, b.version, b.servedKeys())
+	if err != nil {
+		return b.fail(err)
+	}
+	b.guard.checked = b.world.Now()
+	return b.react(head, stale)
+}
+
+// react acts on the news that, of all that was served, only the stale keys changed up to head.
+func (b *Branch) react(head uint64, stale []*pb.Stale) error {
+	g := &b.guard
+	if g.pinned = g.pinned || len(stale) > 0; !g.pinned {
+		if head > b.version {
+			b.moveTo(head)
+		}
+		return nil
+	}
+	if !g.StopEarly {
+		return nil
+	}
+	forgivable := map[keys.Key]bool{}
+	for _, e := range b.entries {
+		if b.mayBeExcused(e) {
+			forgivable[keys.File(e.path)] = true
+		}
+	}
+	if stale = slices.DeleteFunc(stale, func(s *pb.Stale) bool { return forgivable[s.Key] }); len(stale) > 0 {
+		return b.fail(&Conflict{stale})
+	}
+	return nil
+}
+
+// mayBeExcused reports whether a rule might yet spare a file's read from validation.
+func (b *Branch) mayBeExcused(e *entry) bool {
+	return e.wasFile() && e.reliance < strict && b.guess(e.path).Rule.Kind != merge.None
+}
+
+// Refresh checks the branch against the head: it advances if it can, and stops early if it must.
+// It needs a Judge.
+func (b *Branch) Refresh() {
+	defer b.leave()
+	if b.enter(nil) == nil {
+		_ = b.check() // World.Failed hears of any error
+	}
+}
+
+// KeepGoing turns early stop off, for an agent that will repair.
+func (b *Branch) KeepGoing() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.guard.StopEarly = false
+}
+
+// eachServed yields every key that has been served, and what to call it.
+func (b *Branch) eachServed(yield func(key keys.Key, name string, isDir bool)) {
+	for _, e := range b.entries {
+		if e.reliance != unread {
+			yield(keys.File(e.path), e.path, false)
+		}
+		if e.dirRead {
+			yield(keys.Dir(e.path), e.path, false)
+		}
+		if e.namesRead {
+			yield(keys.Names(e.path), e.path, true)
+		}
+	}
+	for _, key := range b.otherReads {
+		yield(key, b.otherNames[key], false)
+	}
+}
+
+func (b *Branch) servedKeys() []keys.Key {
+	served := make([]keys.Key, 0, b.readCount)
+	b.eachServed(func(key keys.Key, _ string, _ bool) { served = append(served, key) })
+	return served
+}
+
+// keyNames names every served key. A listing is its directory with a final slash.
+func (b *Branch) keyNames() map[keys.Key]string {
+	names := make(map[keys.Key]string, b.readCount)
+	b.eachServed(func(key keys.Key, name string, isDir bool) {
+		if isDir {
+			name += "/"
+		}
+		names[key] = name
+	})
+	return names
+}
