@@ -18,13 +18,6 @@ import (
 // "0", and a step that replaces {next} sees the old line or value.
 const WitnessFactor = 0x9e3779b97f4a7c15
 
-// Repairer is a branch on which a script can repair.
-type Repairer interface {
-	agent.Repairer
-	// Discard drops every effect that the branch has kept from before the conflict.
-	Discard() error
-}
-
 // result is how one pass over the steps ended.
 type result struct {
 	exitCode int
@@ -37,6 +30,15 @@ type result struct {
 // Any of a script's effects may depend on any of its reads, so a repair keeps none: it passes over
 // the steps again in the same sandbox, with shorter think steps.
 func (s *Script) Run(branch agent.Calls, clock Clock, stdout io.Writer) (exitCode int, err error) {
+	repairer, canRepair := branch.(agent.Repairer)
+	if s.Repair {
+		if !canRepair {
+			return 0, errors.New("the script asks to repair, and its branch cannot")
+		}
+		if err := repairer.ExpectRepair(); err != nil {
+			return 0, err
+		}
+	}
 	for thinkPerMillion := int64(1e6); ; thinkPerMillion = s.RepairPerMillion {
 		outcome, err := s.pass(branch, clock, thinkPerMillion)
 		if err != nil {
@@ -45,10 +47,6 @@ func (s *Script) Run(branch agent.Calls, clock Clock, stdout io.Writer) (exitCod
 		line := hex.AppendEncode(make([]byte, 0, 17), binary.BigEndian.AppendUint64(nil, outcome.witness))
 		if _, err := stdout.Write(append(line, '\n')); err != nil || outcome.exitCode != 0 || !s.Repair {
 			return outcome.exitCode, err
-		}
-		repairer, ok := branch.(Repairer)
-		if !ok {
-			return 0, errors.New("the script asks to repair, and its branch cannot")
 		}
 		if stale, err := repairer.Submit(); err != nil || len(stale) == 0 {
 			return 0, err

@@ -65,6 +65,7 @@ func (r *recorder) ReadFiles(paths []string) ([]agent.File, error) {
 func (r *recorder) WriteFile(path string, _ []byte) error { return r.note("write " + path) }
 func (r *recorder) Sleep(d time.Duration) error           { return r.note(d) }
 func (r *recorder) Burn(d time.Duration) error            { return r.note(d) }
+func (r *recorder) ExpectRepair() error                   { return r.note("expect") }
 func (r *recorder) Discard() error                        { return r.note("discard") }
 
 func (r *recorder) Submit() (stale []agent.Stale, _ error) {
@@ -89,5 +90,5 @@ func TestReadsShareATripOnlyWhereTheyCan(t *testing.T) {
 
 func TestRepairShortensOnlyThinking(t *testing.T) {
 	wantCalls(t, Script{Repair: true, RepairPerMillion: 100_000, Steps: []Step{{Op: Think, Number: 1000}, {Op: Burn, Number: 2}}},
-		time.Second, 2*time.Millisecond, "submit", "discard", 100*time.Millisecond, 2*time.Millisecond, "submit")
+		"expect", time.Second, 2*time.Millisecond, "submit", "discard", 100*time.Millisecond, 2*time.Millisecond, "submit")
 }
