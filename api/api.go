@@ -54,3 +54,9 @@ func UnquotePath(text string) (string, error) {
 	}
 	return path, nil
 }
+
+// The quotas that a refusal names.
+const (
+	QuotaShare    = "share"     // the cluster is saturated, and the tenant asks for more than its share
+	QuotaLiveRuns = "live_runs" // the tenant has as many live runs as it may
+)

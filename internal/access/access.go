@@ -1,0 +1,59 @@
+// Package access says what a tenant may read and write.
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// Rules are one tenant's permissions. None binds the operator.
+type Rules struct {
+	Tenant   *api.Tenant
+	Operator bool
+}
+
+// Within reports whether path is dir or lies beneath it. The root is "".
+func Within(path, dir string) bool {
+	rest, found := strings.CutPrefix(path, dir)
+	return found && (dir == "" || rest == "" || rest[0] == '/')
+}
+
+func withinAny(path string, prefixes []string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return Within(path, strings.Trim(prefix, "/")) })
+}
+
+// CanWrite reports whether the tenant may change path.
+func (r Rules) CanWrite(path string) bool {
+	prefixes := r.Tenant.GetWritePrefixes()
+	return len(prefixes) == 0 || r.Operator || withinAny(path, prefixes)
+}
+
+// CanRead reports whether the tenant may read path and everything under it, as it may under its write prefixes.
+func (r Rules) CanRead(path string) bool {
+	return len(r.Tenant.GetReadPrefixes()) == 0 || r.Operator ||
+		withinAny(path, r.Tenant.ReadPrefixes) || withinAny(path, r.Tenant.WritePrefixes)
+}
+
+// CanSee is CanRead, and also true of the directories on the way to what the tenant may read.
+func (r Rules) CanSee(path string) bool {
+	leadsTo := func(prefix string) bool { return Within(strings.Trim(prefix, "/"), path) }
+	return r.CanRead(path) || slices.ContainsFunc(r.Tenant.ReadPrefixes, leadsTo) || slices.ContainsFunc(r.Tenant.WritePrefixes, leadsTo)
+}
+
+// CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
+func (r Rules) CanUseContext(key string) bool {
+	rest, private := strings.CutPrefix(key, "private/")
+	owner, _, owned := strings.Cut(rest, "/")
+	return !private || !owned || owner == "" || r.Operator || owner == r.Tenant.GetName()
+}
+
+// Mailbox returns the full name of the mailbox that the tenant calls name, and whether it may read it.
+// "t" and "t/x" belong to tenant t if there is one, and any other name is one of the tenant's own.
+func (r Rules) Mailbox(tenants map[string]*api.Tenant, name string) (fullName string, readable bool) {
+	if owner, _, _ := strings.Cut(name, "/"); tenants[owner] != nil {
+		return name, r.Operator || owner == r.Tenant.GetName()
+	}
+	return r.Tenant.GetName() + "/" + name, true
+}

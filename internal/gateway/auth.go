@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/pki"
+)
+
+// A roster indexes one configuration's tenants.
+type roster struct {
+	config  *pb.Config
+	tenants map[string]*api.Tenant
+	tokens  map[string]*api.Tenant // by hash
+}
+
+func newRoster(config *pb.Config) *roster {
+	r := &roster{config, map[string]*api.Tenant{}, map[string]*api.Tenant{}}
+	for _, tenant := range config.Tenants {
+		r.tenants[tenant.Name] = tenant
+		for _, hash := range tenant.TokenHashes {
+			r.tokens[string(hash)] = tenant
+		}
+	}
+	return r
+}
+
+func (g *gateway) currentRoster() *roster {
+	r := g.roster.Load()
+	if config := g.link.Config(); r.config != config {
+		r = newRoster(config)
+		g.roster.Store(r)
+	}
+	return r
+}
+
+// A caller is whoever made a call, and when.
+type caller struct {
+	token    string
+	operator bool
+	// The operator's reads and runs are the default tenant's, unless they name another.
+	tenant string
+	rules  access.Rules
+	roster *roster
+	// At or after everything acknowledged before the call. Nil for calls that need no leader.
+	position *pb.Response
+}
+
+type callerKey struct{}
+
+func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
+
+// authenticated turns strangers away before their request is read.
+func (g *gateway) authenticated(next http.Handler) http.Handler {
+	errorWriter := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		who, err := g.authenticate(r)
+		if err == nil {
+			if err = g.quotas.of(who.tenant).calls.enter(); err == nil {
+				defer g.quotas.of(who.tenant).calls.leave()
+			}
+		}
+		if err != nil {
+			answer := public(err)
+			g.metrics.calls.WithLabelValues("any", answer.Code().String()).Inc()
+			_ = errorWriter.Write(w, r, answer) // fails only if the client has gone
+			return
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
+	})
+}
+
+func (g *gateway) authenticate(r *http.Request) (*caller, error) {
+	token, found := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
+	if !found {
+		return nil, failure(connect.CodeUnauthenticated, `the header "Authorization: Bearer TOKEN" is needed`)
+	}
+	if r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure {
+		if who, err := g.identify(token, nil); err == nil {
+			return who, nil
+		}
+	}
+	return g.refresh(r.Context(), token)
+}
+
+// refresh identifies a token as of now, so that one just made works and one just revoked does not.
+func (g *gateway) refresh(ctx context.Context, token string) (*caller, error) {
+	position, err := g.head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !placed(g.link.Config()) {
+		return nil, unavailable("the cluster is waiting for its stores")
+	}
+	return g.identify(token, position)
+}
+
+// identify judges a token by the configuration at hand.
+func (g *gateway) identify(token string, position *pb.Response) (*caller, error) {
+	who := &caller{token: token, operator: g.node.IsAdmin(token), tenant: api.DefaultTenant, roster: g.currentRoster(), position: position}
+	tenant := who.roster.tenants[api.DefaultTenant]
+	if !who.operator {
+		if tenant = who.roster.tokens[string(pki.HashToken(token))]; tenant == nil {
+			return nil, failure(connect.CodeUnauthenticated, "this token is not the cluster's, or was revoked")
+		}
+		who.tenant = tenant.Name
+	}
+	who.rules = access.Rules{Tenant: tenant, Operator: who.operator}
+	return who, nil
+}
+
+func (c *caller) mustBeOperator(what string) error {
+	if !c.operator {
+		return denied("only the operator may %s", what)
+	}
+	return nil
+}
+
+// owns reports whether the caller may see a tenant's runs.
+func (c *caller) owns(tenant string) bool { return c.operator || tenant == c.tenant }
+
+// actAs returns the tenant that a request names, or else the caller's.
+func (c *caller) actAs(name string) (*api.Tenant, error) {
+	name = cmp.Or(name, c.tenant)
+	if !c.owns(name) {
+		return nil, denied("this token is for the tenant %q, not %q", c.tenant, name)
+	}
+	tenant := c.roster.tenants[name]
+	if tenant == nil {
+		return nil, notFound("there is no tenant %q: create it with `branchyard tenant set`", name)
+	}
+	return tenant, nil
+}
+
+func (g *gateway) Ping(ctx context.Context, _ *api.Empty) (*api.Caller, error) {
+	who := callerOf(ctx)
+	return &api.Caller{Tenant: who.tenant, Operator: who.operator, Gateway: g.node.Name}, nil
+}

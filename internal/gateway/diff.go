@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/edit"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+const (
+	maxDiffSide = 8 << 20
+	diffGroup   = 256 // paths looked up at once
+)
+
+func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *connect.ServerStream[api.FileDiff]) error {
+	who := callerOf(ctx)
+	transfers := &g.quotas.of(who.tenant).transfers
+	if err := transfers.enter(); err != nil {
+		return err
+	}
+	defer transfers.leave()
+	version := request.Version
+	if (request.Id == "") == (version == 0) {
+		return invalid("name either a run or a version above 0")
+	}
+	if request.Id != "" {
+		end, live, err := g.findRun(ctx, who, request.Id)
+		switch {
+		case err != nil:
+			return err
+		case live != nil:
+			return invalid("run %q has not ended yet", request.Id)
+		case end.Receipt.Outcome != api.Committed:
+			return g.diffKept(ctx, who, end, stream)
+		}
+		version = end.Receipt.Version
+	} else if _, err := g.viewAt(ctx, &version); err != nil {
+		return err
+	}
+	before, after := g.stores.At(who.tenant, version-1), g.stores.At(who.tenant, version)
+	paths, err := patiently(ctx, func(ctx context.Context) ([]string, error) { return g.changedPaths(ctx, who, after) })
+	if err != nil {
+		return err
+	}
+	for group := range slices.Chunk(paths, diffGroup) {
+		if err := diffPaths(ctx, before, after, group, stream); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *gateway) changedPaths(ctx context.Context, who *caller, s snapshot.Snapshot) (paths []string, err error) {
+	end, err := s.Commit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
+		if err != nil {
+			return nil, err
+		}
+		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
+			paths = append(paths, m.Key)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths), nil
+}
+
+func diffPaths(ctx context.Context, before, after snapshot.Snapshot, paths []string, stream *connect.ServerStream[api.FileDiff]) error {
+	old, err := lookup(ctx, before, paths, true)
+	if err != nil {
+		return err
+	}
+	current, err := lookup(ctx, after, paths, true)
+	if err != nil {
+		return err
+	}
+	for i, path := range paths {
+		diff := &api.FileDiff{Path: api.QuotePath(path), DataOmitted: max(old[i].Size, current[i].Size) > maxDiffSide}
+		if diff.Before, err = diffSide(ctx, before, path, old[i], diff.DataOmitted); err != nil {
+			return err
+		}
+		if diff.After, err = diffSide(ctx, after, path, current[i], diff.DataOmitted); err != nil {
+			return err
+		}
+		if err := stream.Send(diff); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func diffSide(ctx context.Context, s snapshot.Snapshot, path string, entry *pb.Entry, omitData bool) (side *api.File, err error) {
+	if entry.Kind != pb.Entry_FILE {
+		return nil, nil
+	}
+	side = &api.File{Entry: publicEntry(path, entry)}
+	if !omitData {
+		side.Data, err = content(ctx, s, path, entry)
+	}
+	return side, err
+}
+
+// diffKept compares the changes that a run kept with the snapshot that it made them on.
+func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream *connect.ServerStream[api.FileDiff]) error {
+	if end.KeptChanges == nil {
+		return notFound("run %q did not commit, and kept no changes", end.Receipt.Id)
+	}
+	data, err := patiently(ctx, func(ctx context.Context) ([]byte, error) {
+		return g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
+	})
+	var kept pb.Kept
+	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
+		return err
+	}
+	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool { return m.Op > pb.Mutation_DELETE_FILE })
+	slices.SortFunc(changes, func(a, b *pb.Mutation) int { return cmp.Compare(a.Key, b.Key) })
+	fork := g.stores.At(who.tenant, kept.Fork)
+	for _, m := range changes {
+		diff, err := diffMutation(ctx, fork, m)
+		if err == nil {
+			err = stream.Send(diff)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func diffMutation(ctx context.Context, fork snapshot.Snapshot, m *pb.Mutation) (*api.FileDiff, error) {
+	base := fork
+	if m.Op == pb.Mutation_EDIT_FILE {
+		base.Version = m.Edit.BaseVersion
+	}
+	old, err := lookup(ctx, base, []string{m.Key}, true)
+	if err != nil {
+		return nil, err
+	}
+	diff := &api.FileDiff{Path: api.QuotePath(m.Key), DataOmitted: max(old[0].Size, m.Body.GetSize()) > maxDiffSide}
+	if diff.Before, err = diffSide(ctx, base, m.Key, old[0], diff.DataOmitted); err != nil || m.Op == pb.Mutation_DELETE_FILE {
+		return diff, err
+	}
+	diff.After = &api.File{Entry: &api.Entry{Path: diff.Path, Mode: cmp.Or(m.Mode, old[0].Mode), Size: m.Body.GetSize(), Sha256: m.Body.GetSha256()}}
+	if m.Op == pb.Mutation_EDIT_FILE {
+		diff.After.Entry.Size = edit.Size(m.Edit)
+	}
+	switch {
+	case diff.DataOmitted:
+	case m.Op == pb.Mutation_EDIT_FILE:
+		diff.After.Data, err = edit.Apply(diff.Before.GetData(), m.Edit)
+	default:
+		diff.After.Data = m.Body.GetInline()
+	}
+	return diff, err
+}

@@ -1,0 +1,122 @@
+// Package gateway serves the public API. It authenticates callers, places their runs on workers, reads
+// snapshots for them, and relays workers' calls to the leader. It holds nothing that must survive it.
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api/apiconnect"
+	"github.com/branchyard/branchyard/internal/codec"
+	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+const (
+	// patience is how long a gateway waits for the rest of the cluster before it tells a client to try another.
+	patience   = 5 * time.Second
+	cacheBytes = 128 << 20
+	// batchBytes is the size at which a stream's message is sent without waiting for more.
+	batchBytes = 1 << 20
+)
+
+// gateway implements apiconnect.BranchyardHandler.
+type gateway struct {
+	node    *node.Node
+	link    *link.Link
+	stores  *snapshot.Client
+	heads   *sharedCall[*pb.Response]
+	placer  *placer
+	quotas  *quotas
+	metrics *metrics
+	roster  atomic.Pointer[roster]
+	soon    atomic.Pointer[context.Context]
+	ready   atomic.Bool
+}
+
+// Serve runs a gateway until ctx ends.
+func Serve(ctx context.Context, n *node.Node) error {
+	g := &gateway{node: n, placer: newPlacer(n.Peers), quotas: newQuotas(), metrics: newMetrics(n.Metrics)}
+	g.link = link.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
+	g.stores = snapshot.New(n.Peers, g.link.Config, cacheBytes)
+	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
+		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
+	}}
+	g.roster.Store(newRoster(g.link.Config()))
+	g.renewSoon(ctx)
+
+	link.Sequence.HandleAsync(n.Server, g.link.Relay)
+	prefix, handler := apiconnect.NewBranchyardHandler(g,
+		connect.WithCodec(codec.Binary{}), connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
+		connect.WithInterceptors(outcomes{g.metrics}))
+	n.HTTP.Handle(prefix, g.authenticated(handler))
+	if err := n.Listen(); err != nil {
+		return err
+	}
+
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		changed, config := g.link.Changed(), g.link.Config()
+		g.placer.update(config)
+		if placed(config) && !g.ready.Swap(true) {
+			g.link.Poke()
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			g.renewSoon(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func placed(config *pb.Config) bool {
+	return len(config.Shards) > 0 && !slices.ContainsFunc(config.Shards, func(shard *pb.Shard) bool { return len(shard.Replicas) == 0 })
+}
+
+// renewSoon replaces the context that ends about one patience from now, which spares each run a timer of its own.
+func (g *gateway) renewSoon(ctx context.Context) {
+	soon, cancel := context.WithCancel(ctx)
+	time.AfterFunc(patience+time.Second, cancel)
+	g.soon.Store(&soon)
+}
+
+// ask calls the leader, for a bounded time.
+func (g *gateway) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	bounded, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	response, err := g.link.Call(bounded, request)
+	switch {
+	case err != nil:
+		return nil, unavailable("%s cannot reach a leading sequencer", g.node.Name)
+	case response.Status == pb.Response_INVALID:
+		return nil, invalid("%s", response.Error)
+	case response.Status == pb.Response_REFUSED:
+		return nil, refusalOf(response.Refusal)
+	}
+	return response, nil
+}
+
+// head returns a position at or after everything acknowledged before the call, and waits for the configuration there.
+func (g *gateway) head(ctx context.Context) (*pb.Response, error) {
+	position, err := g.heads.do(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return position, g.awaitConfig(position.ConfigEpoch)
+}
+
+func (g *gateway) awaitConfig(epoch uint64) error {
+	if _, err := g.link.ConfigAtLeast(*g.soon.Load(), epoch); err != nil {
+		return unavailable("%s cannot learn the cluster's configuration", g.node.Name)
+	}
+	return nil
+}

@@ -1,0 +1,265 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+const (
+	// scanLimit is how many versions one call looks through.
+	scanLimit = 64 * keys.HistoryBlock
+	// maxChanges is how many changes are listed with one commit.
+	maxChanges    = 5000
+	maxLogLimit   = 10_000
+	watchInterval = 25 * time.Millisecond
+)
+
+// backwards yields ranges that cover up to count versions from newest down, small ones first.
+func backwards(newest, count uint64) iter.Seq2[uint64, uint64] {
+	return func(yield func(first, last uint64) bool) {
+		for last, step := newest, uint64(128); newest-last < count; step = keys.HistoryBlock {
+			first := last - min(last, step-1)
+			if !yield(first, last) || first == 0 {
+				return
+			}
+			last = first - 1
+		}
+	}
+}
+
+// unlessCollected lets a walk back through history end quietly where the history does.
+func unlessCollected(err error) error {
+	if errors.Is(err, snapshot.ErrCollected) {
+		return nil
+	}
+	return err
+}
+
+// A commitPage gathers commits until it is full.
+type commitPage struct {
+	api.CommitList
+	limit, bytes int
+}
+
+func (p *commitPage) add(commit *api.Commit) {
+	p.Commits, p.bytes = append(p.Commits, commit), p.bytes+commit.SizeVT()
+}
+
+func (p *commitPage) full() bool { return len(p.Commits) >= p.limit || p.bytes >= 4*batchBytes }
+
+func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.CommitList, error) {
+	v, err := g.viewAt(ctx, request.At)
+	if err != nil {
+		return nil, err
+	}
+	path, err := parsePath(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	if !v.caller.rules.CanSee(path) {
+		return nil, denied("the tenant %q may not read %q", v.caller.tenant, path)
+	}
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	page := &commitPage{limit: int(min(cmp.Or(request.Limit, defaultListLimit), maxLogLimit))}
+	if path != "" && v.caller.rules.CanRead(path) {
+		entries, err := lookup(ctx, v.Snapshot, []string{path}, false)
+		if err != nil {
+			return nil, err
+		}
+		if entries[0].Kind != pb.Entry_DIRECTORY {
+			if err := g.logFile(ctx, v, path, page); err != nil || len(page.Commits) > 0 {
+				return &page.CommitList, unlessCollected(err)
+			}
+		}
+	}
+	if err := g.logTree(ctx, v, path, page); err != nil {
+		page.Next = 0
+		return &page.CommitList, unlessCollected(err)
+	}
+	return &page.CommitList, nil
+}
+
+// logFile follows one file's own versions, so its cost does not depend on other commits.
+func (g *gateway) logFile(ctx context.Context, v view, path string, page *commitPage) error {
+	for change, err := range v.Versions(ctx, path, 0) {
+		if err != nil {
+			return err
+		}
+		if page.full() {
+			page.Next = change.Entry.Version
+			return nil
+		}
+		end, err := g.stores.At(v.Tenant, change.Entry.Version).Commit(ctx)
+		if err != nil {
+			return err
+		}
+		commit, _, err := g.describe(ctx, v.caller, end, "")
+		if err != nil {
+			return err
+		}
+		page.add(commit)
+	}
+	return nil
+}
+
+func (g *gateway) logTree(ctx context.Context, v view, dir string, page *commitPage) error {
+	for first, last := range backwards(v.Version, scanLimit) {
+		var found []*api.Commit
+		err := g.commits(ctx, v.caller, max(first, 1), last, dir, func(commit *api.Commit) error {
+			found = append(found, commit)
+			return nil
+		})
+		for _, commit := range slices.Backward(found) {
+			if page.full() {
+				page.Next = commit.Version
+				return nil
+			}
+			page.add(commit)
+		}
+		if page.Next = max(first, 1) - 1; err != nil || page.full() {
+			return err
+		}
+	}
+	return nil
+}
+
+// commits visits, in order, the commits from first to last that changed anything within path.
+func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, path string, visit func(*api.Commit) error) error {
+	for end, err := range g.stores.At(who.tenant, last).History(ctx, first, false) {
+		if err != nil {
+			return err
+		}
+		commit, matches, err := g.describe(ctx, who, end, path)
+		if err == nil && matches {
+			err = visit(commit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describe lists what the caller may see of a commit, and says whether any of that is within path.
+func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (commit *api.Commit, matches bool, err error) {
+	receipt := end.Receipt
+	commit = &api.Commit{Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash}
+	matches = path == ""
+	if end.Commit.Policy != nil {
+		commit.Changes = append(commit.Changes, &api.Change{Kind: "policy"})
+	}
+	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
+		if err != nil {
+			return nil, false, err
+		}
+		kind := changeKind(who, receipt.Tenant, m)
+		if kind == "" {
+			continue
+		}
+		matches = matches || m.Op <= pb.Mutation_DELETE_FILE && access.Within(m.Key, path)
+		if commit.ChangesOmitted = len(commit.Changes) >= maxChanges; !commit.ChangesOmitted {
+			commit.Changes = append(commit.Changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount})
+		} else if matches {
+			break
+		}
+	}
+	if who.owns(receipt.Tenant) || len(commit.Changes) > 0 {
+		commit.Message = receipt.Message
+	}
+	return commit, matches, nil
+}
+
+// changeKind names a mutation, or returns "" if the caller is not to be told of it.
+func changeKind(who *caller, author string, m *pb.Mutation) string {
+	visible, kind := true, ""
+	switch m.Op {
+	case pb.Mutation_PUT_FILE:
+		if visible, kind = who.rules.CanRead(m.Key), "modify"; m.Creates {
+			kind = "add"
+		}
+	case pb.Mutation_EDIT_FILE:
+		visible, kind = who.rules.CanRead(m.Key), "merge"
+	case pb.Mutation_DELETE_FILE:
+		visible, kind = who.rules.CanRead(m.Key), "delete"
+	case pb.Mutation_PUT_CONTEXT:
+		visible, kind = who.rules.CanUseContext(m.Key), "context_put"
+	case pb.Mutation_DELETE_CONTEXT:
+		visible, kind = who.rules.CanUseContext(m.Key), "context_delete"
+	case pb.Mutation_ADD_COUNTER:
+		kind = "counter_add"
+	case pb.Mutation_SEND:
+		_, readable := who.rules.Mailbox(who.roster.tenants, m.Key)
+		visible, kind = readable || who.owns(author), "send"
+	case pb.Mutation_RECEIVE:
+		_, visible = who.rules.Mailbox(who.roster.tenants, m.Key)
+		kind = "receive"
+	}
+	if !visible {
+		return ""
+	}
+	return kind
+}
+
+// Watch sends a message for each step that it takes, so a client always knows where to resume.
+func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *connect.ServerStream[api.CommitList]) error {
+	v, err := g.viewAt(ctx, request.After)
+	if err != nil {
+		return err
+	}
+	path, err := parsePath(request.Path)
+	if err != nil {
+		return err
+	}
+	who, after := v.caller, v.Version
+	for page := (&commitPage{}); ; {
+		page.Next = after
+		if err := stream.Send(&page.CommitList); err != nil {
+			return err
+		}
+		for who.position.Head == after {
+			if !sleep(ctx, watchInterval) {
+				return ctx.Err()
+			}
+			if who, err = g.refresh(ctx, who.token); err != nil {
+				return err
+			}
+		}
+		if page, err = g.commitsAfter(ctx, who, after, path); err != nil {
+			return err
+		}
+		after = page.Next
+	}
+}
+
+var errPageFull = errors.New("the page is full")
+
+func (g *gateway) commitsAfter(ctx context.Context, who *caller, after uint64, path string) (*commitPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	page := &commitPage{limit: maxLogLimit}
+	page.Next = min(who.position.Head, after+keys.HistoryBlock)
+	err := g.commits(ctx, who, after+1, page.Next, path, func(commit *api.Commit) error {
+		if page.add(commit); page.full() {
+			page.Next = commit.Version
+			return errPageFull
+		}
+		return nil
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
+	}
+	return page, err
+}

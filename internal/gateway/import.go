@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+const (
+	// partsAhead is how many parts of one import are compared and staged at once.
+	partsAhead = 6
+	// namedConflicts is how many conflicts a receipt names.
+	namedConflicts = 100
+)
+
+// An importer executes one import.
+//
+// The stream is cut into parts. Each is compared with the snapshot at the fork and staged, several at a
+// time, and then logged as a chunk, in order. Chunks stay invisible until the commit that carries the last
+// part publishes them all, so an import that fails at any point leaves nothing.
+type importer struct {
+	*ownRun
+	base     snapshot.Snapshot
+	ordinals atomic.Uint32
+	chunks   uint32
+	// held is the part that goes in the commit itself.
+	held part
+
+	mutex   sync.Mutex
+	result  *api.ImportResult
+	dirs    map[string]pb.Entry_Kind // what each ancestor of an imported path is at the fork
+	deleted map[keys.Key]bool
+	needed  map[string]string // files at the fork that must be deleted, and a path that needs each to be a directory
+}
+
+func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error) {
+	who := callerOf(ctx)
+	receive := func() (*api.ImportRequest, error) {
+		if !stream.Receive() {
+			return nil, cmp.Or(stream.Err(), io.EOF)
+		}
+		return stream.Msg(), nil
+	}
+	first, err := receive()
+	if err != nil {
+		return nil, unavailable("the import's stream ended before its first message: %v", err)
+	}
+	header := cmp.Or(first.Header, &api.ImportHeader{})
+	tenant, err := who.actAs(header.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	rules := access.Rules{Tenant: tenant, Operator: who.operator && header.Tenant == ""}
+	if len(tenant.RequiredCheck) > 0 && !who.operator {
+		return nil, denied("the tenant %q has a required check, which an import cannot run", tenant.Name)
+	}
+	id, badID := runID(header.Id)
+	_, badBase := g.viewAt(ctx, header.Base)
+	if err := cmp.Or(badID, badBase, checkMessage(header.Message)); err != nil {
+		return nil, err
+	}
+	transfers := &g.quotas.of(tenant.Name).transfers
+	if err := transfers.enter(); err != nil {
+		return nil, err
+	}
+	defer transfers.leave()
+
+	result := &api.ImportResult{}
+	result.Receipt, err = g.execute(who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
+		if header.Base != nil {
+			run.fork = *header.Base
+		}
+		i := &importer{
+			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result,
+			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
+		}
+		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir})
+	})
+	if result.Receipt.GetOutcome() == api.Committed {
+		g.metrics.importedFiles.Add(float64(result.Written + result.Deleted))
+	}
+	return result, err
+}
+
+func (i *importer) run(ctx context.Context, source *upload) error {
+	defer func() { discard(i.held.files) }()
+	group, parts := errgroup.WithContext(ctx)
+	group.SetLimit(partsAhead)
+	turn := make(chan struct{})
+	close(turn)
+	for last := false; !last && parts.Err() == nil; {
+		files, isLast, err := source.part()
+		mine, next := turn, make(chan struct{})
+		turn, last = next, isLast || err != nil
+		group.Go(func() error {
+			p := &part{files: files}
+			defer func() { discard(p.files) }()
+			if err == nil {
+				err = i.prepare(parts, p)
+			}
+			if err != nil {
+				return err
+			}
+			select {
+			case <-mine:
+			case <-parts.Done():
+				return parts.Err()
+			}
+			if err := i.log(parts, p, isLast); err != nil {
+				return err
+			}
+			close(next)
+			return nil
+		})
+	}
+	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
+		return err
+	}
+	for file, path := range i.needed {
+		if !i.deleted[keys.File(file)] {
+			return invalid("%q cannot be imported, since %q is a file: delete that too", path, file)
+		}
+	}
+	// A removal comes before what takes its place.
+	slices.SortStableFunc(i.held.mutations, func(a, b *pb.Mutation) int { return int(b.Op - a.Op) })
+	return i.send(ctx, &i.held, func() (*pb.Response, error) {
+		return i.submit(&pb.Commit{Mutations: i.held.mutations, Chunks: i.chunks}, i.held.proofs)
+	})
+}
+
+// log logs a part as a chunk, except for what must wait for the commit.
+func (i *importer) log(ctx context.Context, p *part, last bool) error {
+	if last {
+		p.late, p.mutations = append(p.late, p.mutations...), nil
+	}
+	if len(p.late) > 0 {
+		i.held.take(p)
+	}
+	if len(p.mutations) == 0 {
+		return nil
+	}
+	defer func() { i.chunks++ }()
+	return i.send(ctx, p, func() (*pb.Response, error) {
+		return i.call(&pb.Request{Call: &pb.Request_AddChunk{AddChunk: &pb.AddChunk{
+			Number: i.chunks, Fork: i.fork, Mutations: p.mutations, Proofs: p.proofs,
+		}}})
+	})
+}
+
+// send makes a call that carries a part, and stages the part again if stores have changed since.
+func (i *importer) send(ctx context.Context, p *part, call func() (*pb.Response, error)) error {
+	for {
+		response, err := call()
+		switch {
+		case err != nil:
+			return err
+		case response.Status == pb.Response_CONFLICT:
+			return i.nameConflicts(ctx, response.Stale)
+		case response.Status != pb.Response_STAGE_AGAIN:
+			return nil
+		}
+		if err := i.gateway.awaitConfig(response.ConfigEpoch); err != nil {
+			return err
+		}
+		sleep(ctx, retryDelay)
+		if err := i.stage(ctx, p); err != nil {
+			return err
+		}
+	}
+}
+
+// nameConflicts finds each stale key among the changes of the commit that made it so.
+func (i *importer) nameConflicts(ctx context.Context, stale []*pb.Stale) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	var lost conflicted
+	for _, key := range stale[:min(len(stale), namedConflicts)] {
+		if key.Version == 0 {
+			return invalid("version %d is too old to import against", i.fork)
+		}
+		winner, err := i.gateway.stores.At(i.tenant, key.Version).Commit(ctx)
+		if err != nil {
+			return err
+		}
+		conflict := &api.Conflict{Version: key.Version, Run: winner.Receipt.Id, Attempt: 1}
+		for m, err := range i.gateway.stores.Mutations(ctx, i.tenant, winner) {
+			if err != nil {
+				return err
+			}
+			keys.Changed(m, func(changed keys.Key, _ bool) {
+				if changed == key.Key {
+					conflict.Path = api.QuotePath(m.Key)
+				}
+			})
+			if conflict.Path != "" {
+				break
+			}
+		}
+		lost.conflicts = append(lost.conflicts, conflict)
+	}
+	return lost
+}

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// stagePatience is enough for the largest file on a slow disk.
+const stagePatience = 2 * time.Minute
+
+// A part is some of an import's files, and what they come to.
+type part struct {
+	files     []*uploaded
+	mutations []*pb.Mutation
+	// Files that take a directory's place, which only the commit itself can put.
+	late    []*pb.Mutation
+	uploads []snapshot.Upload
+	proofs  []*pb.StageProof
+}
+
+// take moves another part's late mutations here, with what is needed to stage them again.
+func (p *part) take(other *part) {
+	if len(p.uploads) == 0 {
+		p.proofs = other.proofs
+	} else {
+		p.proofs = snapshot.JoinProofs(p.proofs, other.proofs)
+	}
+	p.mutations, p.uploads, p.files = append(p.mutations, other.late...), append(p.uploads, other.uploads...), append(p.files, other.files...)
+	other.files = nil
+}
+
+// prepare compares a part's files with the fork, and stages those that differ.
+func (i *importer) prepare(ctx context.Context, p *part) error {
+	present, err := i.lookup(ctx, p.files)
+	if err != nil {
+		return err
+	}
+	var lost conflicted
+	now := time.Now().UnixNano()
+	for n, file := range p.files {
+		old := present[n]
+		var oldHash []byte
+		if old.GetKind() == pb.Entry_FILE {
+			if oldHash, err = hashOf(ctx, i.base, file.path, old); err != nil {
+				return err
+			}
+		}
+		m := mutationOf(file, old, oldHash, now)
+		i.count(file, m)
+		switch {
+		case m == nil:
+			continue
+		case file.expect != nil && !bytes.Equal(file.expect, oldHash):
+			lost.conflicts = append(lost.conflicts, &api.Conflict{Path: api.QuotePath(file.path), Version: old.GetVersion(), Attempt: 1})
+		case old.GetKind() == pb.Entry_DIRECTORY:
+			p.late = append(p.late, m)
+		default:
+			p.mutations = append(p.mutations, m)
+		}
+		if m.Body.GetSize() > 0 {
+			p.uploads = append(p.uploads, i.uploadOf(file, m.Body))
+		}
+	}
+	if len(lost.conflicts) > 0 {
+		return conflicted{lost.conflicts[:min(len(lost.conflicts), namedConflicts)]}
+	}
+	return i.stage(ctx, p)
+}
+
+// mutationOf returns nil if a file changes nothing.
+func mutationOf(file *uploaded, old *pb.Entry, oldHash []byte, now int64) *pb.Mutation {
+	exists := old.GetKind() == pb.Entry_FILE
+	if file.delete {
+		if !exists {
+			return nil
+		}
+		return &pb.Mutation{Op: pb.Mutation_DELETE_FILE, Key: file.path}
+	}
+	body := &pb.Body{Size: file.size, Sha256: file.sha256}
+	if file.spool == nil {
+		hash := sha256.Sum256(file.data)
+		body.Sha256 = hash[:]
+	}
+	if exists && old.Mode == file.mode && bytes.Equal(oldHash, body.Sha256) {
+		return nil
+	}
+	// Build tools that compare only sizes and whole seconds must still see a change.
+	mtime := max(now, old.GetMtimeNs()+1)
+	if exists && old.Size == file.size {
+		mtime = max(now, time.Unix(0, old.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano())
+	}
+	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Mode: file.mode, MtimeNs: mtime, Body: body}
+}
+
+func (i *importer) count(file *uploaded, m *pb.Mutation) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	switch {
+	case m == nil:
+		i.result.Unchanged++
+	case file.delete:
+		i.result.Deleted++
+		i.deleted[keys.File(file.path)] = true
+	default:
+		i.result.Written++
+		i.result.Bytes += file.size
+	}
+}
+
+func (i *importer) uploadOf(file *uploaded, body *pb.Body) snapshot.Upload {
+	body.Serial, body.Ordinal = i.attempt.Serial, i.ordinals.Add(1)
+	upload := snapshot.Upload{Shard: keys.ShardOfPath(file.path, i.gateway.stores.Shards()), Body: body, Data: file.data}
+	if file.spool != nil {
+		upload.Source = file.spool
+	}
+	return upload
+}
+
+func (i *importer) stage(ctx context.Context, p *part) (err error) {
+	if len(p.uploads) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stagePatience)
+	defer cancel()
+	p.proofs, err = i.gateway.stores.Stage(ctx, i.tenant, p.uploads)
+	return err
+}
+
+// lookup returns what each file's path is at the fork, or nil. It asks nothing about paths in new directories.
+func (i *importer) lookup(ctx context.Context, files []*uploaded) ([]*pb.Entry, error) {
+	dirs := i.unknownDirs(files)
+	found, err := lookup(ctx, i.base, dirs, false)
+	if err != nil {
+		return nil, err
+	}
+	var paths []string
+	var positions []int
+	i.mutex.Lock()
+	for n, dir := range dirs {
+		i.dirs[strings.Clone(dir)] = found[n].Kind
+	}
+	for n, file := range files {
+		dir := keys.Parent(file.path)
+		if i.dirs[dir] == pb.Entry_DIRECTORY {
+			paths, positions = append(paths, file.path), append(positions, n)
+		}
+		for i.dirs[dir] == pb.Entry_MISSING {
+			dir = keys.Parent(dir)
+		}
+		if i.dirs[dir] == pb.Entry_FILE && !file.delete {
+			i.needed[dir] = file.path
+		}
+	}
+	i.mutex.Unlock()
+	if found, err = lookup(ctx, i.base, paths, false); err != nil {
+		return nil, err
+	}
+	present := make([]*pb.Entry, len(files))
+	for n, position := range positions {
+		present[position] = found[n]
+	}
+	return present, nil
+}
+
+func (i *importer) unknownDirs(files []*uploaded) []string {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	unknown := map[string]bool{}
+	for _, file := range files {
+		for dir := keys.Parent(file.path); !unknown[dir]; dir = keys.Parent(dir) {
+			if _, known := i.dirs[dir]; known {
+				break
+			}
+			unknown[dir] = true
+		}
+	}
+	return slices.Collect(maps.Keys(unknown))
+}

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workerapi"
+)
+
+const (
+	// Most runs that end sooner than this bring their output with them, and are never tailed.
+	tailDelay = 50 * time.Millisecond
+	// tailQuiet is how long a live run must be silent for its output so far to count as complete.
+	tailQuiet = 200 * time.Millisecond
+)
+
+// An outputStream sends a run's frames in order: from its worker while it is live, and then from the stores.
+type outputStream struct {
+	gateway *gateway
+	caller  *caller
+	stream  *connect.ServerStream[api.RunEvent]
+	id      string
+	next    uint32
+}
+
+func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stream *connect.ServerStream[api.RunEvent]) error {
+	e, err := g.admit(callerOf(ctx), request)
+	if err != nil {
+		return err
+	}
+	output := &outputStream{gateway: g, caller: e.caller, stream: stream, id: request.Spec.Id}
+	var result *api.RunResult
+	output.followDuring(ctx, tailDelay, func() { result, err = e.run(ctx) })
+	if err != nil {
+		return err
+	}
+	// A result without frames may mean that there are too many.
+	if len(result.Output) == 0 && result.Receipt != nil {
+		end, _, err := g.findRun(ctx, e.caller, result.Id)
+		if err != nil {
+			return err
+		}
+		if result.Output, err = g.storedOutput(ctx, end); err != nil {
+			return err
+		}
+	}
+	return output.finish(result)
+}
+
+func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *connect.ServerStream[api.RunEvent]) error {
+	who := callerOf(ctx)
+	output := &outputStream{gateway: g, caller: who, stream: stream, id: request.Id, next: request.FromFrame}
+	end, live, err := g.findRun(ctx, who, request.Id)
+	switch {
+	case err != nil:
+		return err
+	case live != nil && !request.Follow:
+		quiet, cancel := context.WithTimeout(ctx, tailQuiet)
+		defer cancel()
+		output.tail(quiet, live)
+		return nil
+	case live != nil:
+		output.followDuring(ctx, 0, func() { end, err = g.awaitEnd(ctx, live) })
+		if err != nil {
+			return err
+		}
+	}
+	frames, err := g.storedOutput(ctx, end)
+	if err != nil {
+		return err
+	}
+	return output.finish(&api.RunResult{Id: request.Id, Receipt: end.Receipt, Output: frames})
+}
+
+// followDuring streams live output until wait returns. Failures only delay frames, which finish then sends.
+func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wait func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for ; sleep(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
+			if live, _, _ := o.gateway.liveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Tenant) {
+				o.tail(ctx, live)
+			}
+		}
+	}()
+	wait()
+	cancel()
+	<-stopped
+}
+
+func (o *outputStream) tail(ctx context.Context, live *api.LiveRun) {
+	for worker := o.gateway.reach(live.Worker); worker != nil; {
+		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next})
+		if err != nil || o.send(publicFrames(output.Frames)) != nil || output.Done || output.Unknown {
+			return
+		}
+	}
+}
+
+func (o *outputStream) send(frames []*api.OutputFrame) error {
+	if len(frames) == 0 {
+		return nil
+	}
+	if _, err := o.gateway.identify(o.caller.token, nil); err != nil {
+		return err
+	}
+	event := &api.RunEvent{FirstFrame: o.next, Output: frames}
+	o.next += uint32(len(frames))
+	return o.stream.Send(event)
+}
+
+// finish sends the frames of result's whole output that are still missing, and then the result.
+func (o *outputStream) finish(result *api.RunResult) error {
+	if err := o.send(result.Output[min(int(o.next), len(result.Output)):]); err != nil {
+		return err
+	}
+	result.Output = nil
+	return o.stream.Send(&api.RunEvent{FirstFrame: o.next, Result: result})
+}
+
+func (g *gateway) storedOutput(ctx context.Context, end *pb.End) ([]*api.OutputFrame, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	data, err := g.stores.RunBody(ctx, end.GetReceipt().GetTenant(), end.GetReceipt().GetId(), end.GetOutput())
+	if err != nil {
+		return nil, err
+	}
+	var output pb.Output
+	err = output.UnmarshalVT(data)
+	return publicFrames(output.Frames), err
+}
+
+func publicFrames(frames []*pb.Output_Frame) (public []*api.OutputFrame) {
+	for _, frame := range frames {
+		public = append(public, &api.OutputFrame{Stderr: frame.Stderr, Attempt: frame.Attempt, Data: frame.Data})
+	}
+	return public
+}

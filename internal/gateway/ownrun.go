@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// An ownRun is a run that the gateway executes itself: an import, or a change of policy.
+type ownRun struct {
+	gateway *gateway
+	tenant  string
+	attempt *pb.Attempt
+	fork    uint64
+	message string
+	// lease ends when the gateway stops or is given up for lost, and the run with it.
+	lease context.Context
+}
+
+// ended is the error of a call that found its run over.
+type ended struct{ receipt *api.Receipt }
+
+func (ended) Error() string { return "the run has ended" }
+
+// conflicted is the error of a run that lost to other commits.
+type conflicted struct{ conflicts []*api.Conflict }
+
+func (conflicted) Error() string { return "the run lost to another commit" }
+
+// execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
+// Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
+func (g *gateway) execute(who *caller, tenant, id, summary, message string, work func(*ownRun) error) (*api.Receipt, error) {
+	run, receipt, err := g.accept(who, tenant, id, summary)
+	if run == nil {
+		return receipt, err
+	}
+	run.message = message
+	err = work(run)
+	if over, ok := errors.AsType[ended](err); ok {
+		return over.receipt, nil
+	}
+	verdict := &api.Receipt{Outcome: api.Aborted, Message: message}
+	if lost, ok := errors.AsType[conflicted](err); ok {
+		verdict.Reason, verdict.Conflicts, err = api.ReasonConflict, lost.conflicts, nil
+		verdict.Detail = "Another commit changed " + lost.conflicts[0].Path + " meanwhile. Look at it, and try again."
+	} else {
+		explain(verdict, err)
+	}
+	_, finishing := run.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: verdict}}})
+	over, ok := errors.AsType[ended](finishing)
+	switch {
+	case !ok:
+		return nil, unavailable("run %s was interrupted: %v", id, finishing)
+	case over.receipt.Outcome == api.Aborted && err != nil:
+		return nil, err
+	}
+	return over.receipt, nil
+}
+
+// explain blames either the request, or else the circumstances, in which case a client may try again.
+func explain(verdict *api.Receipt, err error) {
+	answer := public(err)
+	verdict.Detail = answer.Message()
+	switch code := answer.Code(); {
+	case errors.Is(err, limits.ErrExceeded):
+		verdict.Reason = api.ReasonLimit
+	case code == connect.CodeInvalidArgument || code == connect.CodePermissionDenied || code == connect.CodeOutOfRange:
+		verdict.Reason = api.ReasonForbidden
+	default:
+		verdict.Outcome, verdict.Reason = api.Killed, api.ReasonWorkerLost
+	}
+}
+
+// accept returns a new run, or the receipt of an earlier one. It outlasts its client, so that no accepted run is left unattended.
+func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api.Receipt, error) {
+	incarnation, lease, err := g.link.Lease(*g.soon.Load())
+	if err != nil {
+		return nil, nil, unavailable("%s has no lease", g.node.Name)
+	}
+	accept := &pb.Accept{
+		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary,
+		TimeoutMs: uint32(limits.MaxTimeout / time.Millisecond), Nonce: node.NewIncarnation(),
+	}
+	for index := uint64(0); ; {
+		end, absentAt, err := g.storedEnd(tenant, id, index)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case end != nil && !who.owns(end.Receipt.Tenant):
+			return nil, nil, idTaken(id)
+		case end != nil:
+			return nil, end.Receipt, nil
+		}
+		accept.AbsentAtIndex = absentAt
+		response, err := g.link.Call(lease, &pb.Request{Tenant: tenant, Call: &pb.Request_Accept{Accept: accept}})
+		if err != nil {
+			return nil, nil, err
+		}
+		switch response.Status {
+		case pb.Response_OK:
+			attempt := &pb.Attempt{Run: id, Serial: response.Start.Serial, Number: response.Start.Attempt, Incarnation: incarnation}
+			return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: response.Head, lease: lease}, nil, nil
+		case pb.Response_REFUSED:
+			return nil, nil, refusalOf(response.Refusal)
+		case pb.Response_INVALID:
+			return nil, nil, invalid("%s", response.Error)
+		case pb.Response_FENCED:
+			return nil, nil, unavailable("%s has lost its lease", g.node.Name)
+		case pb.Response_DUPLICATE:
+			if len(response.Runs) > 0 && !who.owns(response.Runs[0].Tenant) {
+				return nil, nil, idTaken(id)
+			}
+		}
+		if _, index, err = g.liveRun(lease, tenant, id, true); err != nil {
+			return nil, nil, err
+		}
+	}
+}
+
+// call speaks for the run, for as long as it is told to wait. If the run is over, the error is ended.
+func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
+	request.Tenant, request.Attempt = r.tenant, r.attempt
+	for {
+		response, err := r.gateway.link.Call(r.lease, request)
+		if err != nil {
+			return nil, err
+		}
+		switch response.Status {
+		case pb.Response_WAITING:
+		case pb.Response_REFUSED:
+			sleep(r.lease, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
+		case pb.Response_INVALID:
+			return nil, invalid("%s", response.Error)
+		case pb.Response_FENCED:
+			return nil, unavailable("%s has lost its lease", r.gateway.node.Name)
+		case pb.Response_ENDED:
+			if response.Receipt != nil {
+				return nil, ended{response.Receipt}
+			}
+			end, err := r.gateway.awaitEnd(r.lease, &api.LiveRun{Id: r.attempt.Run, Tenant: r.tenant})
+			if err != nil {
+				return nil, err
+			}
+			return nil, ended{end.Receipt}
+		default:
+			return response, nil
+		}
+	}
+}
+
+// submit returns the error ended if the run is over, and otherwise why it is not.
+func (r *ownRun) submit(commit *pb.Commit, proofs []*pb.StageProof) (*pb.Response, error) {
+	commit.Fork = r.fork
+	return r.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{
+		Commit: commit, Receipt: &api.Receipt{Message: r.message}, Proofs: proofs,
+	}}})
+}

@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+// A worker that has been silent this long gets no new runs.
+const workerSilence = 300 * time.Millisecond
+
+// A placer spreads each tenant's runs over all workers in proportion to their cores.
+//
+// Workers share themselves out among the tenants that they see, so a tenant gets its share of the cluster only
+// if it is present everywhere. Each tenant therefore goes round the workers by itself, and of the next two
+// takes the one where it has less under way, which steers runs away from a slow worker.
+type placer struct {
+	peers *wire.Pool
+
+	mutex   sync.Mutex
+	config  *pb.Config
+	workers []*worker
+	cursors map[string]int // by tenant
+}
+
+type worker struct {
+	name     string
+	cores    int
+	client   *wire.Client
+	underWay map[string]int // by tenant; guarded by the placer's mutex
+}
+
+func newPlacer(peers *wire.Pool) *placer { return &placer{peers: peers, cursors: map[string]int{}} }
+
+func (p *placer) update(config *pb.Config) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.config == config {
+		return
+	}
+	known := map[string]map[string]int{}
+	for _, w := range p.workers {
+		known[w.name] = w.underWay
+	}
+	p.config, p.workers = config, nil
+	for _, n := range config.Nodes {
+		if n.Role != folder.Worker || n.Lost || n.Draining {
+			continue
+		}
+		if known[n.Name] == nil {
+			known[n.Name] = map[string]int{}
+		}
+		p.workers = append(p.workers, &worker{n.Name, int(max(n.Cores, 1)), p.peers.To(n.Address), known[n.Name]})
+	}
+	// Gateways go round in different orders, so that they do not arrive together.
+	rand.Shuffle(len(p.workers), func(i, j int) { p.workers[i], p.workers[j] = p.workers[j], p.workers[i] })
+}
+
+// place returns a worker, which the caller must release, or nil if none answers.
+func (p *placer) place(tenant string) *worker {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	cursor, found := p.cursors[tenant]
+	if !found {
+		cursor = rand.IntN(1 << 20)
+	}
+	p.cursors[tenant] = cursor + 1
+	var best *worker
+	for i := range p.workers {
+		candidate := p.workers[(cursor+i)%len(p.workers)]
+		if candidate.client.Silence() >= workerSilence {
+			continue
+		}
+		if best == nil {
+			best = candidate
+			continue
+		}
+		if candidate.underWay[tenant]*best.cores < best.underWay[tenant]*candidate.cores {
+			best = candidate
+		}
+		break
+	}
+	if best != nil {
+		best.underWay[tenant]++
+	}
+	return best
+}
+
+func (p *placer) release(w *worker, tenant string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	w.underWay[tenant]--
+}
+
+// reach returns the client for a worker by name, draining or not, or nil if the node is no worker.
+func (g *gateway) reach(name string) *wire.Client {
+	for _, n := range g.link.Config().Nodes {
+		if n.Name == name && n.Role == folder.Worker {
+			return g.node.Peers.To(n.Address)
+		}
+	}
+	return nil
+}

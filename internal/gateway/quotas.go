@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// What one tenant may have under way at one gateway.
+const (
+	maxCalls     = 20_000
+	maxTransfers = 32 // imports, exports of directories, and diffs
+)
+
+// quotas bounds what each tenant can make this gateway hold.
+type quotas struct {
+	tenants sync.Map // of *tenantQuotas; only names from the configuration
+}
+
+type tenantQuotas struct {
+	calls, transfers counted
+	runs             throttle
+}
+
+func newQuotas() *quotas { return &quotas{} }
+
+func (q *quotas) of(tenant string) *tenantQuotas {
+	known, found := q.tenants.Load(tenant)
+	if !found {
+		known, _ = q.tenants.LoadOrStore(tenant, &tenantQuotas{
+			calls: counted{name: "calls", limit: maxCalls}, transfers: counted{name: "transfers", limit: maxTransfers},
+		})
+	}
+	return known.(*tenantQuotas)
+}
+
+// counted admits a fixed number of things at once, and refuses more.
+type counted struct {
+	name  string
+	limit int64
+	used  atomic.Int64
+}
+
+func (c *counted) enter() error {
+	if c.used.Add(1) > c.limit {
+		c.leave()
+		return refused{&api.Refusal{Quota: c.name, RetryAfterMs: 250, Detail: fmt.Sprintf("a tenant may have %d %s at once at a gateway", c.limit, c.name)}}
+	}
+	return nil
+}
+
+func (c *counted) leave() { c.used.Add(-1) }
+
+const (
+	// A ceiling is forgotten after this long without a worker's refusal.
+	throttleMemory = 2 * time.Second
+	// A ceiling rises by this fraction of itself each second.
+	throttleGrowth = 0.25
+)
+
+// A throttle repeats workers' refusals at the gateway, where they cost least.
+//
+// Workers judge who is over its share. Once one refuses a tenant, the number of runs that the tenant has
+// under way here becomes its ceiling, so each run that ends lets one more in and the rest of a flood goes
+// no further than this lock. The ceiling creeps upwards until a worker refuses again. A tenant that no
+// worker has refused has no ceiling.
+type throttle struct {
+	mutex     sync.Mutex
+	underWay  int
+	ceiling   int
+	refusal   *api.Refusal
+	refusedAt time.Time
+}
+
+func (t *throttle) enter(now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if since := now.Sub(t.refusedAt); since < throttleMemory &&
+		float64(t.underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds()) {
+		return refused{t.refusal}
+	}
+	t.underWay++
+	return nil
+}
+
+func (t *throttle) leave() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.underWay--
+}
+
+// tighten notes that a worker refused one of the runs under way.
+func (t *throttle) tighten(now time.Time, refusal *api.Refusal) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.ceiling, t.refusal, t.refusedAt = t.underWay-1, refusal, now
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"cmp"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+// maxMessageText bounds a commit message, which is kept in the log.
+const maxMessageText = 64 << 10
+
+// checkName accepts a run's id or a tenant's name: short, and safe to print and to pass as an argument.
+func checkName(what, name string) error {
+	if name == "" || len(name) > limits.NameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return invalid("%s must be 1 to %d bytes of text with no control characters", what, limits.NameLength)
+	}
+	return nil
+}
+
+// runID checks the id that a caller chose, or makes one.
+func runID(chosen string) (string, error) {
+	if chosen == "" {
+		return strings.ToLower(rand.Text()[:20]), nil
+	}
+	return chosen, checkName("a run's id", chosen)
+}
+
+func checkMessage(message string) error {
+	if !utf8.ValidString(message) {
+		return invalid("a commit message must be UTF-8")
+	}
+	return limits.Check("a commit message's size", int64(len(message)), maxMessageText)
+}
+
+// checkSpec refuses what no worker could run.
+func checkSpec(spec *api.RunSpec, tenant *api.Tenant, allowInline bool) error {
+	kinds := 0
+	for _, set := range [...]bool{len(spec.Command) > 0, len(spec.InlineScript) > 0, spec.Apply != nil, spec.Revert != nil, len(spec.Effects) > 0} {
+		if set {
+			kinds++
+		}
+	}
+	longest := cmp.Or(time.Duration(tenant.MaxTimeoutMs)*time.Millisecond, limits.MaxTimeout)
+	switch timeout := time.Duration(spec.TimeoutMs) * time.Millisecond; {
+	case kinds != 1:
+		return invalid("a run needs exactly one of command, inline_script, apply, revert and effects")
+	case len(spec.InlineScript) > 0 && !allowInline:
+		return invalid("inline agents need a cluster that was started with --allow-inline")
+	case spec.MaxAttempts > limits.Attempts:
+		return invalid("a run has at most %d attempts, not %d", limits.Attempts, spec.MaxAttempts)
+	case timeout > longest:
+		return invalid("the time limit %v is over the %v that the tenant %q may ask for", timeout, longest, tenant.Name)
+	case slices.ContainsFunc(spec.Command, hasNUL) || slices.ContainsFunc(spec.Env, hasNUL):
+		return invalid("a command and its environment cannot hold a NUL byte")
+	case slices.ContainsFunc(spec.Env, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 }):
+		return invalid("each environment variable must be NAME=VALUE")
+	}
+	return cmp.Or(checkMessage(spec.Message),
+		limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize))
+}
+
+func hasNUL(text string) bool { return strings.IndexByte(text, 0) >= 0 }

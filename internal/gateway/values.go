@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// messagesPerRead keeps one read of the largest messages within a page.
+const messagesPerRead = 24
+
+// keyView checks a request for a key, and bounds its reads. Keys have the same text form as paths.
+func (g *gateway) keyView(ctx context.Context, request *api.KeyRequest) (view, string, error) {
+	key, err := api.UnquotePath(request.Key)
+	if err != nil {
+		return view{}, "", invalid("%v", err)
+	}
+	v, err := g.viewAt(ctx, request.At)
+	return v, key, cmp.Or(err, limits.Check("a key's length", int64(len(key)), limits.KeyLength))
+}
+
+func (g *gateway) GetCounter(ctx context.Context, request *api.KeyRequest) (*api.Counter, error) {
+	v, key, err := g.keyView(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return patiently(ctx, func(ctx context.Context) (*api.Counter, error) {
+		value, err := v.Counter(ctx, key)
+		return &api.Counter{Key: request.Key, Value: value.String()}, err
+	})
+}
+
+func (g *gateway) GetContext(ctx context.Context, request *api.KeyRequest) (*api.ContextEntry, error) {
+	v, key, err := g.keyView(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if !v.caller.rules.CanUseContext(key) {
+		return nil, denied("the context key %q is private to another tenant", key)
+	}
+	return patiently(ctx, func(ctx context.Context) (*api.ContextEntry, error) {
+		value, found, err := v.ContextGet(ctx, key)
+		if err == nil && !found {
+			err = notFound("the context key %q does not exist at version %d", key, v.Version)
+		}
+		return &api.ContextEntry{Key: request.Key, Value: value}, err
+	})
+}
+
+func (g *gateway) ListCounters(ctx context.Context, request *api.KeyRequest) (page *api.CounterList, err error) {
+	page = &api.CounterList{}
+	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_COUNTERS, request, func(key string, value []byte) {
+		page.Counters = append(page.Counters, &api.Counter{Key: key, Value: string(value)})
+	})
+	return page, err
+}
+
+func (g *gateway) ListContext(ctx context.Context, request *api.KeyRequest) (page *api.ContextList, err error) {
+	page = &api.ContextList{}
+	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_CONTEXT, request, func(key string, value []byte) {
+		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: value})
+	})
+	return page, err
+}
+
+func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.KeyRequest, add func(key string, value []byte)) (version uint64, next string, err error) {
+	v, prefix, err := g.keyView(ctx, request)
+	if err != nil {
+		return 0, "", err
+	}
+	after, err := api.UnquotePath(request.After)
+	if err != nil {
+		return 0, "", invalid("%v", err)
+	}
+	entries, err := patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return v.Keys(ctx, space, prefix, true) })
+	size := 0
+	for _, entry := range entries {
+		if entry.Name <= after || space == pb.Space_CONTEXT && !v.caller.rules.CanUseContext(entry.Name) {
+			continue
+		}
+		add(api.QuotePath(entry.Name), entry.Content)
+		if size += len(entry.Name) + len(entry.Content) + 16; size >= pageBytes {
+			return v.Version, api.QuotePath(entry.Name), nil
+		}
+	}
+	return v.Version, "", err
+}
+
+func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*api.MessageList, error) {
+	v, name, err := g.keyView(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	mailbox, readable := v.caller.rules.Mailbox(v.caller.roster.tenants, name)
+	if !readable {
+		return nil, denied("the mailbox %q is private to another tenant", mailbox)
+	}
+	skip, err := strconv.ParseUint(cmp.Or(request.After, "0"), 10, 62)
+	if err != nil {
+		return nil, invalid("%q is not the end of an earlier page", request.After)
+	}
+	return patiently(ctx, func(ctx context.Context) (*api.MessageList, error) {
+		page, size := &api.MessageList{Version: v.Version}, 0
+		// Reads grow only while the messages turn out small.
+		for count := messagesPerRead; size < pageBytes; count = min(2*count, 256) {
+			messages, total, err := v.Messages(ctx, mailbox, int(skip), count)
+			if err != nil {
+				return nil, err
+			}
+			for _, message := range messages {
+				if size < pageBytes {
+					page.Messages, size, skip = append(page.Messages, message), size+len(message)+1024, skip+1
+				}
+			}
+			if int(skip) >= total {
+				return page, nil
+			}
+		}
+		page.Next = strconv.FormatUint(skip, 10)
+		return page, nil
+	})
+}

@@ -1,0 +1,120 @@
+package gateway
+
+import (
+	"context"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// readPatience bounds each read from the stores, which may queue behind other tenants' work.
+const readPatience = 15 * time.Second
+
+// A view is one snapshot as one caller may see it.
+type view struct {
+	snapshot.Snapshot
+	caller *caller
+}
+
+// viewAt returns the caller's view of a version, or of the head.
+func (g *gateway) viewAt(ctx context.Context, at *uint64) (view, error) {
+	who := callerOf(ctx)
+	version := who.position.Head
+	if at != nil {
+		if *at > version {
+			return view{}, invalid("there is no version %d yet: the head is %d", *at, version)
+		}
+		version = *at
+	}
+	return view{g.stores.At(who.tenant, version), who}, nil
+}
+
+// patiently bounds one read from the stores.
+func patiently[T any](ctx context.Context, read func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	return read(ctx)
+}
+
+func lookup(ctx context.Context, s snapshot.Snapshot, paths []string, content bool) ([]*pb.Entry, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	return patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return s.Lookup(ctx, paths, content) })
+}
+
+func list(ctx context.Context, s snapshot.Snapshot, dir string, content bool) ([]*pb.Entry, error) {
+	return patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return s.List(ctx, dir, content) })
+}
+
+// content returns a whole file, which must be of a size that suits memory.
+func content(ctx context.Context, s snapshot.Snapshot, path string, file *pb.Entry) ([]byte, error) {
+	if file.HasContent {
+		return file.Content, nil
+	}
+	return patiently(ctx, func(ctx context.Context) ([]byte, error) { return s.ReadFile(ctx, path, file) })
+}
+
+// parsePath reads a path's text form. The root is "".
+func parsePath(text string) (string, error) {
+	path, err := api.UnquotePath(text)
+	if err != nil {
+		return "", invalid("%v", err)
+	}
+	if path = strings.TrimSuffix(path, "/"); path == "" || path == "." {
+		return "", nil
+	}
+	return path, limits.CheckPath(path)
+}
+
+func join(dir, name string) string {
+	if dir == "" {
+		return name
+	}
+	return dir + "/" + name
+}
+
+// find returns the file or directory that a request names.
+func (v view) find(ctx context.Context, text string, withContent bool) (string, *pb.Entry, error) {
+	path, err := parsePath(text)
+	if err != nil || path == "" {
+		return "", &pb.Entry{Kind: pb.Entry_DIRECTORY}, err
+	}
+	forbidden := denied("the tenant %q may not read %q", v.caller.tenant, path)
+	if !v.caller.rules.CanSee(path) {
+		return "", nil, forbidden
+	}
+	entries, err := lookup(ctx, v.Snapshot, []string{path}, withContent)
+	switch {
+	case err != nil:
+		return "", nil, err
+	case entries[0].Kind == pb.Entry_MISSING:
+		return "", nil, notFound("%q does not exist at version %d", path, v.Version)
+	case !v.shows(path, entries[0]):
+		return "", nil, forbidden
+	}
+	return path, entries[0], nil
+}
+
+// shows reports whether the caller may read a file, or anything under a directory.
+func (v view) shows(path string, entry *pb.Entry) bool {
+	if entry.Kind == pb.Entry_DIRECTORY {
+		return v.caller.rules.CanSee(path)
+	}
+	return v.caller.rules.CanRead(path)
+}
+
+func publicEntry(path string, entry *pb.Entry) *api.Entry {
+	public := &api.Entry{Path: api.QuotePath(path), Mode: entry.Mode, Size: entry.Size, Version: entry.Version, MtimeNs: entry.MtimeNs}
+	if entry.Kind == pb.Entry_DIRECTORY {
+		public.Mode = syscall.S_IFDIR | 0o755
+	} else if entry.Edits == 0 {
+		public.Sha256 = entry.Body.GetSha256()
+	}
+	return public
+}
