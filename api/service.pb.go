@@ -2479,6 +2479,67 @@ func (x *MessageList) GetNext() string {
 	return ""
 }
 
+// MailboxList holds the full names of the mailboxes that have messages, and that the caller may read.
+type MailboxList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Mailboxes     []string               `protobuf:"bytes,2,rep,name=mailboxes,proto3" json:"mailboxes,omitempty"`
+	Next          string                 `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MailboxList) Reset() {
+	*x = MailboxList{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MailboxList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MailboxList) ProtoMessage() {}
+
+func (x *MailboxList) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
+func (*MailboxList) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *MailboxList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MailboxList) GetMailboxes() []string {
+	if x != nil {
+		return x.Mailboxes
+	}
+	return nil
+}
+
+func (x *MailboxList) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// TOML.
@@ -2491,7 +2552,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2503,7 +2564,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2516,7 +2577,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Policy) GetText() string {
@@ -2544,7 +2605,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2617,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2630,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -2595,7 +2656,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2668,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2681,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -2642,7 +2703,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2715,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2728,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -2695,7 +2756,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2768,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2781,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -2746,7 +2807,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2819,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2832,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Token) GetToken() string {
@@ -2794,7 +2855,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2867,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2880,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -2859,7 +2920,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +2932,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +2945,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -2948,7 +3009,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3021,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3034,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3049,7 +3110,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3122,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3135,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3106,7 +3167,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3179,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3192,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3180,7 +3241,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3253,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3266,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -3288,7 +3349,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3361,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3374,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -3538,6 +3599,10 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vMessageList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bmessages\x18\x02 \x03(\fR\bmessages\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"Y\n" +
+	"\vMailboxList\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
+	"\tmailboxes\x18\x02 \x03(\tR\tmailboxes\x12\x12\n" +
 	"\x04next\x18\x03 \x01(\tR\x04next\"6\n" +
 	"\x06Policy\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x18\n" +
@@ -3606,7 +3671,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xe8\x0f\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xb0\x10\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -3632,7 +3697,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"GetContext\x12\x19.branchyard.v1.KeyRequest\x1a\x1b.branchyard.v1.ContextEntry\x12D\n" +
 	"\vListContext\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.ContextList\x12E\n" +
-	"\fListMessages\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MessageList\x128\n" +
+	"\fListMessages\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MessageList\x12F\n" +
+	"\rListMailboxes\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MailboxList\x128\n" +
 	"\tGetPolicy\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Policy\x12>\n" +
 	"\vListTenants\x12\x14.branchyard.v1.Empty\x1a\x19.branchyard.v1.TenantList\x128\n" +
 	"\tGetStatus\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Status\x12D\n" +
@@ -3655,7 +3721,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 	return file_branchyard_v1_service_proto_rawDescData
 }
 
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: branchyard.v1.Empty
 	(*Caller)(nil),           // 1: branchyard.v1.Caller
@@ -3697,57 +3763,58 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*ContextEntry)(nil),     // 37: branchyard.v1.ContextEntry
 	(*ContextList)(nil),      // 38: branchyard.v1.ContextList
 	(*MessageList)(nil),      // 39: branchyard.v1.MessageList
-	(*Policy)(nil),           // 40: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil), // 41: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),       // 42: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil), // 43: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),     // 44: branchyard.v1.TokenRequest
-	(*Token)(nil),            // 45: branchyard.v1.Token
-	(*ConfigureRequest)(nil), // 46: branchyard.v1.ConfigureRequest
-	(*Status)(nil),           // 47: branchyard.v1.Status
-	(*NodeStatus)(nil),       // 48: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),      // 49: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),    // 50: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),     // 51: branchyard.v1.TenantStatus
-	(*VerifyReport)(nil),     // 52: branchyard.v1.VerifyReport
-	(*RunSpec)(nil),          // 53: branchyard.v1.RunSpec
-	(*Receipt)(nil),          // 54: branchyard.v1.Receipt
-	(*LiveRun)(nil),          // 55: branchyard.v1.LiveRun
-	(*Reservation)(nil),      // 56: branchyard.v1.Reservation
-	(*Tenant)(nil),           // 57: branchyard.v1.Tenant
+	(*MailboxList)(nil),      // 40: branchyard.v1.MailboxList
+	(*Policy)(nil),           // 41: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil), // 42: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),       // 43: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil), // 44: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),     // 45: branchyard.v1.TokenRequest
+	(*Token)(nil),            // 46: branchyard.v1.Token
+	(*ConfigureRequest)(nil), // 47: branchyard.v1.ConfigureRequest
+	(*Status)(nil),           // 48: branchyard.v1.Status
+	(*NodeStatus)(nil),       // 49: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),      // 50: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),    // 51: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),     // 52: branchyard.v1.TenantStatus
+	(*VerifyReport)(nil),     // 53: branchyard.v1.VerifyReport
+	(*RunSpec)(nil),          // 54: branchyard.v1.RunSpec
+	(*Receipt)(nil),          // 55: branchyard.v1.Receipt
+	(*LiveRun)(nil),          // 56: branchyard.v1.LiveRun
+	(*Reservation)(nil),      // 57: branchyard.v1.Reservation
+	(*Tenant)(nil),           // 58: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	53, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	54, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	54, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	55, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	7,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	2,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	3,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	7,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	3,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	54, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	55, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	55, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	54, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	56, // 12: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	55, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	56, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	56, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	55, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	57, // 12: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
 	18, // 13: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
 	18, // 14: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
 	20, // 15: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
 	24, // 16: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
 	25, // 17: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	54, // 18: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	55, // 18: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
 	28, // 19: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
 	27, // 20: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
 	20, // 21: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
 	20, // 22: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
 	35, // 23: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
 	37, // 24: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	57, // 25: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	57, // 26: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	48, // 27: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	49, // 28: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	51, // 29: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	50, // 30: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	58, // 25: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	58, // 26: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	49, // 27: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	50, // 28: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	52, // 29: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	51, // 30: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
 	0,  // 31: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
 	2,  // 32: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
 	2,  // 33: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
@@ -3770,48 +3837,50 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	34, // 50: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
 	34, // 51: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
 	34, // 52: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	0,  // 53: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	0,  // 54: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	0,  // 55: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	41, // 56: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	43, // 57: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	44, // 58: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	44, // 59: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	46, // 60: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	0,  // 61: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	1,  // 62: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	3,  // 63: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	8,  // 64: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	6,  // 65: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	10, // 66: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	12, // 67: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	8,  // 68: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	10, // 69: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	15, // 70: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	16, // 71: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	19, // 72: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	20, // 73: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	22, // 74: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	26, // 75: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	30, // 76: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	30, // 77: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	33, // 78: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	35, // 79: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	36, // 80: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	37, // 81: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	38, // 82: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	39, // 83: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	40, // 84: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	42, // 85: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	47, // 86: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	54, // 87: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	57, // 88: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	45, // 89: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	0,  // 90: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	0,  // 91: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	52, // 92: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	62, // [62:93] is the sub-list for method output_type
-	31, // [31:62] is the sub-list for method input_type
+	34, // 53: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	0,  // 54: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	0,  // 55: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	0,  // 56: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	42, // 57: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	44, // 58: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	45, // 59: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	45, // 60: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	47, // 61: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	0,  // 62: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	1,  // 63: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	3,  // 64: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	8,  // 65: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	6,  // 66: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	10, // 67: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	12, // 68: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	8,  // 69: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	10, // 70: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	15, // 71: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	16, // 72: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	19, // 73: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	20, // 74: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	22, // 75: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	26, // 76: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	30, // 77: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	30, // 78: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	33, // 79: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	35, // 80: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	36, // 81: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	37, // 82: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	38, // 83: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	39, // 84: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	40, // 85: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	41, // 86: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	43, // 87: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	48, // 88: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	55, // 89: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	58, // 90: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	46, // 91: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	0,  // 92: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	0,  // 93: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	53, // 94: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	63, // [63:95] is the sub-list for method output_type
+	31, // [31:63] is the sub-list for method input_type
 	31, // [31:31] is the sub-list for extension type_name
 	31, // [31:31] is the sub-list for extension extendee
 	0,  // [0:31] is the sub-list for field type_name
@@ -3831,14 +3900,14 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[31].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[46].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,8 @@
 // Package client talks to a Branchyard cluster.
 //
 // A Client knows several gateways and moves on when one fails or falls silent. It gives every run an id
-// before the first try, so asking again never starts a second run. Paths in arguments are plain Go strings
-// of any bytes; paths inside messages of package api are in the text form of api.QuotePath.
+// before the first try, so asking again never starts a second run. Paths and keys in arguments are plain strings
+// of any bytes; those inside messages of package api are in the text form of api.QuotePath.
 package client
 
 import (

@@ -179,7 +179,7 @@ func (l *lane) take(tag uint64) *pipelined {
 
 // send writes whatever has gathered since its last write, so batches grow with the load and an idle lane adds no delay.
 func (l *lane) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults]) {
-	defer stream.CloseRequest()
+	defer func() { _ = stream.CloseRequest() }()
 	for {
 		select {
 		case <-l.wake:

@@ -148,13 +148,13 @@ func (c *Client) Diff(ctx context.Context, request *api.DiffRequest, visit func(
 
 // Counter returns a counter's value in decimal. One that was never added to is "0".
 func (c *Client) Counter(ctx context.Context, key string, at *uint64) (string, error) {
-	counter, err := unary(ctx, c, service.GetCounter, &api.KeyRequest{Key: key, At: at})
+	counter, err := unary(ctx, c, service.GetCounter, &api.KeyRequest{Key: api.QuotePath(key), At: at})
 	return counter.GetValue(), err
 }
 
 // Context returns the value of a context key, or ErrNotFound.
 func (c *Client) Context(ctx context.Context, key string, at *uint64) ([]byte, error) {
-	entry, err := unary(ctx, c, service.GetContext, &api.KeyRequest{Key: key, At: at})
+	entry, err := unary(ctx, c, service.GetContext, &api.KeyRequest{Key: api.QuotePath(key), At: at})
 	return entry.GetValue(), err
 }
 
@@ -179,12 +179,19 @@ func (c *Client) Messages(ctx context.Context, mailbox string, at *uint64) ([][]
 	})
 }
 
+// Mailboxes returns the full names of the mailboxes that have messages, and that the caller may read.
+func (c *Client) Mailboxes(ctx context.Context, at *uint64) ([]string, error) {
+	return pages(ctx, c, service.ListMailboxes, "", at, func(page *api.MailboxList) ([]string, uint64, string) {
+		return page.Mailboxes, page.Version, page.Next
+	})
+}
+
 // pages reads every page of a list at the version of its first.
 func pages[Page, Item any](ctx context.Context, c *Client, method func(service, context.Context, *api.KeyRequest) (*Page, error),
 	key string, at *uint64, open func(*Page) (items []Item, version uint64, next string),
 ) ([]Item, error) {
 	var all []Item
-	request := &api.KeyRequest{Key: key, At: at}
+	request := &api.KeyRequest{Key: api.QuotePath(key), At: at}
 	for {
 		page, err := unary(ctx, c, method, request)
 		if err != nil {

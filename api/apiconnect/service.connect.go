@@ -80,6 +80,9 @@ const (
 	BranchyardListContextProcedure = "/branchyard.v1.Branchyard/ListContext"
 	// BranchyardListMessagesProcedure is the fully-qualified name of the Branchyard's ListMessages RPC.
 	BranchyardListMessagesProcedure = "/branchyard.v1.Branchyard/ListMessages"
+	// BranchyardListMailboxesProcedure is the fully-qualified name of the Branchyard's ListMailboxes
+	// RPC.
+	BranchyardListMailboxesProcedure = "/branchyard.v1.Branchyard/ListMailboxes"
 	// BranchyardGetPolicyProcedure is the fully-qualified name of the Branchyard's GetPolicy RPC.
 	BranchyardGetPolicyProcedure = "/branchyard.v1.Branchyard/GetPolicy"
 	// BranchyardListTenantsProcedure is the fully-qualified name of the Branchyard's ListTenants RPC.
@@ -130,6 +133,7 @@ type BranchyardClient interface {
 	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
 	ListContext(context.Context, *api.KeyRequest) (*api.ContextList, error)
 	ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error)
+	ListMailboxes(context.Context, *api.KeyRequest) (*api.MailboxList, error)
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
@@ -285,6 +289,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("ListMessages")),
 			connect.WithClientOptions(opts...),
 		),
+		listMailboxes: connect.NewClient[api.KeyRequest, api.MailboxList](
+			httpClient,
+			baseURL+BranchyardListMailboxesProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ListMailboxes")),
+			connect.WithClientOptions(opts...),
+		),
 		getPolicy: connect.NewClient[api.Empty, api.Policy](
 			httpClient,
 			baseURL+BranchyardGetPolicyProcedure,
@@ -366,6 +376,7 @@ type branchyardClient struct {
 	getContext       *connect.Client[api.KeyRequest, api.ContextEntry]
 	listContext      *connect.Client[api.KeyRequest, api.ContextList]
 	listMessages     *connect.Client[api.KeyRequest, api.MessageList]
+	listMailboxes    *connect.Client[api.KeyRequest, api.MailboxList]
 	getPolicy        *connect.Client[api.Empty, api.Policy]
 	listTenants      *connect.Client[api.Empty, api.TenantList]
 	getStatus        *connect.Client[api.Empty, api.Status]
@@ -547,6 +558,15 @@ func (c *branchyardClient) ListMessages(ctx context.Context, req *api.KeyRequest
 	return nil, err
 }
 
+// ListMailboxes calls branchyard.v1.Branchyard.ListMailboxes.
+func (c *branchyardClient) ListMailboxes(ctx context.Context, req *api.KeyRequest) (*api.MailboxList, error) {
+	response, err := c.listMailboxes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetPolicy calls branchyard.v1.Branchyard.GetPolicy.
 func (c *branchyardClient) GetPolicy(ctx context.Context, req *api.Empty) (*api.Policy, error) {
 	response, err := c.getPolicy.CallUnary(ctx, connect.NewRequest(req))
@@ -658,6 +678,7 @@ type BranchyardHandler interface {
 	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
 	ListContext(context.Context, *api.KeyRequest) (*api.ContextList, error)
 	ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error)
+	ListMailboxes(context.Context, *api.KeyRequest) (*api.MailboxList, error)
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
@@ -809,6 +830,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("ListMessages")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardListMailboxesHandler := connect.NewUnaryHandlerSimple(
+		BranchyardListMailboxesProcedure,
+		svc.ListMailboxes,
+		connect.WithSchema(branchyardMethods.ByName("ListMailboxes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardGetPolicyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardGetPolicyProcedure,
 		svc.GetPolicy,
@@ -909,6 +936,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardListContextHandler.ServeHTTP(w, r)
 		case BranchyardListMessagesProcedure:
 			branchyardListMessagesHandler.ServeHTTP(w, r)
+		case BranchyardListMailboxesProcedure:
+			branchyardListMailboxesHandler.ServeHTTP(w, r)
 		case BranchyardGetPolicyProcedure:
 			branchyardGetPolicyHandler.ServeHTTP(w, r)
 		case BranchyardListTenantsProcedure:
@@ -1022,6 +1051,10 @@ func (UnimplementedBranchyardHandler) ListContext(context.Context, *api.KeyReque
 
 func (UnimplementedBranchyardHandler) ListMessages(context.Context, *api.KeyRequest) (*api.MessageList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListMessages is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ListMailboxes(context.Context, *api.KeyRequest) (*api.MailboxList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListMailboxes is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) GetPolicy(context.Context, *api.Empty) (*api.Policy, error) {

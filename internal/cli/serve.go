@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/gateway"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/store"
@@ -19,6 +20,7 @@ func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
 		folder.Sequencer: sequencer.Serve,
 		"store":          store.Serve,
+		folder.Gateway:   gateway.Serve,
 		// ROLES
 	}[role]
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/rope"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
 
@@ -155,7 +156,9 @@ func diffMutation(ctx context.Context, fork snapshot.Snapshot, m *pb.Mutation) (
 	switch {
 	case diff.DataOmitted:
 	case m.Op == pb.Mutation_EDIT_FILE:
-		diff.After.Data, err = edit.Apply(diff.Before.GetData(), m.Edit)
+		var edited rope.Rope
+		edited, err = edit.Apply(rope.New(diff.Before.GetData()), m.Edit)
+		diff.After.Data = edited.Bytes()
 	default:
 		diff.After.Data = m.Body.GetInline()
 	}

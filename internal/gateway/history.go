@@ -201,11 +201,9 @@ func changeKind(who *caller, author string, m *pb.Mutation) string {
 	case pb.Mutation_ADD_COUNTER:
 		kind = "counter_add"
 	case pb.Mutation_SEND:
-		_, readable := who.rules.Mailbox(who.roster.tenants, m.Key)
-		visible, kind = readable || who.owns(author), "send"
+		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key) || who.owns(author), "send"
 	case pb.Mutation_RECEIVE:
-		_, visible = who.rules.Mailbox(who.roster.tenants, m.Key)
-		kind = "receive"
+		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key), "receive"
 	}
 	if !visible {
 		return ""

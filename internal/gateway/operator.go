@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	maxWeight      = 10_000
-	maxTokens      = 100
+	maxWeight = 10_000
+	maxTokens = 100
 )
 
 // A tenant's name is also that of a cgroup, a folder and a mailbox.

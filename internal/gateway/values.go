@@ -53,21 +53,40 @@ func (g *gateway) GetContext(ctx context.Context, request *api.KeyRequest) (*api
 
 func (g *gateway) ListCounters(ctx context.Context, request *api.KeyRequest) (page *api.CounterList, err error) {
 	page = &api.CounterList{}
-	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_COUNTERS, request, func(key string, value []byte) {
-		page.Counters = append(page.Counters, &api.Counter{Key: key, Value: string(value)})
+	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_COUNTERS, request, func(key string, entry *pb.Entry) {
+		page.Counters = append(page.Counters, &api.Counter{Key: key, Value: string(entry.Content)})
 	})
 	return page, err
 }
 
 func (g *gateway) ListContext(ctx context.Context, request *api.KeyRequest) (page *api.ContextList, err error) {
 	page = &api.ContextList{}
-	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_CONTEXT, request, func(key string, value []byte) {
-		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: value})
+	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_CONTEXT, request, func(key string, entry *pb.Entry) {
+		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: entry.Content})
 	})
 	return page, err
 }
 
-func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.KeyRequest, add func(key string, value []byte)) (version uint64, next string, err error) {
+func (g *gateway) ListMailboxes(ctx context.Context, request *api.KeyRequest) (page *api.MailboxList, err error) {
+	page = &api.MailboxList{}
+	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_MAILBOXES, request, func(name string, entry *pb.Entry) {
+		if entry.Oldest < entry.Next {
+			page.Mailboxes = append(page.Mailboxes, name)
+		}
+	})
+	return page, err
+}
+
+// seesKey reports whether the caller may read a context key, a counter or a mailbox.
+func (c *caller) seesKey(space pb.Space, key string) bool {
+	if space == pb.Space_MAILBOXES {
+		_, readable := c.rules.Mailbox(c.roster.tenants, key)
+		return readable
+	}
+	return space != pb.Space_CONTEXT || c.rules.CanUseContext(key)
+}
+
+func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.KeyRequest, add func(key string, entry *pb.Entry)) (version uint64, next string, err error) {
 	v, prefix, err := g.keyView(ctx, request)
 	if err != nil {
 		return 0, "", err
@@ -79,10 +98,10 @@ func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.K
 	entries, err := patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return v.Keys(ctx, space, prefix, true) })
 	size := 0
 	for _, entry := range entries {
-		if entry.Name <= after || space == pb.Space_CONTEXT && !v.caller.rules.CanUseContext(entry.Name) {
+		if entry.Name <= after || !v.caller.seesKey(space, entry.Name) {
 			continue
 		}
-		add(api.QuotePath(entry.Name), entry.Content)
+		add(api.QuotePath(entry.Name), entry)
 		if size += len(entry.Name) + len(entry.Content) + 16; size >= pageBytes {
 			return v.Version, api.QuotePath(entry.Name), nil
 		}
