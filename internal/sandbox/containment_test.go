@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -36,6 +37,21 @@ func init() {
 		fmt.Println(unix.ErrnoName(errno))
 		return nil
 	}
+	// hold opens connections to the socket, says so, and waits.
+	roles["hold"] = func(args []string) error {
+		count, err := strconv.Atoi(args[0])
+		var conn net.Conn
+		for ; count > 0 && err == nil; count-- {
+			if conn, err = net.Dial("unix", confine.SocketPath); err == nil {
+				defer conn.Close()
+			}
+		}
+		if err == nil {
+			fmt.Println("holding")
+			_, err = io.Copy(io.Discard, conn)
+		}
+		return err
+	}
 	// worker runs a script in a sandbox, and first prints its init's process id.
 	roles["worker"] = func(args []string) error {
 		runner, err := NewRunner(Options{Dir: args[0], NoCgroups: true})
@@ -55,7 +71,7 @@ func init() {
 }
 
 func call(numbers ...int) *Command {
-	command := &Command{Argv: []string{"branchyard", "call"}, Tenant: "test"}
+	command := &Command{Argv: []string{"branchyard", "call"}, Tenant: "test", Env: promptExit}
 	for _, number := range numbers {
 		command.Argv = append(command.Argv, strconv.Itoa(number))
 	}
@@ -268,5 +284,31 @@ func TestWorkerNeedNotBeRoot(t *testing.T) {
 	_, _, output := startWorker(t, user, privileges+`; touch /tmp/a /cache/a; ls /proc/1 2>/dev/null`)
 	if got, err := io.ReadAll(output); err != nil || string(got) != noPrivileges {
 		t.Errorf("got %q and %v, want %q", got, err, noPrivileges)
+	}
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	var mu sync.Mutex
+	var open, most int
+	full := make(chan struct{})
+	command := shell("branchyard hold " + strconv.Itoa(maxConnections+20))
+	command.Socket = func(conn net.Conn) {
+		mu.Lock()
+		if open++; open > most {
+			if most = open; most == maxConnections {
+				close(full)
+			}
+		}
+		mu.Unlock()
+		_, _ = io.Copy(io.Discard, conn)
+		mu.Lock()
+		open--
+		mu.Unlock()
+	}
+	kill := background(t, newRunner(t, Options{}), command)
+	<-full
+	kill()
+	if most != maxConnections || open != 0 {
+		t.Errorf("%d were served at once, and %d after the end", most, open)
 	}
 }

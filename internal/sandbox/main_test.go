@@ -56,8 +56,11 @@ func newRunner(t testing.TB, options Options) *Runner {
 	return runner
 }
 
+// promptExit spares a test binary built with -race its second of sleep.
+var promptExit = []string{"GORACE=atexit_sleep_ms=0"}
+
 func shell(script string, args ...string) *Command {
-	return &Command{Argv: append([]string{"sh", "-c", script, "sh"}, args...), Tenant: "test"}
+	return &Command{Argv: append([]string{"sh", "-c", script, "sh"}, args...), Tenant: "test", Env: promptExit}
 }
 
 // run returns a command's result, and its output followed by its errors.

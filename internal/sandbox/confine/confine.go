@@ -23,6 +23,7 @@ import (
 	"math"
 	"os"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -75,7 +76,7 @@ func Main() {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
 		os.Exit(1)
 	}
-	os.Exit(0)
+	syscall.Exit(0)
 }
 
 // Environment is that of the launcher and of init. Each is one small thread of control.
