@@ -37,7 +37,7 @@ func connected(run func(call) error) func(*cobra.Command, []string) error {
 
 // connect returns a client of the cluster that the environment names. A refusal is the user's to retry.
 func connect() (*client.Client, error) {
-	options, err := fromEnvironment()
+	options, err := client.FromEnvironment()
 	if err != nil {
 		return nil, err
 	}

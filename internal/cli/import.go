@@ -8,22 +8,38 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/gitbridge"
 )
 
 func newImport() *cobra.Command {
-	var options client.ImportOptions
+	var options gitbridge.ImportOptions
+	var asFolder bool
 	command := &cobra.Command{
 		Use:   "import DIR",
 		Short: "Commit a folder's files to the workspace",
 		Long: `Commit a folder's files, permissions and symbolic links as one version, which no reader sees half of.
-Whatever a workspace cannot hold is skipped and listed.`,
-		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete",
+Whatever a workspace cannot hold is skipped and listed.
+
+From a git repository it takes the tracked files at a revision. A later import commits the difference
+from the last revision that was imported or exported, and names each file that the workspace has also changed.`,
+		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete\n  branchyard import ./repository --rev v1.2",
 		Args:    cobra.ExactArgs(1),
 		RunE: connected(func(c call) error {
 			meter := newProgress()
 			options.Prefix = workspacePath(options.Prefix)
 			options.Progress = func(done, total int) { meter.show("importing: %d of %d files", done, total) }
-			result, err := c.cluster.ImportDir(c.ctx, c.args[0], options)
+			var result *client.ImportReport
+			var err error
+			switch fromGit := !asFolder && gitbridge.IsRepository(c.args[0]); {
+			case fromGit && options.Delete:
+				return usageError("--delete is for folders: a revision's deletions are always imported")
+			case fromGit:
+				result, err = gitbridge.Import(c.ctx, c.cluster, c.args[0], options)
+			case options.Revision != "" || options.Base != "":
+				return usageError("--rev and --base need the top of a git repository")
+			default:
+				result, err = c.cluster.ImportDir(c.ctx, c.args[0], options.ImportOptions)
+			}
 			meter.end()
 			if err != nil {
 				return err
@@ -37,6 +53,9 @@ Whatever a workspace cannot hold is skipped and listed.`,
 	flags.StringVar(&options.Tenant, "tenant", "", "the tenant to import as (default: the token's)")
 	flags.StringVar(&options.ID, "id", "", "the import's run id")
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
+	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
+	flags.StringVar(&options.Base, "base", "", "import only the difference from this git revision")
+	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked or not")
 	return command
 }
 

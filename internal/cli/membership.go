@@ -11,6 +11,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/sequencer"
+	"github.com/branchyard/branchyard/internal/wire"
 )
 
 func openFolder() (*folder.Cluster, error) {
@@ -58,7 +60,13 @@ func addRemote(c call, cluster *folder.Cluster) (folder.Member, error) {
 	if err != nil {
 		return member, err
 	}
-	return member, enroll(c.ctx, cluster, member)
+	if err := cluster.Save(); err != nil {
+		return member, err
+	}
+	if member.Role == folder.Sequencer {
+		fmt.Fprintf(c.ErrOrStderr(), "waiting for %s: serve %s on its machine, without --bootstrap\n", member.Name, cluster.SettingsPath(member.Name))
+	}
+	return member, seat(c.ctx, cluster, member)
 }
 
 func addLocal(c call, _ *folder.Cluster) (folder.Member, error) {
@@ -72,15 +80,45 @@ func addLocal(c call, _ *folder.Cluster) (folder.Member, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, startTimeout)
 	defer cancel()
-	if err := enroll(ctx, cluster.Cluster, member); err != nil {
+	if err := cluster.Save(); err != nil {
+		return member, err
+	}
+	if _, err := cluster.Launch(member.Name); err != nil {
+		return member, err
+	}
+	if err := seat(ctx, cluster.Cluster, member); err != nil {
 		return member, err
 	}
 	return member, cluster.Start(ctx, member.Name)
 }
 
-// enroll writes a new member's file. Every role but the sequencer joins just by starting.
-func enroll(_ context.Context, cluster *folder.Cluster, _ folder.Member) error {
-	return cluster.Save()
+// seat makes a new sequencer a voter. Every other role joins just by starting.
+func seat(ctx context.Context, cluster *folder.Cluster, member folder.Member) error {
+	if member.Role != folder.Sequencer {
+		return nil
+	}
+	return withVoters(cluster, func(peers *wire.Pool, voters []string) error {
+		return sequencer.AddVoter(ctx, peers, voters, member.Name, member.Address)
+	})
+}
+
+// withVoters calls use with the operator's credentials and the sequencers' addresses.
+func withVoters(cluster *folder.Cluster, use func(peers *wire.Pool, voters []string) error) error {
+	credentials, err := cluster.Issue(folder.Operator, folder.Operator, "")
+	if err != nil {
+		return err
+	}
+	config, err := credentials.Mutual()
+	if err != nil {
+		return err
+	}
+	peers := wire.NewPool(config, nil)
+	defer peers.Close()
+	var voters []string
+	for _, voter := range cluster.WithRole(folder.Sequencer) {
+		voters = append(voters, voter.Address)
+	}
+	return use(peers, voters)
 }
 
 func newNodeDrain() *cobra.Command {
@@ -117,7 +155,14 @@ func removeNode(c call) error {
 	if len(cluster.WithRole(member.Role)) == 1 {
 		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
 	}
-	if err := drain(c, member); err != nil {
+	if member.Role == folder.Sequencer {
+		err = withVoters(cluster, func(peers *wire.Pool, voters []string) error {
+			return sequencer.RemoveVoter(c.ctx, peers, voters, member.Name)
+		})
+	} else {
+		err = drain(c, member)
+	}
+	if err != nil {
 		return err
 	}
 	if running, err := openLocal(); err == nil {
