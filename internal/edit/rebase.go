@@ -56,7 +56,7 @@ func (h *History) Rebase(e *pb.Edit) (*pb.Edit, error) {
 	}
 	rebased := &pb.Edit{BaseVersion: h.version, BaseSize: h.size, Splices: make([]*pb.Splice, len(needed))}
 	for i, s := range needed {
-		offset, conflict := h.carry(start, s)
+		offset, conflict := h.carry(s, start, len(h.records))
 		if conflict != nil {
 			return nil, conflict
 		}
@@ -74,7 +74,8 @@ func (h *History) Rebase(e *pb.Edit) (*pb.Edit, error) {
 //
 // A fact that was committed meanwhile, its twin, is not made again. What the twin wrote is what this edit
 // expected to find, so it is forgiven, except to a splice that goes on to write the same name: if one side
-// removes an entry and the other removes it to put it back changed, they disagree.
+// removes an entry and the other removes it to put it back changed, they disagree. The dropped fact itself
+// only has to be still true, so of its reads only those that it also writes are checked.
 func (h *History) checkNames(e *pb.Edit) ([]*pb.Splice, *Conflict) {
 	var twins map[*pb.PastSplice]bool
 	dropped := make([]bool, len(e.Splices))
@@ -90,9 +91,12 @@ func (h *History) checkNames(e *pb.Edit) ([]*pb.Splice, *Conflict) {
 	for i, s := range e.Splices {
 		for _, name := range s.Reads {
 			writers := h.writersAfter(name, e.BaseVersion)
-			forgiving := len(writers) > 0 && (dropped[i] || !slices.Contains(s.Writes, name))
+			own := len(writers) > 0 && slices.Contains(s.Writes, name)
+			if dropped[i] && !own {
+				continue
+			}
 			for _, w := range writers {
-				if !forgiving || !twins[w.splice] {
+				if !twins[w.splice] || (own && !dropped[i]) {
 					return nil, &Conflict{Version: w.version, Entry: name}
 				}
 			}
@@ -105,6 +109,7 @@ func (h *History) checkNames(e *pb.Edit) ([]*pb.Splice, *Conflict) {
 }
 
 // twin returns the committed splice that already did what a fact does, or nil.
+// It removed the very same bytes, but it may have made an insertion elsewhere.
 func (h *History) twin(s *pb.Splice, base uint64) *pb.PastSplice {
 	if !s.Fact || len(s.Writes) == 0 {
 		return nil
@@ -112,18 +117,24 @@ func (h *History) twin(s *pb.Splice, base uint64) *pb.PastSplice {
 	// An edit writes one entry at most twice, to move it. Any more writers mean a conflict.
 	writers := h.writersAfter(s.Writes[0], base)
 	for _, w := range writers[:min(2, len(writers))] {
-		if bytes.Equal(w.splice.Fact, factDigest(s)) {
+		if !bytes.Equal(w.splice.Fact, factDigest(s)) {
+			continue
+		}
+		if s.Remove == 0 {
+			return w.splice
+		}
+		if offset, conflict := h.carry(s, h.firstAfter(base), h.firstAfter(w.version-1)); conflict == nil && offset == w.splice.Offset {
 			return w.splice
 		}
 	}
 	return nil
 }
 
-// carry returns the offset of a splice after the records from index on.
-func (h *History) carry(index int, s *pb.Splice) (int64, *Conflict) {
+// carry returns the offset of a splice after records[index:end].
+func (h *History) carry(s *pb.Splice, index, end int) (int64, *Conflict) {
 	offset := int64(s.Offset)
-	for index < len(h.records) {
-		passed, shift := h.skip(index, offset, offset+int64(s.Remove))
+	for index < end {
+		passed, shift := h.skip(index, end, offset, offset+int64(s.Remove))
 		if passed == 0 {
 			var fits bool
 			if shift, fits = shiftOver(h.records[index].Splices, offset, s); !fits {

@@ -95,12 +95,12 @@ func (h *History) compose(level, start, end int) span {
 	}
 }
 
-// skip moves a range past the largest block that starts at index and leaves it untouched.
+// skip moves a range past the largest block that starts at index, fits before end and leaves it untouched.
 // It returns the number of records passed, which may be 0.
-func (h *History) skip(index int, from, to int64) (passed int, shift int64) {
+func (h *History) skip(index, end int, from, to int64) (passed int, shift int64) {
 	for level := len(blockSizes) - 1; level >= 0; level-- {
 		size := blockSizes[level]
-		if (h.forgotten+index)&(size-1) != 0 || index+size > len(h.records) {
+		if (h.forgotten+index)&(size-1) != 0 || index+size > end {
 			continue
 		}
 		if shift, untouched := h.records[index+size-1].spans[level].pass(from, to); untouched {

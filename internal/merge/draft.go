@@ -170,14 +170,11 @@ func (d *Draft) Edit(baseVersion uint64) (*pb.Edit, error) {
 		if err != nil {
 			return nil, err
 		}
-		splices = e.Splices
 		reads := slices.Clone(d.relied)
 		for _, s := range d.typed {
 			reads = append(reads, s.Reads...)
 		}
-		if slices.Sort(reads); len(reads) > 0 {
-			splices = append(splices, &pb.Splice{Offset: uint64(size), Reads: slices.Compact(reads)})
-		}
+		splices = withReads(e.Splices, int(size), reads)
 	case d.rule.Kind == Append:
 		splices = edit.Append(0, uint64(size), d.content.Slice(size, d.content.Len()-size)).Splices
 	default:

@@ -25,6 +25,12 @@ import (
 //
 // references.go adds the names that keep a dependency graph whole.
 
+const (
+	anyEntry = "an entry, which may depend on the settings"
+	settings = "the settings, on which every entry depends"
+	ending   = "the line feed at the end"
+)
+
 func nameOf(path []string) string { return strings.Join(path, " > ") }
 
 func presenceOf(path []string) string { return "the presence of " + nameOf(path) }
@@ -82,6 +88,8 @@ type change struct {
 type comparison struct {
 	before, after document
 	changes       []change
+	// groups holds the presence of every group that has a change inside it.
+	groups []string
 }
 
 func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
@@ -93,64 +101,99 @@ func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
 	if c.after, err = parse(f, after); err != nil {
 		return nil, err
 	}
-	if !c.sameGroup(c.before.root, c.after.root) {
-		return nil, errors.New("the text before or after the entries changed")
+	if err := c.compareRoots(f.Plain); err != nil {
+		return nil, err
 	}
-	c.compareChildren(nil, c.before.root, c.after.root)
 	c.addReferences(f.Unstated)
-	splices := make([]*pb.Splice, len(c.changes))
-	for i, ch := range c.changes {
-		for _, node := range []*format.Node{ch.old, ch.new} {
-			if node != nil && node.Fixed {
-				return nil, fmt.Errorf("the whole file depends on %s, which changed", node.Key)
-			}
+	var splices []*pb.Splice
+	for _, ch := range c.changes {
+		switch {
+		case (ch.old != nil && ch.old.Fixed) || (ch.new != nil && ch.new.Fixed):
+			ch.Reads, ch.Writes = append(ch.Reads, anyEntry, settings), append(ch.Writes, settings)
+		case !f.Plain:
+			ch.Reads, ch.Writes = append(ch.Reads, settings), append(ch.Writes, anyEntry)
 		}
-		slices.Sort(ch.Reads)
-		ch.Reads = slices.Compact(ch.Reads)
-		splices[i] = ch.Splice
+		ch.Reads, splices = sortedSet(ch.Reads), append(splices, ch.Splice)
 	}
-	return splices, fitEnding(splices, before, after)
+	if splices, err = fitEnding(splices, before, after, c.before.root.Commas); err != nil {
+		return nil, err
+	}
+	return withReads(splices, len(before), c.groups), nil
 }
 
-// fitEnding takes back the line feed that parse added. In a file that has none at its end, the last
+// withReads adds a splice that only reads. Unlike those of a fact, its reads are never waived.
+func withReads(splices []*pb.Splice, baseSize int, names []string) []*pb.Splice {
+	if len(names) == 0 {
+		return splices
+	}
+	return append(splices, &pb.Splice{Offset: uint64(baseSize), Reads: sortedSet(names)})
+}
+
+func sortedSet(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// compareRoots treats the text before the entries, which may say what version of the format this is, as a fixed entry.
+func (c *comparison) compareRoots(plain bool) error {
+	before, after := c.before.frame(c.before.root), c.after.frame(c.after.root)
+	if before[1] != after[1] || (plain && before[0] != after[0]) || !keepsCommas(c.before.root, c.after.root) {
+		return errors.New("the text around the entries changed")
+	}
+	if before[0] != after[0] {
+		header := &format.Node{Key: "the file's header", Fixed: true}
+		c.add(nil, header, header, &pb.Splice{Remove: uint64(len(before[0])), Insert: []byte(after[0])})
+	}
+	c.compareChildren(nil, c.before.root, c.after.root)
+	return nil
+}
+
+// fitEnding takes back the line feed that parse added. In a file of lines that has none at its end, the last
 // line may change but must stay the last, or a concurrent insertion could end up glued to it.
-func fitEnding(splices []*pb.Splice, before, after string) error {
+func fitEnding(splices []*pb.Splice, before, after string, bracketed bool) ([]*pb.Splice, error) {
 	if lacksEnding(before) != lacksEnding(after) {
-		return errors.New("the line feed at the end of the file came or went")
+		if !bracketed {
+			return nil, errors.New("the line feed at the end of the file came or went")
+		}
+		s := &pb.Splice{Offset: uint64(len(before)), Insert: []byte("\n"), Fact: true, Reads: []string{ending}, Writes: []string{ending}}
+		if lacksEnding(after) {
+			s.Offset, s.Remove, s.Insert = s.Offset-1, 1, nil
+		}
+		return append(splices, s), nil
 	}
 	for _, s := range splices {
 		if lacksEnding(before) && s.Offset+s.Remove > uint64(len(before)) {
 			if s.Remove == 0 || len(s.Insert) == 0 {
-				return errors.New("the file has no line feed at its end, and its last entry came or went")
+				return nil, errors.New("the file has no line feed at its end, and its last entry came or went")
 			}
 			s.Remove, s.Insert = s.Remove-1, s.Insert[:len(s.Insert)-1]
 		}
 	}
-	return nil
+	return splices, nil
 }
 
 // sameGroup reports whether two versions of a node differ only in their children.
 func (c *comparison) sameGroup(before, after *format.Node) bool {
-	if before.Commas || after.Commas {
-		// With no child in common there is no entry that could keep the commas right.
-		kept := map[string]bool{}
-		for _, child := range before.Children {
-			kept[child.Key] = true
-		}
-		if !slices.ContainsFunc(after.Children, func(child *format.Node) bool { return kept[child.Key] }) {
-			return false
-		}
+	return (before.MayBeEmpty || (len(before.Children) > 0 && len(after.Children) > 0)) &&
+		keepsCommas(before, after) && c.before.frame(before) == c.after.frame(after)
+}
+
+// keepsCommas reports whether a child is left that can keep the commas right, if the group has any.
+func keepsCommas(before, after *format.Node) bool {
+	if !before.Commas && !after.Commas {
+		return true
 	}
-	if before != c.before.root && (len(before.Children) == 0 || len(after.Children) == 0) {
-		return false
+	kept := map[string]bool{}
+	for _, child := range before.Children {
+		kept[child.Key] = true
 	}
-	return c.before.frame(before) == c.after.frame(after)
+	return slices.ContainsFunc(after.Children, func(child *format.Node) bool { return kept[child.Key] })
 }
 
 func keysOf(nodes []*format.Node) []string {
 	keys := make([]string, len(nodes))
 	for i, node := range nodes {
-		if keys[i] = node.Key; node.Remark {
+		if keys[i] = node.Key; node.Repeats {
 			keys[i] = "\n" + node.Key
 		}
 	}
@@ -164,7 +207,7 @@ func (c *comparison) compareChildren(path []string, before, after *format.Node) 
 	i, j := 0, 0
 	for _, h := range append(hunks, hunk{Start: len(before.Children), End: -1}) {
 		for ; i < h.Start; i, j = i+1, j+1 {
-			if !before.Children[i].Remark {
+			if !before.Children[i].Repeats {
 				survivor = before.Children[i]
 			}
 			c.compare(path, before.Children[i], after.Children[j])
@@ -175,7 +218,7 @@ func (c *comparison) compareChildren(path []string, before, after *format.Node) 
 		}
 	}
 	// Two edits must not empty a group between them: its tool would have left the group out.
-	if len(path) > 0 && survivor != nil && len(after.Children) < len(before.Children) {
+	if len(path) > 0 && !before.MayBeEmpty && survivor != nil && len(after.Children) < len(before.Children) {
 		c.changes[first].Reads = append(c.changes[first].Reads, presenceOf(append(slices.Clip(path), survivor.Key)))
 	}
 }
@@ -185,7 +228,9 @@ func (c *comparison) compare(path []string, before, after *format.Node) {
 	switch {
 	case c.before.of(before) == c.after.of(after):
 	case c.sameGroup(before, after):
-		c.compareChildren(append(slices.Clip(path), before.Key), before, after)
+		path = append(slices.Clip(path), before.Key)
+		c.groups = append(c.groups, presenceOf(path))
+		c.compareChildren(path, before, after)
 	default:
 		c.add(path, before, after, &pb.Splice{
 			Offset: uint64(before.Start), Remove: uint64(before.End - before.Start), Insert: []byte(c.after.of(after)),
@@ -215,13 +260,13 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 		}
 	}
 	gone, added := before.Children[h.Start:h.End], after.Children[h.ReplStart:h.ReplEnd]
-	orders := ordersOf(after, added)
+	goneOrders, orders := ordersOf(before, gone), ordersOf(after, added)
 	for len(gone)+len(added) > 0 {
 		s := &pb.Splice{Offset: uint64(offset)}
-		if len(added) == 0 || (len(gone) > 0 && (gone[0].Remark || before.OrderOf(gone[0].Key) <= orders[0])) {
+		if len(added) == 0 || (len(gone) > 0 && goneOrders[0] <= orders[0]) {
 			s.Remove = uint64(len(leading) + len(c.before.of(gone[0])) + len(trailing))
 			c.add(path, gone[0], nil, s)
-			offset, gone = offset+int(s.Remove), gone[1:]
+			offset, gone, goneOrders = offset+int(s.Remove), gone[1:], goneOrders[1:]
 		} else {
 			s.Insert, s.Order = []byte(leading+c.after.of(added[0])+trailing), orderAt(len(path), orders[0])
 			c.add(path, nil, added[0], s)
@@ -231,13 +276,13 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 	}
 }
 
-// ordersOf gives a remark the order of the entry after it, which keeps the two together.
+// ordersOf gives a comment the order of the entry after it, which keeps the two together.
 func ordersOf(parent *format.Node, nodes []*format.Node) []string {
 	orders := make([]string, len(nodes))
 	next := "\xff"
 	for i, node := range slices.Backward(nodes) {
-		if !node.Remark {
-			next = parent.OrderOf(node.Key)
+		if order, isEntry := parent.OrderOf(node); isEntry {
+			next = order
 		}
 		orders[i] = next
 	}
@@ -251,15 +296,17 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 		node = after
 	}
 	path := append(slices.Clip(parents), node.Key)
-	if node.Remark {
-		path[len(parents)] = fmt.Sprintf("the line %q", node.Key)
+	if node.Repeats {
+		path[len(parents)] = fmt.Sprintf("the text %.80q", node.Key)
 	}
-	s.Fact = !node.Remark && !node.Count && (after == nil || !after.Count)
-	s.Reads, s.Writes = presences(parents), []string{nameOf(path)}
-	if isNewBlank := before == nil && node.Remark && node.Key == ""; !isNewBlank {
-		s.Reads = append(s.Reads, nameOf(path))
+	s.Fact = (!node.Repeats || (after == nil && node.Key == "")) && !node.Count && (after == nil || !after.Count)
+	if before != nil || !node.Repeats {
+		s.Reads, s.Writes = append(s.Reads, nameOf(path)), []string{nameOf(path)}
 	}
-	if before != nil && (len(before.Children) > 0 || (after == nil && len(parents) > 0)) {
+	if node.Claim != "" && (before == nil || after == nil) {
+		s.Reads, s.Writes = append(s.Reads, node.Claim), append(s.Writes, node.Claim)
+	}
+	if before != nil && (len(before.Children) > 0 || before.MayBeEmpty || (after == nil && len(parents) > 0)) {
 		s.Writes = append(s.Writes, presenceOf(path))
 	}
 	for i := range parents {

@@ -62,7 +62,7 @@ func Diff(rule Rule, baseVersion uint64, before, after []byte) (*pb.Edit, error)
 	case Keys:
 		splices, err = diffKeys(format.Named(rule.Format), string(before), string(after))
 	case Changelog:
-		splices, err = diffChangelog(string(before), string(after))
+		splices, err = diffKeys(format.Changelog, string(before), string(after))
 	default:
 		err = errors.New("the file has no rule")
 	}
@@ -89,18 +89,18 @@ func finish(baseVersion uint64, baseSize int64, splices []*pb.Splice, err error)
 	return e, nil
 }
 
-// ThreeWay merges two descendants of base as a cluster would if they committed in this order.
+// Files merges two descendants of base as a cluster would if theirs committed first and ours second.
 // The error is an *edit.Conflict, or wraps ErrNotUnderstood.
-func ThreeWay(rule Rule, base, first, second []byte) ([]byte, error) {
-	if bytes.Equal(base, first) {
-		return second, nil
+func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
+	if bytes.Equal(base, theirs) {
+		return ours, nil
 	}
-	if bytes.Equal(base, second) {
-		return first, nil
+	if bytes.Equal(base, ours) {
+		return theirs, nil
 	}
 	var history edit.History
 	merged := rope.New(base)
-	for i, side := range [][]byte{first, second} {
+	for i, side := range [][]byte{theirs, ours} {
 		e, err := Diff(rule, 0, base, side)
 		if err != nil {
 			return nil, err

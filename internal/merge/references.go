@@ -12,6 +12,8 @@ import (
 // reference ambiguous or changes what an install path resolves to.
 //
 //   - An entry that refers to a package reads the package and writes its users.
+//     It need not, if it replaces an entry of its name that recorded the same range: whoever changes the
+//     package has had to satisfy that.
 //   - An entry that defines a package reads and writes the package, and reads its users if it had a definition.
 //   - An edit that drops a reference and keeps the package reads one other entry that still refers to it,
 //     so two edits cannot leave it unused between them.
@@ -32,6 +34,16 @@ type graph struct {
 	needs    []format.Need
 }
 
+type use struct {
+	user string
+	need format.Need
+}
+
+// target leaves what a need resolves to.
+func target(need format.Need) format.Need {
+	return format.Need{Package: need.Package, Which: need.Which}
+}
+
 func graphOf(node *format.Node) (g graph) {
 	if node != nil {
 		node.Walk(func(n *format.Node) {
@@ -47,9 +59,13 @@ func (c *comparison) addReferences(unstated bool) {
 		defined[name] = true
 	}
 	dropped := map[format.Need]change{}
+	inherited := map[use]bool{}
 	for _, ch := range c.changes {
 		for _, need := range graphOf(ch.old).needs {
-			dropped[need] = ch
+			dropped[target(need)] = ch
+			if need.Range != "" && len(ch.old.Provides) > 0 {
+				inherited[use{ch.old.Provides[0], need}] = true
+			}
 		}
 	}
 	for _, ch := range c.changes {
@@ -62,17 +78,18 @@ func (c *comparison) addReferences(unstated bool) {
 			}
 		}
 		for _, need := range added.needs {
-			ch.Reads, writes = append(ch.Reads, packageName(need.Package)), append(writes, usersOf(need.Package))
-			delete(dropped, need)
+			delete(dropped, target(need))
+			if len(ch.new.Provides) == 0 || !inherited[use{ch.new.Provides[0], need}] {
+				ch.Reads, writes = append(ch.Reads, packageName(need.Package)), append(writes, usersOf(need.Package))
+			}
 		}
 		switch {
-		case unstated && ch.old == nil && !ch.new.Remark:
+		case unstated && ch.old == nil && !ch.new.Repeats:
 			ch.Reads, writes = append(ch.Reads, removals), append(writes, additions)
-		case unstated && ch.new == nil && !ch.old.Remark:
+		case unstated && ch.new == nil && !ch.old.Repeats:
 			ch.Reads, writes = append(ch.Reads, additions), append(writes, removals)
 		}
-		slices.Sort(writes)
-		ch.Writes = append(ch.Writes, slices.Compact(writes)...)
+		ch.Writes = append(ch.Writes, sortedSet(writes)...)
 	}
 	if len(dropped) > 0 {
 		readRemainingUsers(nil, c.after.root, dropped)
@@ -84,9 +101,9 @@ func readRemainingUsers(parents []string, group *format.Node, dropped map[format
 	for _, node := range group.Children {
 		path := append(slices.Clip(parents), node.Key)
 		for _, need := range node.Needs {
-			if ch, found := dropped[need]; found {
+			if ch, found := dropped[target(need)]; found {
 				ch.Reads = append(append(ch.Reads, nameOf(path)), presences(parents)...)
-				delete(dropped, need)
+				delete(dropped, target(need))
 			}
 		}
 		readRemainingUsers(path, node, dropped)

@@ -2,7 +2,6 @@ package merge
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/merge/format"
@@ -25,12 +24,8 @@ func openTable(f *format.Format, text string) (*table, error) {
 // find follows a key's path as far as it exists. It returns the last node reached and the keys left over.
 func (t *table) find(key string) (*format.Node, []string) {
 	node, path := t.root, t.pairs.Path(t.root, key)
-	for len(path) > 0 {
-		index := slices.IndexFunc(node.Children, func(child *format.Node) bool { return !child.Remark && child.Key == path[0] })
-		if index < 0 {
-			break
-		}
-		node, path = node.Children[index], path[1:]
+	for len(path) > 0 && node.Child(path[0]) != nil {
+		node, path = node.Child(path[0]), path[1:]
 	}
 	return node, path
 }
@@ -48,8 +43,8 @@ func (t *table) Get(key string) (string, bool) {
 // Names returns the entries that any edit which changes Get's answer writes, or nil if there is no such list.
 func (t *table) Names(key string) []string {
 	node, missing := t.find(key)
-	if len(missing) > 1 || (len(missing) == 1 && node != t.root && !node.Commas) {
-		return nil // It could appear in more than one place.
+	if len(missing) > 1 || (len(missing) == 1 && (t.pairs.Scattered || len(node.Children) == 0)) {
+		return nil
 	}
 	path := t.pairs.Path(t.root, key)
 	return append(presences(path[:len(path)-1]), nameOf(path))
@@ -69,21 +64,25 @@ func (t *table) Set(key, value string) (string, error) {
 		return "", fmt.Errorf("the file has no list of entries to which %q could be added: rewrite it instead", key)
 	}
 	// Going in right after an entry leaves each comment with the entry below it.
-	order := node.OrderOf(missing[0])
+	order, _ := node.OrderOf(&format.Node{Key: missing[0]})
 	offset, _ := interior(node)
 	sibling, first := "", true
 	for _, child := range node.Children {
-		if child.Remark {
+		childOrder, isEntry := node.OrderOf(child)
+		if !isEntry {
 			continue
 		}
 		sibling = t.of(child)
-		if node.OrderOf(child.Key) > order {
+		if childOrder > order {
 			if first {
 				offset = child.Start
 			}
 			break
 		}
 		offset, first = child.End, false
+	}
+	if node.Commas {
+		key = missing[0]
 	}
 	entry := t.pairs.Entry(key, value, sibling)
 	switch firstLine, _, _ := strings.Cut(t.text, "\n"); {

@@ -20,6 +20,8 @@ type Format struct {
 	// Unstated says that what an entry depends on is not written in the file,
 	// so any new entry may rely on any old one.
 	Unstated bool
+	// Plain says that no node is ever Fixed.
+	Plain bool
 	// Pairs is set if an entry is naturally a key with a one-line value.
 	Pairs *Pairs
 }
@@ -37,13 +39,21 @@ type Node struct {
 	Commas bool
 	// Order returns bytes that sort the children as the format's own tool does. Nil sorts them by key.
 	Order func(key string) string
+	// MayBeEmpty says that the node is a group even with no children, which would go at its end.
+	MayBeEmpty bool
 
-	// Remark marks a comment or a blank line, whose key is its text and may be repeated.
-	Remark bool
-	// Fixed marks a node that the rest of the file depends on. To add, remove or replace it is to replace the file.
+	// Rank, if set, sorts the node in place of its parent's Order.
+	Rank string
+	// Repeats marks a comment, a blank line or a list item. Its key is its text, and equal ones are all kept.
+	// Without a Rank it stays with the entry after it.
+	Repeats bool
+	// Fixed marks a node that the rest of the file depends on. To add, remove or replace it
+	// conflicts with every other change. So does a change to the text around the root's children.
 	Fixed bool
 	// Count marks a value that two branches may each have advanced, so that even equal changes conflict.
 	Count bool
+	// Claim names something that only one of two concurrent edits may change by adding or removing such a node.
+	Claim string
 
 	// Provides names the packages that this node defines, without their versions.
 	Provides []string
@@ -56,6 +66,8 @@ type Need struct {
 	Package string
 	// Which tells the package's versions apart, in any way that the format does.
 	Which string
+	// Range is the versions that would do, where the file records them.
+	Range string
 }
 
 // ByteOrderMark may start any file.
@@ -77,7 +89,7 @@ func (f *Format) Parse(text string) (*Node, error) {
 func (n *Node) checkKeys() error {
 	seen := make(map[string]bool, len(n.Children))
 	for _, child := range n.Children {
-		if child.Remark {
+		if child.Repeats {
 			continue
 		}
 		if seen[child.Key] {
@@ -93,12 +105,37 @@ func (n *Node) checkKeys() error {
 	return nil
 }
 
-// OrderOf returns the bytes by which a child with this key is sorted.
-func (n *Node) OrderOf(key string) string {
-	if n.Order == nil {
-		return key
+// OrderOf returns the bytes by which a child is sorted, or false if it stays with the entry after it.
+func (n *Node) OrderOf(child *Node) (string, bool) {
+	switch {
+	case child.Rank != "":
+		return child.Rank, true
+	case child.Repeats:
+		return "", false
+	case n.Order != nil:
+		return n.Order(child.Key), true
+	default:
+		return child.Key, true
 	}
-	return n.Order(key)
+}
+
+// Child returns the entry with this key, or nil.
+func (n *Node) Child(key string) *Node {
+	for _, child := range n.Children {
+		if !child.Repeats && child.Key == key {
+			return child
+		}
+	}
+	return nil
+}
+
+// flatten makes a group one entry, which provides and needs all that its parts did.
+func (n *Node) flatten() {
+	for _, child := range n.Children {
+		child.flatten()
+		n.Provides, n.Needs = append(n.Provides, child.Provides...), append(n.Needs, child.Needs...)
+	}
+	n.Children = nil
 }
 
 // Walk calls visit for the node and for everything under it.
@@ -109,7 +146,10 @@ func (n *Node) Walk(visit func(*Node)) {
 	}
 }
 
-var all = []*Format{keyValue}
+var all = []*Format{
+	keyValue, goSum, goMod, packageJSON, packageLock, yarnLock, pnpmLock,
+	cargoLock, uvLock, poetryLock, requirements, gemfileLock, composerLock,
+}
 
 // Names returns the name of every format.
 func Names() []string {

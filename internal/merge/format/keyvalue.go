@@ -10,8 +10,8 @@ import (
 // "=" must be blank or start with "#". A value may be a count, so equal changes to one key conflict.
 const KeyValueName = "key=value"
 
-var keyValue = &Format{Name: KeyValueName, parse: parseKeyValue, Pairs: &Pairs{
-	Path: func(_ *Node, key string) []string { return []string{key} },
+var keyValue = &Format{Name: KeyValueName, parse: parseKeyValue, Plain: true, Pairs: &Pairs{
+	Path: topLevel,
 	Value: func(entry, key string) (int, int) {
 		return len(key) + 1, len(strings.TrimSuffix(strings.TrimSuffix(entry, "\n"), "\r"))
 	},
@@ -56,6 +56,8 @@ func parseKeyValue(text string, start int) (*Node, error) {
 type Pairs struct {
 	// Path returns the keys that lead from the root to the entry for key, or to where it would be added.
 	Path func(root *Node, key string) []string
+	// Scattered says that a missing key could be added elsewhere than at its Path.
+	Scattered bool
 	// Value returns where the value lies in an entry's text.
 	Value func(entry, key string) (from, to int)
 	// Entry returns the text of a new entry, with LF endings. sibling is the text of a neighbour, or empty.
@@ -63,3 +65,5 @@ type Pairs struct {
 	// Check refuses a key or a value that would make something other than one entry.
 	Check func(key, value string) error
 }
+
+func topLevel(_ *Node, key string) []string { return []string{key} }

@@ -34,7 +34,7 @@ func (l line) isRemark(marker string) bool {
 func (l line) node(key string) *Node { return &Node{Key: key, Start: l.start, End: l.end} }
 
 func (l line) remark() *Node {
-	return &Node{Key: strings.TrimSpace(l.text), Start: l.start, End: l.end, Remark: true}
+	return &Node{Key: strings.TrimSpace(l.text), Start: l.start, End: l.end, Repeats: true}
 }
 
 func (l line) unexpected(wanted string) error {
