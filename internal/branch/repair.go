@@ -235,7 +235,7 @@ func (b *Branch) mergeInto(e *entry, rule merge.Rule, base, ours []byte) (bool, 
 	if err != nil {
 		return false, err
 	}
-	if merged, err := merge.ThreeWay(rule, base, theirs, ours); err == nil {
+	if merged, err := merge.Files(rule, base, ours, theirs); err == nil {
 		_, err = b.rewrite(e, merged)
 		return true, err
 	}
