@@ -15,29 +15,45 @@ import (
 // answered and its node is in the tree. Notifications fail only if the kernel has nothing to drop.
 func (m *Mount) invalidate(path string) {
 	dir, walked := m.nodes.root, ""
-	for name := range strings.SplitSeq(path, "/") {
+	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
 		walked = join(walked, name)
-		m.nodes.touch(dir)
-		m.server.InodeNotify(dir.id, 0, 0)
-
-		// Dropping a directory's entry would break getcwd for the processes in it, so one that stays is left alone.
-		n := m.nodes.referenced(dir, name)
-		if n == nil || n.kind != agent.ModeDir {
-			m.server.EntryNotify(dir.id, name)
-			if n = m.nodes.referenced(dir, name); n == nil {
-				return
-			}
-		}
-		if n.kind != agent.ModeDir {
-			m.server.InodeNotify(n.id, 0, 0)
+		child := m.invalidateName(dir, name, walked)
+		m.invalidateListing(dir)
+		if dir = child; dir == nil {
 			return
 		}
-		// The kernel has looked this directory up, so asking about it adds no read.
-		if info, err := (branch.FS{Branch: m.branch}).Stat(walked); walked == path || err != nil || !info.IsDir() {
-			m.nodes.remove(dir, name, nil)
-			m.server.EntryNotify(dir.id, name)
-			return
-		}
-		dir = n
 	}
+	// The path is a directory that stays, though another may have been renamed over it.
+	for name := range m.nodes.takeAbsent(dir) {
+		m.server.EntryNotify(dir.id, name)
+	}
+	m.invalidateListing(dir)
+}
+
+func (m *Mount) invalidateListing(dir *node) {
+	m.nodes.touch(dir)
+	m.server.InodeNotify(dir.id, 0, 0)
+}
+
+// invalidateName drops one name, unless it was a directory and still is. It then returns that directory,
+// since dropping it would break getcwd for the processes inside.
+func (m *Mount) invalidateName(dir *node, name, path string) *node {
+	n := m.nodes.referenced(dir, name)
+	if n == nil || n.kind != agent.ModeDir {
+		m.server.EntryNotify(dir.id, name)
+		if n = m.nodes.referenced(dir, name); n == nil {
+			return nil
+		}
+	}
+	if n.kind != agent.ModeDir {
+		m.server.InodeNotify(n.id, 0, 0)
+		return nil
+	}
+	// The kernel goes on relying on the answer, so it is right that this counts as a read.
+	if info, err := (branch.FS{Branch: m.branch}).Stat(path); err == nil && info.IsDir() {
+		return n
+	}
+	m.nodes.remove(dir, name, nil)
+	m.server.EntryNotify(dir.id, name)
+	return nil
 }

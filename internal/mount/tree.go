@@ -24,6 +24,8 @@ type node struct {
 	references uint64
 
 	children map[string]*node
+	// absent holds the names that the kernel may remember as missing.
+	absent map[string]struct{}
 	// listing is the directory as its latest reader found it, in order of id.
 	listing []fuse.DirEntry
 	// changedNs is when a name in the directory last changed. Programs cache listings by that time.
@@ -69,6 +71,7 @@ func (t *tree) reference(dir *node, name string, kind uint32) *node {
 	defer t.mu.Unlock()
 	n := t.child(dir, name, kind)
 	n.references++
+	delete(dir.absent, name)
 	t.byID[n.id] = n
 	return n
 }
@@ -128,6 +131,7 @@ func (t *tree) forget(id, references uint64) {
 func (t *tree) remove(dir *node, name string, handle *branch.Handle) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	dir.noteAbsent(name)
 	if n := dir.detach(name); n != nil && n.references > 0 {
 		n.handle = handle
 	} else if handle != nil {
@@ -138,9 +142,26 @@ func (t *tree) remove(dir *node, name string, handle *branch.Handle) {
 func (t *tree) move(from *node, fromName string, to *node, toName string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	from.noteAbsent(fromName)
 	if n := from.detach(fromName); n != nil {
 		to.attach(toName, n)
 	}
+}
+
+func (n *node) noteAbsent(name string) {
+	if n.absent == nil {
+		n.absent = map[string]struct{}{}
+	}
+	n.absent[name] = struct{}{}
+}
+
+// takeAbsent returns the names that were missing from a directory, and forgets them.
+func (t *tree) takeAbsent(dir *node) map[string]struct{} {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	absent := dir.absent
+	dir.absent = nil
+	return absent
 }
 
 func (t *tree) handle(n *node) *branch.Handle {
