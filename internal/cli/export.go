@@ -15,9 +15,9 @@ func newExport() *cobra.Command {
 	var history gitbridge.ExportOptions
 	var toGit bool
 	command := &cobra.Command{
-		Use:     "export DIR",
-		Short:   "Write one snapshot's files into a folder, or the history into git",
-		Long:    `Write one snapshot's files into a folder. Files of the same names are replaced, and others are left.
+		Use:   "export DIR",
+		Short: "Write one snapshot's files into a folder, or the history into git",
+		Long: `Write one snapshot's files into a folder. Files of the same names are replaced, and others are left.
 
 With --git, add the history that a branch of the git repository in DIR lacks: one git commit for each
 version that changed a file, or one for all with --squash. The repository is created if need be.`,

@@ -19,7 +19,7 @@ import (
 func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
 		folder.Sequencer: sequencer.Serve,
-		"store":          store.Serve,
+		folder.Store:     store.Serve,
 		folder.Gateway:   gateway.Serve,
 		// ROLES
 	}[role]

@@ -184,6 +184,73 @@ func (Entry_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{3, 0}
 }
 
+type AuditRow_Kind int32
+
+const (
+	AuditRow_FILE      AuditRow_Kind = 0
+	AuditRow_DIRECTORY AuditRow_Kind = 1
+	AuditRow_CONTEXT   AuditRow_Kind = 2
+	AuditRow_COUNTER   AuditRow_Kind = 3
+	AuditRow_MAILBOX   AuditRow_Kind = 4
+	// Named by serial.
+	AuditRow_HISTORY AuditRow_Kind = 5
+	// Named by run id.
+	AuditRow_RECEIPT AuditRow_Kind = 6
+	// Named by serial, a slash and number.
+	AuditRow_CHUNK AuditRow_Kind = 7
+)
+
+// Enum value maps for AuditRow_Kind.
+var (
+	AuditRow_Kind_name = map[int32]string{
+		0: "FILE",
+		1: "DIRECTORY",
+		2: "CONTEXT",
+		3: "COUNTER",
+		4: "MAILBOX",
+		5: "HISTORY",
+		6: "RECEIPT",
+		7: "CHUNK",
+	}
+	AuditRow_Kind_value = map[string]int32{
+		"FILE":      0,
+		"DIRECTORY": 1,
+		"CONTEXT":   2,
+		"COUNTER":   3,
+		"MAILBOX":   4,
+		"HISTORY":   5,
+		"RECEIPT":   6,
+		"CHUNK":     7,
+	}
+)
+
+func (x AuditRow_Kind) Enum() *AuditRow_Kind {
+	p := new(AuditRow_Kind)
+	*p = x
+	return p
+}
+
+func (x AuditRow_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (AuditRow_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_branchyard_cluster_store_proto_enumTypes[3].Descriptor()
+}
+
+func (AuditRow_Kind) Type() protoreflect.EnumType {
+	return &file_branchyard_cluster_store_proto_enumTypes[3]
+}
+
+func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use AuditRow_Kind.Descriptor instead.
+func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29, 0}
+}
+
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
 type FeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2035,6 +2102,270 @@ func (x *CopyReply) GetNextPage() []byte {
 	return nil
 }
 
+// AuditRequest reads one page of what a replica holds of a shard: how everything stood at base, and every
+// change from then up to version. The replica reads each body from its disk to answer.
+type AuditRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Base          uint64                 `protobuf:"varint,2,opt,name=base,proto3" json:"base,omitempty"`
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Page          []byte                 `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRequest) Reset() {
+	*x = AuditRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRequest) ProtoMessage() {}
+
+func (x *AuditRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
+func (*AuditRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AuditRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetBase() uint64 {
+	if x != nil {
+		return x.Base
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type AuditReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*AuditRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	NextPage      []byte                 `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditReply) Reset() {
+	*x = AuditReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditReply) ProtoMessage() {}
+
+func (x *AuditReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
+func (*AuditReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *AuditReply) GetRows() []*AuditRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *AuditReply) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+// AuditRow is one thing that a replica holds. The rows of one name come together, newest first.
+type AuditRow struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Kind    AuditRow_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=branchyard.cluster.AuditRow_Kind" json:"kind,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Version uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// A name's entry, without content.
+	Entry *Entry `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The SHA-256 of a body, a value, an encoded edit or an encoded record.
+	Sha256 []byte `protobuf:"bytes,5,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// For a name's newest row and its row at base: the SHA-256 of a merged file's content, or of a mailbox's messages.
+	WholeSha256 []byte `protobuf:"bytes,6,opt,name=whole_sha256,json=wholeSha256,proto3" json:"whole_sha256,omitempty"`
+	// Why the row cannot be read.
+	Damage        string `protobuf:"bytes,7,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRow) Reset() {
+	*x = AuditRow{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRow) ProtoMessage() {}
+
+func (x *AuditRow) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
+func (*AuditRow) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *AuditRow) GetKind() AuditRow_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return AuditRow_FILE
+}
+
+func (x *AuditRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *AuditRow) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AuditRow) GetEntry() *Entry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *AuditRow) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
+}
+
+func (x *AuditRow) GetWholeSha256() []byte {
+	if x != nil {
+		return x.WholeSha256
+	}
+	return nil
+}
+
+func (x *AuditRow) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
+}
+
+// StateRequest asks for a ShardState.
+type StateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateRequest) Reset() {
+	*x = StateRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateRequest) ProtoMessage() {}
+
+func (x *StateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
+func (*StateRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *StateRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
 type VersionsReply_Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The file after the change. Its kind is MISSING if it was deleted.
@@ -2046,7 +2377,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2389,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2574,35 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x121\n" +
 	"\x06pieces\x18\x04 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\x12\x1b\n" +
-	"\tnext_page\x18\x05 \x01(\fR\bnextPage*<\n" +
+	"\tnext_page\x18\x05 \x01(\fR\bnextPage\"f\n" +
+	"\fAuditRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\fR\x04page\"[\n" +
+	"\n" +
+	"AuditReply\x120\n" +
+	"\x04rows\x18\x01 \x03(\v2\x1c.branchyard.cluster.AuditRowR\x04rows\x12\x1b\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xe0\x02\n" +
+	"\bAuditRow\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.branchyard.cluster.AuditRow.KindR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12/\n" +
+	"\x05entry\x18\x04 \x01(\v2\x19.branchyard.cluster.EntryR\x05entry\x12\x16\n" +
+	"\x06sha256\x18\x05 \x01(\fR\x06sha256\x12!\n" +
+	"\fwhole_sha256\x18\x06 \x01(\fR\vwholeSha256\x12\x16\n" +
+	"\x06damage\x18\a \x01(\tR\x06damage\"k\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04FILE\x10\x00\x12\r\n" +
+	"\tDIRECTORY\x10\x01\x12\v\n" +
+	"\aCONTEXT\x10\x02\x12\v\n" +
+	"\aCOUNTER\x10\x03\x12\v\n" +
+	"\aMAILBOX\x10\x04\x12\v\n" +
+	"\aHISTORY\x10\x05\x12\v\n" +
+	"\aRECEIPT\x10\x06\x12\t\n" +
+	"\x05CHUNK\x10\a\"$\n" +
+	"\fStateRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard*<\n" +
 	"\x05Space\x12\t\n" +
 	"\x05PATHS\x10\x00\x12\v\n" +
 	"\aCONTEXT\x10\x01\x12\f\n" +
@@ -2262,68 +2621,76 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_store_proto_rawDescData
 }
 
-var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
 	(Entry_Kind)(0),              // 2: branchyard.cluster.Entry.Kind
-	(*FeedRequest)(nil),          // 3: branchyard.cluster.FeedRequest
-	(*FeedReply)(nil),            // 4: branchyard.cluster.FeedReply
-	(*FeedEntry)(nil),            // 5: branchyard.cluster.FeedEntry
-	(*Entry)(nil),                // 6: branchyard.cluster.Entry
-	(*LookupRequest)(nil),        // 7: branchyard.cluster.LookupRequest
-	(*LookupReply)(nil),          // 8: branchyard.cluster.LookupReply
-	(*ListRequest)(nil),          // 9: branchyard.cluster.ListRequest
-	(*ListReply)(nil),            // 10: branchyard.cluster.ListReply
-	(*ReadRequest)(nil),          // 11: branchyard.cluster.ReadRequest
-	(*ReadReply)(nil),            // 12: branchyard.cluster.ReadReply
-	(*VersionsRequest)(nil),      // 13: branchyard.cluster.VersionsRequest
-	(*VersionsReply)(nil),        // 14: branchyard.cluster.VersionsReply
-	(*MessagesRequest)(nil),      // 15: branchyard.cluster.MessagesRequest
-	(*MessagesReply)(nil),        // 16: branchyard.cluster.MessagesReply
-	(*ReceiptRequest)(nil),       // 17: branchyard.cluster.ReceiptRequest
-	(*ReceiptReply)(nil),         // 18: branchyard.cluster.ReceiptReply
-	(*HistoryRequest)(nil),       // 19: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 20: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 21: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 22: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 23: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 24: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 25: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 26: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 27: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 28: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 29: branchyard.cluster.CopyReply
-	(*VersionsReply_Change)(nil), // 30: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 31: branchyard.cluster.Body
-	(*End)(nil),                  // 32: branchyard.cluster.End
-	(*Edit)(nil),                 // 33: branchyard.cluster.Edit
+	(AuditRow_Kind)(0),           // 3: branchyard.cluster.AuditRow.Kind
+	(*FeedRequest)(nil),          // 4: branchyard.cluster.FeedRequest
+	(*FeedReply)(nil),            // 5: branchyard.cluster.FeedReply
+	(*FeedEntry)(nil),            // 6: branchyard.cluster.FeedEntry
+	(*Entry)(nil),                // 7: branchyard.cluster.Entry
+	(*LookupRequest)(nil),        // 8: branchyard.cluster.LookupRequest
+	(*LookupReply)(nil),          // 9: branchyard.cluster.LookupReply
+	(*ListRequest)(nil),          // 10: branchyard.cluster.ListRequest
+	(*ListReply)(nil),            // 11: branchyard.cluster.ListReply
+	(*ReadRequest)(nil),          // 12: branchyard.cluster.ReadRequest
+	(*ReadReply)(nil),            // 13: branchyard.cluster.ReadReply
+	(*VersionsRequest)(nil),      // 14: branchyard.cluster.VersionsRequest
+	(*VersionsReply)(nil),        // 15: branchyard.cluster.VersionsReply
+	(*MessagesRequest)(nil),      // 16: branchyard.cluster.MessagesRequest
+	(*MessagesReply)(nil),        // 17: branchyard.cluster.MessagesReply
+	(*ReceiptRequest)(nil),       // 18: branchyard.cluster.ReceiptRequest
+	(*ReceiptReply)(nil),         // 19: branchyard.cluster.ReceiptReply
+	(*HistoryRequest)(nil),       // 20: branchyard.cluster.HistoryRequest
+	(*HistoryReply)(nil),         // 21: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 22: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 23: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 24: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 25: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 26: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 27: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 28: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 29: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 30: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 31: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 32: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 33: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 34: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 35: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 36: branchyard.cluster.Body
+	(*End)(nil),                  // 37: branchyard.cluster.End
+	(*Edit)(nil),                 // 38: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
-	5,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
+	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	31, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	36, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	0,  // 5: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
-	6,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	31, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	30, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	32, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	32, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	22, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	22, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	26, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	26, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	22, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	6,  // 16: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	33, // 17: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
+	36, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	35, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	37, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	37, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	23, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	23, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	27, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	27, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	23, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	33, // 16: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 17: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 18: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 19: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	38, // 20: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -2338,8 +2705,8 @@ func file_branchyard_cluster_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   28,
+			NumEnums:      4,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,8 @@ func (s *server) handle() {
 	serve(s, storeapi.Receipt, (*replica.Replica).Receipt)
 	serve(s, storeapi.History, (*replica.Replica).History)
 	serve(s, storeapi.Chunk, (*replica.Replica).Chunk)
+	serve(s, storeapi.Audit, (*replica.Replica).Audit)
+	serve(s, storeapi.State, (*replica.Replica).State)
 	serve(s, storeapi.Fetch, (*replica.Replica).Fetch)
 	serve(s, storeapi.Copy, func(r *replica.Replica, request *pb.CopyRequest) (*pb.CopyReply, error) {
 		s.copiedAt.Store(time.Now().UnixNano())

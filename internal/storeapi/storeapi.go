@@ -36,6 +36,8 @@ var (
 	Stage    = wire.Method[pb.StageRequest, pb.StageReply]{ID: 39, Name: "store.stage"}
 	Fetch    = wire.Method[pb.Pieces, pb.Pieces]{ID: 40, Name: "store.fetch", From: stores}
 	Copy     = wire.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: stores}
+	Audit    = wire.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
+	State    = wire.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
 )
 
 // Errors that no other replica would answer differently.
