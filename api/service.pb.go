@@ -1674,8 +1674,9 @@ type Commit struct {
 	Tenant  string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Message string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	UnixNs  int64                  `protobuf:"varint,5,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
-	Changes []*Change              `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
-	// An import too large to list here. Diff lists it.
+	// If the request had a path, only those within it.
+	Changes []*Change `protobuf:"bytes,6,rep,name=changes,proto3" json:"changes,omitempty"`
+	// There are more than 5,000. Diff lists them all.
 	ChangesOmitted bool   `protobuf:"varint,7,opt,name=changes_omitted,json=changesOmitted,proto3" json:"changes_omitted,omitempty"`
 	Hash           []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
 	unknownFields  protoimpl.UnknownFields

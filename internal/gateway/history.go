@@ -92,11 +92,15 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 	return &page.CommitList, nil
 }
 
-// logFile follows one file's own versions, so its cost does not depend on other commits.
+// logFile follows one file's own versions, so its cost depends neither on other commits nor on the size of these.
 func (g *gateway) logFile(ctx context.Context, v view, path string, page *commitPage) error {
+	newer := &api.Change{}
 	for change, err := range v.Versions(ctx, path, 0) {
 		if err != nil {
 			return err
+		}
+		if newer.Kind == "add" && change.Entry.Kind == pb.Entry_FILE {
+			newer.Kind = "modify"
 		}
 		if page.full() {
 			page.Next = change.Entry.Version
@@ -106,11 +110,13 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 		if err != nil {
 			return err
 		}
-		commit, _, err := g.describe(ctx, v.caller, end, "")
-		if err != nil {
-			return err
+		newer = &api.Change{Kind: "add", Key: api.QuotePath(path), Mode: change.Entry.Mode}
+		if change.Entry.Kind != pb.Entry_FILE {
+			newer.Kind = "delete"
+		} else if change.Edit != nil {
+			newer.Kind = "merge"
 		}
-		page.add(commit)
+		page.add(publicCommit(v.caller, end, []*api.Change{newer}))
 	}
 	return nil
 }
@@ -142,8 +148,8 @@ func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, 
 		if err != nil {
 			return err
 		}
-		commit, matches, err := g.describe(ctx, who, end, path)
-		if err == nil && matches {
+		commit, err := g.describe(ctx, who, end, path)
+		if err == nil && (path == "" || len(commit.Changes) > 0) {
 			err = visit(commit)
 		}
 		if err != nil {
@@ -153,33 +159,37 @@ func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, 
 	return nil
 }
 
-// describe lists what the caller may see of a commit, and says whether any of that is within path.
-func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (commit *api.Commit, matches bool, err error) {
-	receipt := end.Receipt
-	commit = &api.Commit{Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash}
-	matches = path == ""
-	if end.Commit.Policy != nil {
-		commit.Changes = append(commit.Changes, &api.Change{Kind: "policy"})
+// describe lists what the caller may see of a commit's changes: those within path, or with no path all of them.
+func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (*api.Commit, error) {
+	var changes []*api.Change
+	if end.Commit.Policy != nil && path == "" {
+		changes = append(changes, &api.Change{Kind: "policy"})
 	}
 	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
-		kind := changeKind(who, receipt.Tenant, m)
-		if kind == "" {
+		kind := changeKind(who, end.Receipt.Tenant, m)
+		if kind == "" || path != "" && (m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, path)) {
 			continue
 		}
-		matches = matches || m.Op <= pb.Mutation_DELETE_FILE && access.Within(m.Key, path)
-		if commit.ChangesOmitted = len(commit.Changes) >= maxChanges; !commit.ChangesOmitted {
-			commit.Changes = append(commit.Changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount})
-		} else if matches {
+		if changes = append(changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount}); len(changes) > maxChanges {
 			break
 		}
 	}
-	if who.owns(receipt.Tenant) || len(commit.Changes) > 0 {
+	return publicCommit(who, end, changes), nil
+}
+
+func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
+	receipt := end.Receipt
+	commit := &api.Commit{
+		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
+		Changes: changes[:min(len(changes), maxChanges)], ChangesOmitted: len(changes) > maxChanges,
+	}
+	if who.owns(receipt.Tenant) || len(changes) > 0 {
 		commit.Message = receipt.Message
 	}
-	return commit, matches, nil
+	return commit
 }
 
 // changeKind names a mutation, or returns "" if the caller is not to be told of it.

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+)
+
+func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {
+	started, answer := make(chan struct{}), make(chan int)
+	shared := &sharedCall[int]{call: func() (int, error) {
+		started <- struct{}{}
+		return <-answer, nil
+	}}
+	early := shared.join()
+	<-started
+	late, later := shared.join(), shared.join()
+	answer <- 1
+	<-started
+	answer <- 2
+	for i, result := range []*sharedResult[int]{early, late, later} {
+		if <-result.done; result.value != min(i+1, 2) {
+			t.Errorf("caller %d got the answer of call %d", i, result.value)
+		}
+	}
+}
+
+func TestAThrottleHoldsARefusedTenantToWhatItHasUnderWay(t *testing.T) {
+	var runs throttle
+	now := time.Unix(1000, 0)
+	admitted := func() (count int) {
+		for count < 1000 && runs.enter(now) == nil {
+			count++
+		}
+		return count
+	}
+	if got := admitted(); got != 1000 {
+		t.Fatalf("a tenant that no worker refused got %d runs in", got)
+	}
+	runs.tighten(now, &api.Refusal{Quota: api.QuotaShare})
+	for range 10 {
+		runs.leave()
+	}
+	if got := admitted(); got != 10 {
+		t.Errorf("after 10 runs ended, %d got in", got)
+	}
+	if now = now.Add(throttleMemory / 2); admitted() == 0 {
+		t.Error("the ceiling did not rise")
+	}
+	if now = now.Add(throttleMemory); admitted() != 1000 {
+		t.Error("the ceiling was not forgotten")
+	}
+}
+
+func TestBackwardsCoversEachVersionOnce(t *testing.T) {
+	for _, newest := range []uint64{0, 1, 127, 128, 5000} {
+		next := newest
+		for first, last := range backwards(newest, scanLimit) {
+			if last != next || first > last {
+				t.Fatalf("from %d: got %d to %d, want a range up to %d", newest, first, last, next)
+			}
+			next = first - 1
+		}
+		if next+1 != 0 {
+			t.Errorf("from %d: stopped above %d", newest, next)
+		}
+	}
+}
+
+func TestBadImportsAreRefusedWithTheRightCode(t *testing.T) {
+	type files = []*api.ImportFile
+	for name, test := range map[string]struct {
+		files files
+		cut   bool
+		want  connect.Code
+	}{
+		"escape":         {files: files{{Path: "ok/../../a"}}, want: connect.CodeInvalidArgument},
+		"absolute":       {files: files{{Path: "/ok/a"}}, want: connect.CodeInvalidArgument},
+		"stray content":  {files: files{{Data: []byte("x")}}, want: connect.CodeInvalidArgument},
+		"setuid":         {files: files{{Path: "ok/a", Mode: 0o4755}}, want: connect.CodeInvalidArgument},
+		"device":         {files: files{{Path: "ok/a", Mode: syscall.S_IFCHR}}, want: connect.CodeInvalidArgument},
+		"empty link":     {files: files{{Path: "ok/a", Mode: syscall.S_IFLNK}}, want: connect.CodeInvalidArgument},
+		"huge":           {files: files{{Path: "ok/a", Size: 1 << 63}}, want: connect.CodeInvalidArgument},
+		"short":          {files: files{{Path: "ok/a", Size: spoolAbove + 1}, {Path: "ok/b"}}, want: connect.CodeInvalidArgument},
+		"long":           {files: files{{Path: "ok/a", Size: 1}, {Data: []byte("xy")}}, want: connect.CodeInvalidArgument},
+		"outside prefix": {files: files{{Path: "other"}}, want: connect.CodePermissionDenied},
+		"cut off":        {files: files{{Path: "ok/a"}}, cut: true, want: connect.CodeUnavailable},
+	} {
+		source := &upload{
+			receive: func() (*api.ImportRequest, error) { return nil, io.EOF },
+			message: &api.ImportRequest{Files: test.files, Last: !test.cut},
+			rules:   access.Rules{Tenant: &api.Tenant{WritePrefixes: []string{"ok"}}}, dir: t.TempDir(),
+		}
+		files, _, err := source.part()
+		discard(files)
+		if err == nil || public(err).Code() != test.want {
+			t.Errorf("%s: got %v, want %v", name, err, test.want)
+		}
+	}
+}
+
+func TestARefusalTellsPlainHTTPClientsWhenToReturn(t *testing.T) {
+	answer := public(errors.Join(refused{&api.Refusal{Quota: api.QuotaShare, RetryAfterMs: 1001}}))
+	if got := answer.Meta().Get("Retry-After"); got != "2" || answer.Code() != connect.CodeResourceExhausted || len(answer.Details()) != 1 {
+		t.Errorf("got %v with Retry-After %q", answer, got)
+	}
+}
