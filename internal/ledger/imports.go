@@ -124,9 +124,7 @@ func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
 }
 
 func (s *State) publish(r *run, chunk *pb.ChunkSummary) {
-	for _, key := range chunk.Changes {
-		s.changed.set(key, s.head)
-	}
+	s.markChanged(chunk.Changes)
 	for i, dir := range chunk.Dirs {
 		s.countChildren(dir, chunk.Gains[i])
 	}

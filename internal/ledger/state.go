@@ -160,8 +160,9 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	for _, chunk := range r.chunks {
 		s.publish(r, chunk)
 	}
+	var buffer [64]keys.Key
+	s.markChanged(appendChanged(buffer[:0], commit.Mutations))
 	for _, m := range commit.Mutations {
-		keys.Changed(m, func(key keys.Key, _ bool) { s.changed.set(key, s.head) })
 		r.tenant.bytes += storedBytes(m)
 		if gain := childGain(m); gain != 0 {
 			s.countChildren(keys.Parent(m.Key), gain)
@@ -178,6 +179,15 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 		config := s.nextConfig()
 		config.Policy, config.PolicyVersion = *commit.Policy, s.head
 		s.setConfig(config)
+	}
+}
+
+func (s *State) markChanged(changed []keys.Key) {
+	for group := range slices.Chunk(changed, 64) {
+		s.changed.warm(group)
+		for _, key := range group {
+			s.changed.set(key, s.head)
+		}
 	}
 }
 
@@ -214,6 +224,7 @@ func (s *State) appendStale(stale []*pb.Stale, since uint64, read ...keys.Key) [
 			stale = append(stale, &pb.Stale{Key: key})
 		}
 	default:
+		s.changed.warm(read)
 		for _, key := range read {
 			if version := s.changed.changedAfter(key, since); version != 0 {
 				stale = append(stale, &pb.Stale{Key: key, Version: version})

@@ -20,7 +20,8 @@ var keySeed = maphash.MakeSeed()
 type versionTable struct {
 	buckets   [1 << bucketBits]bucket
 	forgotten uint64
-	used      int // slots, forgotten ones included
+	used      int    // slots, forgotten ones included
+	warmed    uint64 // means nothing, but keeps the compiler from dropping warm's loads
 }
 
 type bucket struct {
@@ -43,6 +44,25 @@ func (t *versionTable) changedAfter(key, since uint64) uint64 {
 		return version
 	}
 	return 0
+}
+
+// warm loads the slots at which lookups of the keys begin. A large table misses the cache on nearly every
+// key, and misses overlap only in a loop as tight as this one, with no branch on what it loads.
+func (t *versionTable) warm(keys []uint64) {
+	var homes [32]*slot
+	for group := range slices.Chunk(keys, len(homes)) {
+		count := 0
+		for _, key := range group {
+			hash := maphash.Comparable(keySeed, key)
+			if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
+				homes[count] = &slots[hash&uint64(len(slots)-1)]
+				count++
+			}
+		}
+		for _, home := range homes[:count] {
+			t.warmed += home.version
+		}
+	}
 }
 
 func (t *versionTable) set(key, version uint64) {

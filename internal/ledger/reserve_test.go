@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// losing takes a run through aborts, each on another path.
+func (a *agent) losing(aborts int) *agent {
+	a.Helper()
+	for i := range aborts {
+		a.began(a.retry(fmt.Sprint("path", i), nil, nil))
+	}
+	return a
+}
+
+func TestACommitParksBehindAHolder(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder, writer := c.start("holder").holding(files("x"), nil), c.start("writer")
+	c.failOver()
+	c.start("bystander").submit(files("x"), create("y")).commits()
+	parked := writer.submit(nil, create("x")).waits()
+	younger := c.start("younger").retry("", files("x"), nil).waits()
+
+	listed := c.send(&pb.Request{Call: &pb.Request_Inspect{Inspect: &pb.Inspect{Reservations: true}}}).ok().Reservations
+	same(t, fmt.Sprint(listed[0].HeldCount, listed[1].Parked, listed[1].Wants, listed[1].WaitsFor, listed[2].WaitsFor), "1 true [x] [holder] [writer]")
+	c.pass(time.Second)
+	holder.submit(files("x"), create("z")).commits()
+	same(t, parked.commits().ParkedUs, 1e6)
+	same(t, younger.ok().Head, 3)
+}
+
+func TestAParkedCommitIsValidatedAgain(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder").holding(files("x"), nil)
+	parked := c.start("writer").submit(files("y"), create("x")).waits()
+	holder.submit(files("x"), create("y")).commits()
+	parked.is(pb.Response_CONFLICT)
+}
+
+func TestWaitersKeepTheirPlace(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder, older, younger := c.start("holder").holding(nil, files("n")), c.start("older"), c.start("younger")
+	first := older.retry("", nil, files("n")).waits()
+	c.pass(3 * time.Second)
+	first.is(pb.Response_WAITING)
+	c.failOver()
+	last := younger.retry("", nil, files("n")).waits()
+	older.retry("", nil, files("n")).waits()
+	c.pass(holdCalls / 2)
+	holder.submit(nil, create("n")).commits()
+	last.waits()
+	older.holding(nil, files("n")).submit(nil, put("n")).commits()
+	younger.began(last).submit(nil, put("n")).commits()
+	same(t, c.leader.state.reservations.Len(), 0)
+}
+
+func TestTheLadder(t *testing.T) {
+	c := newCluster(t, Options{})
+	same(t, c.start("three").losing(3).start.Reserving, false)
+	same(t, c.start("four").losing(4).start.Reserving, true)
+	hot := c.start("hot").losing(1)
+	same(t, hot.began(hot.retry("path0", nil, nil)).start.Reserving, true)
+	same(t, c.start("large").retry("x", manyFiles("large"), nil).ok().Start.Reserving, true)
+
+	request := c.acceptance("", "plain")
+	request.GetAccept().PlainRetry = true
+	c.send(request).ok()
+	plain := c.start("plain").losing(5)
+	same(t, plain.start.Reserving, false)
+	plain.retry("x", nil, nil).is(pb.Response_INVALID)
+}
+
+func TestTheTokenOverridesHolders(t *testing.T) {
+	c := newCluster(t, Options{})
+	holder := c.start("holder").holding(nil, files("x"))
+	last, next := c.start("last").losing(5), c.start("next").losing(4)
+	same(t, last.start.Token, true)
+	c.failOver()
+	queued := next.retry("again", nil, nil).waits()
+	last.reserve(files("x"), nil).ok()
+	parked := holder.submit(nil, create("x")).waits()
+	same(t, last.submit(files("x"), create("x")).commits().ConflictAborts, 5)
+	same(t, parked.is(pb.Response_CONFLICT).Stale[0].Run, "last")
+	same(t, queued.ok().Start.Token, true)
+	c.failOver()
+	holder.reserve(files("y"), nil).is(pb.Response_CONFLICT)
+}
+
+func TestADeadlockCostsTheRunWithAbortsToSpare(t *testing.T) {
+	c := newCluster(t, Options{})
+	a, b := c.start("a").holding(files("x"), nil), c.start("b").losing(4)
+	b.reserve(files("y"), nil).ok()
+	spare := a.submit(files("x"), create("y")).waits()
+	b.submit(files("y"), create("x")).commits()
+	spare.is(pb.Response_CONFLICT)
+}
+
+func TestCrossedRequestsAbortNobody(t *testing.T) {
+	c := newCluster(t, Options{})
+	a, b := c.start("a").holding(nil, files("x")), c.start("b").holding(nil, files("y"))
+	waiting := b.reserve(files("x"), nil).waits()
+	a.reserve(files("y"), nil).ok()
+	a.submit(files("y"), create("x")).commits()
+	same(t, waiting.ok().Stale[0].Key, keys.File("x"))
+	b.fork = waiting.Head
+	b.submit(files("x"), create("y")).commits()
+}
+
+func manyFiles(prefix string) (list []keys.Key) {
+	for i := range 200 {
+		list = append(list, keys.File(fmt.Sprint(prefix, i)))
+	}
+	return list
+}
+
+func TestBroadReadersAndWritersTakeTurns(t *testing.T) {
+	c := newCluster(t, Options{})
+	popular := manyFiles("f")
+	first := c.start("first").holding(popular, nil)
+	parked := c.start("writer").submit(nil, create("f0")).waits()
+	second, third := c.start("second"), c.start("third")
+	second.retry("", popular, nil).waits()
+	third.retry("", popular[1:], nil).waits()
+	c.start("elsewhere").holding(manyFiles("g"), nil)
+	c.start("small").holding(files("f0"), nil).submit(files("f0")).commits()
+	c.pass(time.Second)
+	first.submit(popular).commits()
+	parked.commits()
+	c.pass(time.Second)
+	second.holding(popular, nil)
+	third.holding(popular[1:], nil)
+}
+
+func TestSharesOutrankReservations(t *testing.T) {
+	setUp := func(t *testing.T, held keys.Key) *cluster {
+		c := newCluster(t, Options{})
+		c.setTenant(&api.Tenant{Name: "hog"})
+		for i := range 100 {
+			c.start(fmt.Sprint("before", i)).submit(nil).commits()
+		}
+		c.startAs("hog", "hog").holding([]keys.Key{held}, nil)
+		return c
+	}
+	for name, agents := range map[string]int{"arrivals pile up": 30, "a few agents stop": 3} {
+		t.Run(name, func(t *testing.T) {
+			c := setUp(t, keys.Tree(""))
+			var parked *answer
+			for i := range agents {
+				parked = c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("f", i))).waits()
+			}
+			c.pass(1500 * time.Millisecond)
+			same(t, c.reason("hog"), api.ReasonFairness)
+			parked.commits()
+			again := c.startAs("hog", "again")
+			again.retry("", files("x"), nil).waits()
+			c.pass(shareWindow)
+			again.holding(files("x"), nil)
+		})
+	}
+	t.Run("a race for one file", func(t *testing.T) {
+		c := setUp(t, keys.File("n"))
+		for i := range 30 {
+			c.start(fmt.Sprint("r", i)).submit(files("n"), create("n")).waits()
+		}
+		c.pass(time.Minute)
+		same(t, c.reason("hog"), "")
+	})
+}
+
+func TestAFloodWaitsBehindItself(t *testing.T) {
+	for fifo, wantFlushes := range map[bool]int{false: 1, true: 3} {
+		c := newCluster(t, Options{FirstComeFirstServed: fifo})
+		c.setTenant(&api.Tenant{Name: "flood"})
+		for range 10_000 {
+			c.enqueue(&pb.Request{Tenant: "flood", Call: &pb.Request_GetHead{}})
+		}
+		refused, quiet, flushes := c.enqueue(c.acceptance("flood", "more")), c.enqueue(c.acceptance("", "quiet")), 0
+		for ; quiet.Response == nil; flushes++ {
+			c.flushOnce()
+		}
+		quiet.ok()
+		same(t, flushes, wantFlushes)
+		same(t, refused.is(pb.Response_REFUSED).Refusal.Quota, "share")
+	}
+}
