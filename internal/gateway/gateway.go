@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/codec"
+	"github.com/branchyard/branchyard/internal/dashboard"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -56,6 +57,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		connect.WithCodec(codec.Binary{}), connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
 		connect.WithInterceptors(outcomes{g.metrics}))
 	n.HTTP.Handle(prefix, g.authenticated(handler))
+	dashboard.Mount(n.HTTP, n.Settings.HTTPAddress)
 	if err := n.Listen(); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
 	"github.com/branchyard/branchyard/internal/policy"
+	"github.com/branchyard/branchyard/internal/verify"
 )
 
 const (
@@ -209,5 +210,9 @@ func (g *gateway) Configure(ctx context.Context, request *api.ConfigureRequest) 
 }
 
 func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, error) {
-	return nil, failure(12, "verify is not built yet")
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("verify the cluster"); err != nil {
+		return nil, err
+	}
+	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
 }
