@@ -72,6 +72,8 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	addGroup(root, "Clusters", newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
 	addGroup(root, "Proof",
 		newVerify(),
+		newBackup(),
+		newRestore(),
 		newBench(),
 	)
 	return root

@@ -1,0 +1,163 @@
+// Package backup saves one snapshot of a cluster to a file, and loads it into a new cluster.
+//
+// A backup is a tar archive compressed with zstd, whose checksum covers all of it. Its first entry is
+// branchyard.json: the format, the version, the tenants and the policy. Then come files/PATH, and one
+// entry for each context value, counter and message, with its key in the extended header BRANCHYARD.key.
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+const (
+	format       = 1
+	manifestName = "branchyard.json"
+	filePrefix   = "files/"
+	contextName  = "context"
+	counterName  = "counter"
+	messageName  = "message"
+	keyRecord    = "BRANCHYARD.key"
+)
+
+type manifest struct {
+	Format  int           `json:"format"`
+	Version uint64        `json:"version"`
+	Tenants []*api.Tenant `json:"tenants"`
+	Policy  string        `json:"policy"`
+}
+
+// Summary says what a backup holds.
+type Summary struct {
+	// Version is the snapshot's version in the cluster that it came from.
+	Version uint64 `json:"version"`
+	Files   int    `json:"files"`
+	// Values counts context keys, counters and messages.
+	Values int `json:"values"`
+}
+
+// Write saves the head. Tokens and secrets are left out, since a new cluster has its own.
+func Write(ctx context.Context, cluster *client.Client, to io.Writer, progress func(Summary)) (Summary, error) {
+	described, err := describe(ctx, cluster)
+	if err != nil {
+		return Summary{}, err
+	}
+	text, err := json.MarshalIndent(described, "", "  ")
+	if err != nil {
+		return Summary{}, err
+	}
+	compressed, err := zstd.NewWriter(to)
+	if err != nil {
+		return Summary{}, err
+	}
+	w := &writer{archive: tar.NewWriter(compressed), Summary: Summary{Version: described.Version}}
+	w.put(&tar.Header{Name: manifestName, Mode: 0o644}, text)
+	if _, err := cluster.Walk(ctx, &api.ExportRequest{At: &w.Version}, func(path string, file *api.File) error {
+		w.putFile(path, file)
+		progress(w.Summary)
+		return w.err
+	}); err != nil {
+		return Summary{}, err
+	}
+	if err := w.putValues(ctx, cluster); err != nil {
+		return Summary{}, err
+	}
+	return w.Summary, errors.Join(w.err, w.archive.Close(), compressed.Close())
+}
+
+// describe picks a version, and finds the policy that held at it.
+func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
+	if caller, err := cluster.Ping(ctx); err != nil {
+		return nil, err
+	} else if !caller.Operator {
+		return nil, errors.New("a backup needs the operator's token, since a tenant sees only part of the workspace")
+	}
+	for {
+		head, err := cluster.Head(ctx)
+		if err != nil {
+			return nil, err
+		}
+		policy, err := cluster.Policy(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if policy.Version <= head {
+			tenants, err := cluster.Tenants(ctx)
+			for _, tenant := range tenants {
+				tenant.Secrets, tenant.TokenHashes = nil, nil
+			}
+			return &manifest{format, head, tenants, policy.Text}, err
+		}
+	}
+}
+
+// A writer keeps its first error.
+type writer struct {
+	archive *tar.Writer
+	err     error
+	Summary
+}
+
+func (w *writer) put(header *tar.Header, content []byte) {
+	if header.Size = int64(len(content)); w.err == nil {
+		w.err = w.archive.WriteHeader(header)
+	}
+	if w.err == nil {
+		_, w.err = w.archive.Write(content)
+	}
+}
+
+func (w *writer) putFile(path string, file *api.File) {
+	header := &tar.Header{Name: filePrefix + path, Mode: int64(file.Entry.Mode &^ syscall.S_IFMT), ModTime: time.Unix(0, file.Entry.MtimeNs)}
+	if file.Entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+		header.Typeflag, header.Linkname, file.Data = tar.TypeSymlink, string(file.Data), nil
+	}
+	w.put(header, file.Data)
+	w.Files++
+}
+
+func (w *writer) putValue(kind, key string, value []byte) {
+	w.put(&tar.Header{Name: kind, Mode: 0o644, PAXRecords: map[string]string{keyRecord: key}}, value)
+	w.Values++
+}
+
+func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
+	entries, err := cluster.ListContext(ctx, "", &w.Version)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		w.putValue(contextName, entry.Key, entry.Value)
+	}
+	counters, err := cluster.Counters(ctx, "", &w.Version)
+	if err != nil {
+		return err
+	}
+	for _, counter := range counters {
+		w.putValue(counterName, counter.Key, []byte(counter.Value))
+	}
+	mailboxes, err := cluster.Mailboxes(ctx, &w.Version)
+	if err != nil {
+		return err
+	}
+	for _, mailbox := range mailboxes {
+		messages, err := cluster.Messages(ctx, mailbox, &w.Version)
+		if err != nil {
+			return err
+		}
+		for _, message := range messages {
+			w.putValue(messageName, mailbox, message)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/backup"
+	"github.com/branchyard/branchyard/internal/folder"
+)
+
+func newBackup() *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save one consistent snapshot to a file",
+		Long: `Save the files, context, counters and mailboxes at the head, with the policy and the tenants' settings,
+while the cluster serves. History, receipts, tokens and secrets are not saved. FILE appears only when it is whole.`,
+		Example: "  branchyard backup workspace.tar.zst",
+		Args:    cobra.ExactArgs(1),
+		RunE: connected(func(c call) error {
+			file, err := renameio.NewPendingFile(c.args[0], renameio.WithPermissions(0o600))
+			if err != nil {
+				return err
+			}
+			defer file.Cleanup() //nolint:errcheck // only a temporary file is at stake
+			meter := newProgress()
+			summary, err := backup.Write(c.ctx, c.cluster, file, func(s backup.Summary) { meter.show("saving: %d files", s.Files) })
+			meter.end()
+			if err != nil {
+				return err
+			}
+			if err := file.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+			return reportBackup(c, "saved", summary)
+		}),
+	}
+}
+
+func newRestore() *cobra.Command {
+	return &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Make a new cluster from a backup",
+		Long: `Load a backup into a cluster that has no commits. If BRANCHYARD_DIR holds no cluster, a local one is
+started there first. Versions count from 1 again, and tenants need new tokens and secrets.`,
+		Example: "  BRANCHYARD_DIR=./new branchyard restore workspace.tar.zst",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			saved, err := backup.Open(args[0])
+			if err != nil {
+				return err
+			}
+			restore := connected(func(c call) error {
+				if err := saved.Restore(c.ctx, c.cluster); err != nil {
+					return err
+				}
+				return reportBackup(c, "restored", saved.Summary)
+			})
+			if err := restore(command, args); !errors.Is(err, folder.ErrNoCluster) {
+				return err
+			}
+			up := newUp()
+			up.SetContext(command.Context())
+			up.SetOut(command.ErrOrStderr())
+			if err := up.RunE(up, nil); err != nil {
+				return err
+			}
+			return restore(command, args)
+		},
+	}
+}
+
+func reportBackup(c call, verb string, summary backup.Summary) error {
+	return report(c.Command, summary, func(out io.Writer) {
+		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, count(summary.Files, "file"), count(summary.Values, "other value"))
+	})
+}
