@@ -49,6 +49,10 @@ type Bench struct {
 	Part, Parts int
 	// StartAt is the trace's time 0. The zero time means at once.
 	StartAt time.Time
+	// Enough, unless nil, is closed to end the arrivals before the trace does.
+	Enough <-chan struct{}
+	// Committed, unless nil, hears of each commit as it is acknowledged. It must not block.
+	Committed func(*checker.Record)
 	// Drain, unless zero, is how long to wait for receipts once arrivals have stopped.
 	Drain time.Duration
 	// PlainP99, unless zero, is the p99 of added wait that plain retry had on this trace.

@@ -18,13 +18,13 @@ type CPU struct {
 // measureCPU compares the cluster's status at the start and at the end of the trace.
 // It returns nothing if the cluster did not answer then. A node that restarted counts from its restart.
 func (o *offering) measureCPU() CPU {
-	o.sleepUntil(0)
+	o.sleepUntil(o.ctx, 0)
 	before, err := o.Client.Status(o.ctx)
 	toolBefore := ownCPUUs()
 	if err != nil {
 		return CPU{}
 	}
-	o.sleepUntil(o.Source.Header().Duration())
+	<-o.arriving.Done()
 	tool := ownCPUUs() - toolBefore
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 2*time.Second)
 	defer cancel()

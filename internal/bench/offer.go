@@ -39,6 +39,9 @@ type offering struct {
 	session  session
 	pipeline *client.Pipeline
 	start    time.Time
+	// arriving ends when the arrivals do.
+	arriving    context.Context
+	endArrivals context.CancelFunc
 
 	outstanding    sync.WaitGroup
 	offered, ended atomic.Int64
@@ -59,14 +62,23 @@ func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
 	watchers.Go(func() { recording.Samples = o.sampleLive() })
 	watchers.Go(func() { recording.CPU = o.measureCPU() })
 	watchers.Go(o.watch)
+	watchers.Go(func() {
+		select {
+		case <-b.Enough:
+			o.endArrivals()
+		case <-o.arriving.Done():
+		}
+	})
 
 	if generator, ok := b.Source.(*trace.Generator); ok && generator.ClosedLoop() {
 		recording.Records = o.closedLoop()
 	} else {
 		recording.Records = o.openLoop()
 	}
+	o.sleepUntil(o.arriving, b.Source.Header().Duration())
+	o.endArrivals()
+	recording.DurationUs = min(recording.DurationUs, max(o.nowUs(), 0))
 	o.outstanding.Wait()
-	o.sleepUntil(b.Source.Header().Duration())
 	cause := context.Cause(o.ctx)
 	o.stop(nil)
 	watchers.Wait()
@@ -108,21 +120,22 @@ func (o *offering) open(ctx context.Context) (recording *Recording, err error) {
 	}
 	recording.Start = o.start
 	o.ctx, o.stop = context.WithCancelCause(ctx)
+	o.arriving, o.endArrivals = context.WithCancel(o.ctx)
 	o.pipeline, err = o.Client.NewPipeline(o.ctx)
 	return recording, err
 }
 
 func (o *offering) nowUs() int64 { return time.Since(o.start).Microseconds() }
 
-// sleepUntil returns false if the offering stopped first.
-func (o *offering) sleepUntil(at time.Duration) bool {
+// sleepUntil returns false if ctx ends first.
+func (o *offering) sleepUntil(ctx context.Context, at time.Duration) bool {
 	if wait := at - time.Since(o.start); wait > 0 {
 		select {
 		case <-time.After(wait):
-		case <-o.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
-	return o.ctx.Err() == nil
+	return ctx.Err() == nil
 }
 
 // openLoop offers each run when it is due, whatever became of the earlier ones.
@@ -139,7 +152,7 @@ func (o *offering) openLoop() (records []*checker.Record) {
 			if err != nil {
 				o.stop(err)
 			}
-			if o.ctx.Err() != nil {
+			if o.arriving.Err() != nil {
 				return
 			}
 			if number%max(o.Parts, 1) == o.Part {
@@ -150,7 +163,7 @@ func (o *offering) openLoop() (records []*checker.Record) {
 		}
 	}()
 	for next := range ready {
-		if o.sleepUntil(time.Duration(next.record.ArrivalUs) * time.Microsecond) {
+		if o.sleepUntil(o.arriving, time.Duration(next.record.ArrivalUs)*time.Microsecond) {
 			records = append(records, next.record)
 			o.send(next.spec, next.record, func() {})
 		}
@@ -166,7 +179,7 @@ func (o *offering) closedLoop() (records []*checker.Record) {
 	for agent := range byAgent {
 		agents.Go(func() {
 			ended := make(chan struct{}, 1)
-			for o.sleepUntil(-warmUp) && time.Since(o.start) < o.Source.Header().Duration() {
+			for o.sleepUntil(o.arriving, -warmUp) && time.Since(o.start) < o.Source.Header().Duration() {
 				run, err := o.Source.Fetch((started.Add(1)-1)*int64(max(o.Parts, 1)) + int64(o.Part))
 				if err != nil {
 					o.stop(err)
@@ -203,7 +216,9 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 		switch {
 		case err == nil:
 			if complete(record, result); record.Outcome == api.Committed {
-				o.latest.Store(record)
+				if o.latest.Store(record); o.Committed != nil {
+					o.Committed(record)
+				}
 			}
 		case refused:
 			record.Outcome, record.Reason, record.RetryAfterUs = checker.Refused, shared(refusal.Quota), refusal.RetryAfter.Microseconds()
@@ -224,10 +239,9 @@ func (o *offering) send(spec *api.RunSpec, record *checker.Record, then func()) 
 
 // watch reports progress, and gives up on receipts that do not come.
 func (o *offering) watch() {
-	duration := o.Source.Header().Duration()
 	var lastEnded int64
-	var lastProgress time.Duration
-	for at := time.Second; o.sleepUntil(at); at += time.Second {
+	var lastProgress, lastArrival time.Duration
+	for at := time.Second; o.sleepUntil(o.ctx, at); at += time.Second {
 		offered, ended := o.offered.Load(), o.ended.Load()
 		if at%progressEvery == 0 {
 			o.say("%s: %d runs offered, %d live", at, offered, offered-ended)
@@ -235,8 +249,11 @@ func (o *offering) watch() {
 		if ended != lastEnded || ended == offered {
 			lastEnded, lastProgress = ended, at
 		}
+		if o.arriving.Err() == nil {
+			lastArrival = at
+		}
 		patience := silenceAllowed + limits.Attempts*time.Duration(o.longestUs.Load())*time.Microsecond
-		if ended < offered && (at-lastProgress > patience || o.Drain > 0 && at > duration+o.Drain) {
+		if ended < offered && (at-lastProgress > patience || o.Drain > 0 && at-lastArrival > o.Drain) {
 			o.stop(errGaveUp)
 		}
 	}

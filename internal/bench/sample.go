@@ -26,7 +26,7 @@ const (
 // A read that fails proves nothing, and is skipped.
 func (o *offering) sampleLive() (samples []*checker.Sample) {
 	var last *checker.Record
-	for o.sleepUntil(time.Since(o.start) + sampleEvery) {
+	for o.sleepUntil(o.ctx, time.Since(o.start)+sampleEvery) {
 		record := o.latest.Load()
 		if record == last {
 			continue

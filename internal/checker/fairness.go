@@ -61,7 +61,7 @@ func checkFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
 				over := w.demands[i] > 1.001*w.shares[i]
 				a := &u.accounts[resource]
 				share := min(w.shares[i], a.earned.in(w.span))
-				if !w.saturated || share == 0 || share < leastJudgedRuns*a.perRun || over && w.excuses(u) {
+				if history.Faulty || !w.saturated || share == 0 || share < leastJudgedRuns*a.perRun || over && w.excuses(u) {
 					continue
 				}
 				if got := a.delivered.in(w.span); worst[i].Tenant == "" || got/share < worst[i].Ratio {

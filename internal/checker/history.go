@@ -16,6 +16,8 @@ type History struct {
 	DurationUs int64 `json:"duration_us"`
 	// PlainRetry says that runs asked for no protection from conflicts.
 	PlainRetry bool `json:"plain_retry,omitempty"`
+	// Faulty says that nodes were made to fail. A stall then looks like saturation, so shares are not judged.
+	Faulty bool `json:"faulty,omitempty"`
 	// LiveQuota is each tenant's quota of live runs.
 	LiveQuota map[string]int `json:"live_quota"`
 

@@ -75,6 +75,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 		newBackup(),
 		newRestore(),
 		newBench(),
+		newChaos(),
 	)
 	return root
 }

@@ -58,9 +58,9 @@ func (g *Generator) Fetch(ref int64) (*Run, error) {
 	return run, nil
 }
 
-// Combine offers the runs of two open-loop generators together. They must have the same seed and
+// combine offers the runs of two open-loop generators together. They must have the same seed and
 // duration, and no tenant or path in common.
-func Combine(a, b *Generator) *Generator {
+func combine(a, b *Generator) *Generator {
 	header := a.header
 	header.TimeoutMs = max(a.header.TimeoutMs, b.header.TimeoutMs)
 	header.Tenants = slices.Concat(a.header.Tenants, b.header.Tenants)

@@ -1,0 +1,94 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// filesHarmed is how many files one fault damages or truncates.
+const filesHarmed = 3
+
+// eachFile visits the regular files under dir, by their relative names in lexical order.
+func eachFile(dir string, visit func(name string, info fs.FileInfo) error) error {
+	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return err
+		}
+		return visit(name, info)
+	})
+}
+
+// copyDisk copies a stopped node's files. Unlike os.CopyFS, it passes over the sockets that a crash leaves.
+func copyDisk(from, to string) error {
+	if err := os.Mkdir(to, 0o700); err != nil {
+		return err
+	}
+	return eachFile(from, func(name string, info fs.FileInfo) error {
+		source, err := os.Open(filepath.Join(from, name))
+		if err != nil {
+			return err
+		}
+		defer source.Close()
+		if err := os.MkdirAll(filepath.Join(to, filepath.Dir(name)), 0o700); err != nil {
+			return err
+		}
+		sink, err := os.OpenFile(filepath.Join(to, name), os.O_WRONLY|os.O_CREATE, info.Mode())
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(sink, source)
+		return errors.Join(err, sink.Close())
+	})
+}
+
+// harmFiles applies harm to a few of a stopped node's files, each at a random offset, and says where.
+func harmFiles(dir string, random *rand.Rand, harm func(file *os.File, offset int64) error) (string, error) {
+	var names []string
+	sizes := map[string]int64{}
+	err := eachFile(dir, func(name string, info fs.FileInfo) error {
+		if sizes[name] = info.Size(); info.Size() > 0 {
+			names = append(names, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return "", err
+	}
+	var places []string
+	for _, i := range random.Perm(len(names))[:min(filesHarmed, len(names))] {
+		file, err := os.OpenFile(filepath.Join(dir, names[i]), os.O_RDWR, 0)
+		if err != nil {
+			return "", err
+		}
+		offset := random.Int64N(sizes[names[i]])
+		if err := errors.Join(harm(file, offset), file.Close()); err != nil {
+			return "", err
+		}
+		places = append(places, fmt.Sprintf("%s at %d of %d", names[i], offset, sizes[names[i]]))
+	}
+	return strings.Join(places, ", "), nil
+}
+
+// invert flips every bit of up to a sector.
+func invert(file *os.File, offset int64) error {
+	sector := make([]byte, 512)
+	size, err := file.ReadAt(sector, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for i := range sector {
+		sector[i] = ^sector[i]
+	}
+	_, err = file.WriteAt(sector[:size], offset)
+	return err
+}

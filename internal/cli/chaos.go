@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/bench"
+	"github.com/branchyard/branchyard/internal/chaos"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/local"
+)
+
+const maxFaults = 100_000
+
+func newChaos() *cobra.Command {
+	var options chaos.Options
+	sizes := map[string]*int{}
+	command := &cobra.Command{
+		Use:   "chaos",
+		Short: "Break a temporary cluster under load, and check every answer",
+		Long: `Start a temporary cluster, load it with tidewater and wide-commits, and inject seeded faults one at a
+time. Then run the checker and verify. On a violation it exits 1 and keeps the cluster's folder.
+It never touches the cluster in BRANCHYARD_DIR. One of every fault takes about ten minutes.
+
+A fault is ACTION:TARGET.
+  actions  kill, pause, isolate, mute (nothing out), deafen (nothing in), delay,
+           empty-disk, old-disk, damage, truncate
+  targets  leader, follower, store, gateway, worker, minority (isolate only), all (kill only)`,
+		Example: "  branchyard chaos --seed 7\n  branchyard chaos --only kill:leader --faults 10\n  branchyard chaos --only store,pause",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			options.Size, options.Progress = local.Size{}, command.ErrOrStderr()
+			for role, least := range local.DefaultSize() {
+				if options.Size[role] = *sizes[role]; *sizes[role] < least {
+					return usageError("--%ss must be at least %d, so that one can fail", role, least)
+				}
+			}
+			switch {
+			case options.Agents != bench.Process && options.Agents != bench.Inline:
+				return usageError("--agents is %q, and must be process or inline", options.Agents)
+			case options.Count < 0 || options.Count > maxFaults:
+				return usageError("--faults must be from 1 to %d", maxFaults)
+			case !(options.Pace > 0 && options.Pace <= 1), !(options.Scale > 0 && options.Scale <= 1):
+				return usageError("--pace and --scale must be above 0 and at most 1")
+			}
+			if options.Dir, err = os.MkdirTemp("", "branchyard-chaos-"); err != nil {
+				return err
+			}
+			result, err := chaos.Run(command.Context(), options)
+			if errors.Is(err, chaos.ErrNoSuchFault) {
+				return errors.Join(usageError("%w", err), os.Remove(options.Dir))
+			}
+			if result != nil {
+				err = errors.Join(err, report(command, result, result.Print), violated(len(result.Violations)))
+			}
+			if err != nil && command.Context().Err() == nil {
+				return fmt.Errorf("%w\nThe nodes' logs and disks, and the clients' history, are in %s", err, options.Dir)
+			}
+			return errors.Join(err, os.RemoveAll(options.Dir))
+		},
+	}
+	flags := command.Flags()
+	flags.Int64Var(&options.Seed, "seed", 1, "determines the load and the order of the faults")
+	flags.StringSliceVar(&options.Only, "only", nil, "faults, actions or targets to choose from, separated by commas")
+	flags.IntVar(&options.Count, "faults", 0, "how many faults to inject (default: each once)")
+	flags.Float64Var(&options.Scale, "scale", 0.005, "tidewater's scale")
+	flags.Float64Var(&options.Pace, "pace", 1, "multiplies think times, so that the last runs end sooner")
+	flags.StringVar(&options.Agents, "agents", bench.Process, "process or inline")
+	for _, role := range folder.Roles {
+		sizes[role] = flags.Int(role+"s", local.DefaultSize()[role], "how many "+role+"s")
+	}
+	return command
+}
