@@ -73,6 +73,7 @@ func TestInterpretersAgreeOnEveryScenario(t *testing.T) {
 		{Scenario: "wide-commits", Scale: 0.01, Rate: 30},
 		{Scenario: "hot-files", Variant: "lines", HotOnly: true, Rate: 20},
 		{Scenario: "hot-files", Variant: "none", Scale: 0.001, Rate: 100},
+		{Scenario: "scramble", Rate: 3000},
 		{Scenario: "noisy-tenant", Rate: 15},
 	} {
 		t.Run(options.Scenario, func(t *testing.T) {

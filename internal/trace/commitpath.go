@@ -25,8 +25,8 @@ func pickPeerFiles(random *rand.Rand, popular *zipf) []int64 {
 
 // commitPath reads 23 files and replaces 3 of them, in a closed loop.
 //
-// Filler is hex, which compresses better than the peers' prose. So the text comes from the same
-// recipe as theirs and, like theirs, travels from the client.
+// Its text is not filler: it comes from the same recipe as the peers', so that it compresses alike,
+// and like theirs it travels from the client.
 func commitPath(o Options) *Generator {
 	header := o.header(time.Minute)
 	header.Tenants = []Tenant{{ID: "agents", Weight: 1}}
