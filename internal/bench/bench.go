@@ -23,6 +23,8 @@ type Settings struct {
 	Scenario *trace.Options `json:"scenario,omitempty"`
 	// Agents is Process or Inline.
 	Agents string `json:"agents"`
+	// SocketOnly gives process agents no mount.
+	SocketOnly bool `json:"socket_only,omitempty"`
 	// Repair, unless nil, makes agents repair in that fraction of their think time.
 	Repair     *float64 `json:"repair,omitempty"`
 	PlainRetry bool     `json:"plain_retry,omitempty"`

@@ -42,6 +42,9 @@ func (s Settings) describeAgents() string {
 	if s.Concurrency > 0 {
 		text = fmt.Sprintf("a closed loop of %d %s", s.Concurrency, text)
 	}
+	if s.SocketOnly {
+		text += " with no mount"
+	}
 	if s.Repair != nil {
 		text += fmt.Sprintf(" that repair in %g of their think time", *s.Repair)
 	}

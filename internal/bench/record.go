@@ -30,7 +30,7 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 	if b.Agents == Inline {
 		spec.InlineScript = agent.Encode()
 	} else {
-		spec.Command, spec.Stdin = agentCommand, agent.Encode()
+		spec.Command, spec.Stdin, spec.SocketOnly = agentCommand, agent.Encode(), b.SocketOnly
 	}
 
 	record := &checker.Record{

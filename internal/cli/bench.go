@@ -59,6 +59,7 @@ Scenarios, with their default scale and duration:
 	flags.IntVar(&f.bench.Concurrency, "concurrency", defaultConcurrency, "commit-path: the number of agents")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "save the scenario's trace to this `file`, and run nothing")
 	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default), or inline (commit-path's default), which needs a cluster started with --allow-inline")
+	flags.BoolVar(&f.bench.SocketOnly, "socket-only", false, "process agents get no mount, for machines without /dev/fuse")
 	flags.Float64Var(&f.repair, "repair", 0, "agents repair instead of running again, in this `fraction` of their think time")
 	flags.BoolVar(&f.bench.PlainRetry, "plain-retry", false, "six optimistic tries and nothing else: the yardstick for added wait")
 	flags.DurationVar(&f.bench.PlainP99, "plain-p99", 0, "the p99 of added wait that --plain-retry gave, to compare with")
