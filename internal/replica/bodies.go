@@ -52,10 +52,10 @@ func (s *staged) remove(ids []pieceID) {
 	}
 }
 
-func (s *staged) empty() bool {
+func (s *staged) end() location {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.young)+len(s.old) == 0
+	return s.youngEnd
 }
 
 // indexStaged gives rows to the old generation and ages the young one. The caller holds writing.

@@ -28,6 +28,9 @@ type current struct {
 	at      location
 }
 
+// neverWritten spells out the kind MISSING, because in a reply no bytes at all stand for the entry that the caller knows.
+var neverWritten = []byte{1 << 3, byte(pb.Entry_MISSING)}
+
 func newCurrent(shard uint32, entry *pb.Entry, at location) *current {
 	c := &current{version: entry.Version, at: at}
 	content, has := entry.Content, entry.HasContent
@@ -39,7 +42,9 @@ func newCurrent(shard uint32, entry *pb.Entry, at location) *current {
 		}
 		entry.Content, entry.HasContent = nil, false
 	}
-	c.encoded, _ = entry.MarshalVT()
+	if c.encoded, _ = entry.MarshalVT(); len(c.encoded) == 0 {
+		c.encoded = neverWritten
+	}
 	entry.Content, entry.HasContent = content, has
 	return c
 }

@@ -281,7 +281,7 @@ func (r *Replica) commit(batch *pebble.Batch, moved map[*shard]*position, update
 // Sync makes everything applied so far survive power loss, and moves the durable indexes up to it.
 func (r *Replica) Sync() error {
 	r.writing.Lock()
-	if !r.dirty && r.staged.empty() {
+	if !r.dirty && r.indexed == r.staged.end() {
 		r.writing.Unlock()
 		return nil
 	}

@@ -1,0 +1,246 @@
+package store_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"math/big"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/storetest"
+	"github.com/branchyard/branchyard/internal/verify"
+)
+
+func ok(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// checkVersion compares everything that a client can read at one version with the log's own account.
+func checkVersion(t *testing.T, c *storetest.Cluster, version uint64) {
+	t.Helper()
+	ctx, at, want := c.Context, c.Client.At("tenant", version), c.Log.Versions[version]
+	paths, dirs := slices.Concat(storetest.Paths, storetest.ImportPaths, []string{"b", "in", "nowhere"}), want.Directories()
+	entries, err := at.Lookup(ctx, paths, version%2 == 0)
+	ok(t, err)
+	for i, path := range paths {
+		content, isFile := want.Files[path]
+		if kind := entries[i].Kind; isFile != (kind == pb.Entry_FILE) || dirs[path] != (kind == pb.Entry_DIRECTORY) {
+			t.Fatalf("version %d: %q is %s", version, path, kind)
+		}
+		got, err := at.ReadFile(ctx, path, entries[i])
+		if ok(t, err); !bytes.Equal(got, content) {
+			t.Fatalf("version %d: %q has the wrong content", version, path)
+		}
+	}
+	for _, dir := range append(paths, "") {
+		var names, listed []string
+		for _, path := range slices.Concat(slices.Collect(maps.Keys(want.Files)), slices.Collect(maps.Keys(dirs))) {
+			if keys.Parent(path) == dir {
+				names = append(names, filepath.Base(path))
+			}
+		}
+		entries, err := at.List(ctx, dir, true)
+		ok(t, err)
+		for _, entry := range entries {
+			listed = append(listed, entry.Name)
+		}
+		if slices.Sort(names); !slices.Equal(names, listed) {
+			t.Fatalf("version %d: %q lists %q, not %q", version, dir, listed, names)
+		}
+	}
+	for _, key := range storetest.Keys {
+		value, found, err := at.ContextGet(ctx, key)
+		wanted, exists := want.Context[key]
+		if ok(t, err); found != exists || !bytes.Equal(value, wanted) {
+			t.Fatalf("version %d: context key %q is wrong", version, key)
+		}
+		total, err := at.Counter(ctx, key)
+		if ok(t, err); total.Cmp(cmp.Or(want.Counters[key], new(big.Int))) != 0 {
+			t.Fatalf("version %d: counter %q is %v, not %v", version, key, total, want.Counters[key])
+		}
+		messages, count, err := at.Messages(ctx, key, 0, 1000)
+		if ok(t, err); count != len(messages) || !slices.EqualFunc(messages, want.Mailboxes[key], bytes.Equal) {
+			t.Fatalf("version %d: mailbox %q is wrong", version, key)
+		}
+		listed, err := at.ContextList(ctx, key, true)
+		ok(t, err)
+		under := slices.DeleteFunc(slices.Sorted(maps.Keys(want.Context)), func(other string) bool { return !strings.HasPrefix(other, key) })
+		if !slices.EqualFunc(listed, under, func(e *pb.Entry, name string) bool {
+			return e.Name == name && bytes.Equal(e.Content, want.Context[name])
+		}) {
+			t.Fatalf("version %d: the context under %q is %v, not %q", version, key, listed, under)
+		}
+	}
+}
+
+func checkReplicas(t *testing.T, c *storetest.Cluster, replicas uint32) {
+	t.Helper()
+	report, err := verify.Run(c.Context, c.Client, c.Peers, c.Config(), c.Log.Head())
+	if ok(t, err); !report.Ok || report.Replicas != replicas {
+		t.Fatalf("verify: %v", report)
+	}
+}
+
+func TestEveryVersionReadsAsItWas(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	for range 60 {
+		c.Grow(1)
+		checkVersion(t, c, c.Log.Head())
+	}
+	for version := range c.Log.Head() {
+		checkVersion(t, c, version)
+	}
+	for run, want := range c.Log.Outputs {
+		end, _, err := c.Client.Receipt(c.Context, "tenant", run, uint64(len(c.Log.Entries)))
+		ok(t, err)
+		output, err := c.Client.RunBody(c.Context, "tenant", run, end.Output)
+		if ok(t, err); end.Receipt.Id != run || !bytes.Equal(output, want) {
+			t.Fatalf("%s has the wrong receipt or output", run)
+		}
+	}
+	end, index, err := c.Client.Receipt(c.Context, "tenant", "never", 60)
+	if ok(t, err); end != nil || index != 60 {
+		t.Fatalf("an unknown run has the end %v at index %d", end, index)
+	}
+	checkReplicas(t, c, 12)
+}
+
+func TestLargeFileWithManyEdits(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 2)
+	content := bytes.Repeat([]byte("0123456789abcdefg\n"), 3*storeapi.PieceSize/17)
+	c.Publish(c.Log.AddFile("hot", content))
+	at := c.Client.At("tenant", 1)
+	entries, err := at.Lookup(c.Context, []string{"hot"}, true)
+	ok(t, err)
+	for _, offset := range []int{0, storeapi.PieceSize - 5, len(content) - 3, len(content) + 1} {
+		got, err := at.ReadRange(c.Context, "hot", entries[0], int64(offset), 10)
+		if ok(t, err); !bytes.Equal(got, content[min(offset, len(content)):min(offset+10, len(content))]) {
+			t.Fatalf("the range at %d is %q", offset, got)
+		}
+	}
+	c.Publish(c.Log.AddEdits("hot", 5))
+	for _, version := range []uint64{3, 6, 1, 5, 2} {
+		checkVersion(t, c, version)
+	}
+	c.Publish(c.Log.AddFile("z", content[:5000]))
+	c.Publish(c.Log.AddEdits("z", 1100))
+	for _, version := range []uint64{8, 100, 230, 1107, 1000, 150, 600} {
+		checkVersion(t, c, version)
+	}
+	checkReplicas(t, c, 12)
+}
+
+func TestStoreCatchesUp(t *testing.T) {
+	t.Parallel()
+	damage := func(pattern string, change func([]byte) []byte) func(*testing.T, string) {
+		return func(t *testing.T, dir string) {
+			paths, _ := filepath.Glob(filepath.Join(dir, "store", pattern))
+			if len(paths) == 0 {
+				t.Fatal("there is nothing to damage")
+			}
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				ok(t, errors.Join(err, os.WriteFile(path, change(data), 0o600)))
+			}
+		}
+	}
+	for name, harm := range map[string]func(*testing.T, string){
+		"old disk":         func(*testing.T, string) {},
+		"empty disk":       func(t *testing.T, dir string) { ok(t, os.RemoveAll(dir)) },
+		"truncated tables": damage("rows/*.sst", func(data []byte) []byte { return data[:len(data)/2] }),
+		"damaged manifest": damage("rows/MANIFEST-*", bytes.ToUpper),
+	} {
+		for _, source := range []string{"log", "peer"} {
+			t.Run(name+" from the "+source, func(t *testing.T) {
+				t.Parallel()
+				c := storetest.NewCluster(t, 3)
+				c.Grow(30)
+				c.AwaitShards(0, storetest.Shards)
+				c.Stop(0)
+				c.Grow(30)
+				checkVersion(t, c, c.Log.Head())
+				if source == "peer" {
+					c.AwaitShards(1, storetest.Shards)
+					c.AwaitShards(2, storetest.Shards)
+					c.Trim()
+				}
+				harm(t, c.Dir(0))
+				c.Start(0)
+				c.Grow(10)
+				c.AwaitShards(0, storetest.Shards)
+				checkReplicas(t, c, 12)
+			})
+		}
+	}
+}
+
+func TestDamagedBodiesAreNotServedAndAreRepaired(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 4)
+	c.Grow(20)
+	c.AwaitShards(0, storetest.Shards)
+	c.Stop(0)
+	paths, _ := filepath.Glob(filepath.Join(c.Dir(0), "store/bodies/*"))
+	data, err := os.ReadFile(paths[0])
+	ok(t, errors.Join(err, os.WriteFile(paths[0], bytes.ReplaceAll(data, []byte{'a'}, []byte{'b'}), 0o600)))
+	c.Start(0)
+	c.AwaitShards(0, storetest.Shards)
+	report, err := verify.Run(c.Context, c.Client, c.Peers, c.Config(), c.Log.Head())
+	if ok(t, err); !strings.Contains(report.Problem, "on store0") || !strings.Contains(report.Problem, "damaged") {
+		t.Fatalf("verify: %v", report)
+	}
+	for version := uint64(0); !report.Ok; version = (version + 1) % c.Log.Head() {
+		checkVersion(t, c, version)
+		report, err = verify.Run(c.Context, c.Client, c.Peers, c.Config(), c.Log.Head())
+		ok(t, err)
+	}
+}
+
+func TestShardMovesAwayAndBack(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 5)
+	c.Grow(20)
+	c.Configure(func(config *pb.Config) { config.Shards[1].Replicas = []string{"store1", "store2"} })
+	c.AwaitShards(0, storetest.Shards-1)
+	c.Grow(300)
+	checkReplicas(t, c, 11)
+	c.Trim()
+	c.Configure(func(config *pb.Config) { config.Shards[1].Joining = []string{"store0"} })
+	c.Grow(20)
+	c.AwaitShards(0, storetest.Shards)
+	c.Configure(func(config *pb.Config) { config.Shards[1] = config.Shards[0] })
+	checkReplicas(t, c, 12)
+	c.Stop(1)
+	c.Stop(2)
+	checkVersion(t, c, c.Log.Head())
+}
+
+func TestHorizon(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 6)
+	c.Grow(40)
+	c.Log.Horizon = c.Log.Head()
+	c.Grow(40)
+	for i := range 3 {
+		c.AwaitShards(i, storetest.Shards)
+	}
+	if _, err := c.Client.At("tenant", c.Log.Horizon-1).List(c.Context, "", false); !errors.Is(err, snapshot.ErrCollected) {
+		t.Fatalf("a read under the horizon ended with %v", err)
+	}
+	checkVersion(t, c, c.Log.Horizon)
+	checkReplicas(t, c, 12)
+}
