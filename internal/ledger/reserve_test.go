@@ -95,7 +95,7 @@ func TestTheTokenOverridesHolders(t *testing.T) {
 func TestADeadlockCostsTheRunWithAbortsToSpare(t *testing.T) {
 	c := newCluster(t, Options{})
 	a, b := c.start("a").holding(files("x"), nil), c.start("b").losing(4)
-	b.reserve(files("y"), nil).ok()
+	b.reserve(nil, files("y")).ok()
 	spare := a.submit(files("x"), create("y")).waits()
 	b.submit(files("y"), create("x")).commits()
 	spare.is(pb.Response_CONFLICT)

@@ -41,6 +41,7 @@ type State struct {
 	hasData  bool
 
 	hasher chain.Hasher
+	buffer [256]keys.Key
 }
 
 type editedFile struct {
@@ -160,8 +161,7 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	for _, chunk := range r.chunks {
 		s.publish(r, chunk)
 	}
-	var buffer [64]keys.Key
-	s.markChanged(appendChanged(buffer[:0], commit.Mutations))
+	s.markChanged(appendChanged(s.buffer[:0], commit.Mutations))
 	for _, m := range commit.Mutations {
 		r.tenant.bytes += storedBytes(m)
 		if gain := childGain(m); gain != 0 {
