@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"syscall"
 
@@ -16,6 +17,7 @@ type launcher struct {
 	mu      sync.Mutex
 	process *exec.Cmd
 	control confine.Channel
+	ended   chan struct{}
 }
 
 // launch asks for a new init, and returns the channel on which the answer will come.
@@ -55,13 +57,24 @@ func (l *launcher) start() error {
 	process := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{confine.LauncherName}, Env: confine.Environment, Dir: "/",
 		Stderr: os.Stderr, ExtraFiles: []*os.File{inherited},
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true}, // a terminal's signals are for the worker
+		// A terminal's signals are for the worker. The parent-death signal ends the sandboxes even if one of
+		// a killed worker's threads is waiting on a mount, and so keeps the control socket open.
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
 	}
-	if err := process.Start(); err != nil {
+	started, ended := make(chan error), make(chan struct{})
+	go func() {
+		defer close(ended)
+		runtime.LockOSThread() // that signal comes when this thread ends
+		err := process.Start()
+		if started <- err; err == nil {
+			_ = process.Wait() // it has already printed any complaint
+		}
+	}()
+	if err := <-started; err != nil {
 		control.Close()
 		return err
 	}
-	l.process, l.control = process, control
+	l.process, l.control, l.ended = process, control, ended
 	return nil
 }
 
@@ -77,6 +90,6 @@ func (l *launcher) stop() {
 func (l *launcher) reap() {
 	l.control.Close()
 	_ = l.process.Process.Kill() // it may be dead already
-	_ = l.process.Wait()         // which then reports the kill
+	<-l.ended
 	l.process = nil
 }

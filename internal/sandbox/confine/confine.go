@@ -16,6 +16,8 @@
 //
 // Nothing outlives the worker: the launcher exits when its socket closes, the kernel then kills each init,
 // and the end of process 1 kills its namespace. Mounts exist only in those namespaces.
+//
+// Keep the imports few and early in the alphabet (path/filepath is too late): see package early.
 package confine
 
 import (

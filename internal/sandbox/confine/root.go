@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"path"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -28,7 +28,7 @@ var hidden = []string{
 }
 
 // ownFolders are made by the sandbox, and never taken from a tenant's root file system.
-var ownFolders = []string{"/dev", "/proc", "/run", "/tmp", Workspace, Cache, filepath.Dir(BinaryDir), host}
+var ownFolders = []string{"/dev", "/proc", "/run", "/tmp", Workspace, Cache, path.Dir(BinaryDir), host}
 
 var ownFiles = map[string]string{
 	"/etc/passwd":        "root:x:0:0::/:/bin/sh\nagent:x:1000:1000::" + Home + ":/bin/sh\nnobody:x:65534:65534::/:/bin/false\n",
@@ -101,24 +101,24 @@ func enterEmptyRoot() error {
 func addHostSystem() error {
 	paths := slices.Clone(SystemFolders)
 	for _, pattern := range systemSettings {
-		matches, err := filepath.Glob(host + "/etc/" + pattern)
+		matches, err := fs.Glob(os.DirFS(host), "etc/"+pattern)
 		if err != nil {
 			return err
 		}
 		for _, match := range matches {
-			paths = append(paths, match[len(host):])
+			paths = append(paths, "/"+match)
 		}
 	}
-	for _, path := range paths {
-		if err := expose(path, path, readOnly); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range paths {
+		if err := expose(name, name, readOnly); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	if err := os.MkdirAll("/etc", 0o755); err != nil {
 		return err
 	}
-	for path, content := range ownFiles {
-		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+	for name, content := range ownFiles {
+		if err := os.WriteFile(name, []byte(content), 0o644); err != nil {
 			return err
 		}
 	}
@@ -131,8 +131,8 @@ func addRootfs(rootfs string) error {
 		return err
 	}
 	for _, entry := range entries {
-		if path := "/" + entry.Name(); !slices.Contains(ownFolders, path) {
-			if err := expose(rootfs+path, path, readOnly); err != nil {
+		if name := "/" + entry.Name(); !slices.Contains(ownFolders, name) {
+			if err := expose(rootfs+name, name, readOnly); err != nil {
 				return err
 			}
 		}
@@ -151,8 +151,8 @@ func addOwn(setup *Setup) error {
 			return err
 		}
 	}
-	for path, target := range ownLinks {
-		if err := os.Symlink(target, path); err != nil {
+	for name, target := range ownLinks {
+		if err := os.Symlink(target, name); err != nil {
 			return err
 		}
 	}
@@ -167,16 +167,16 @@ func addOwn(setup *Setup) error {
 }
 
 func hide() error {
-	for _, path := range hidden {
-		info, err := os.Lstat(path)
+	for _, name := range hidden {
+		info, err := os.Lstat(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			continue
 		case err != nil:
 		case info.IsDir():
-			err = mount("hidden", path, "tmpfs", inert|unix.MS_RDONLY, "mode=755")
+			err = mount("hidden", name, "tmpfs", inert|unix.MS_RDONLY, "mode=755")
 		case info.Mode().IsRegular():
-			err = mount("/dev/null", path, "", unix.MS_BIND, "")
+			err = mount("/dev/null", name, "", unix.MS_BIND, "")
 		}
 		if err != nil {
 			return err
@@ -191,7 +191,7 @@ func expose(source, target string, attributes uint64) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", source, errors.Unwrap(err))
 	}
-	if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
+	if err := os.MkdirAll(path.Dir(target), 0o755); err != nil {
 		return err
 	}
 	switch {

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"path"
 	"runtime"
 	"strings"
 	"syscall"
@@ -38,8 +38,8 @@ func (s *spawner) do(job func() error) error {
 }
 
 func confineThread(joinFiles []string) error {
-	for _, path := range joinFiles {
-		if err := os.WriteFile(path, []byte("0"), 0); err != nil {
+	for _, file := range joinFiles {
+		if err := os.WriteFile(file, []byte("0"), 0); err != nil {
 			return fmt.Errorf("join a cgroup: %w", err)
 		}
 	}
@@ -113,14 +113,14 @@ func findProgram(name string, env []string) (string, error) {
 			search = value
 		}
 	}
-	for _, folder := range filepath.SplitList(search) {
-		if !filepath.IsAbs(folder) {
-			folder = filepath.Join(Workspace, folder)
+	for folder := range strings.SplitSeq(search, ":") {
+		if !path.IsAbs(folder) {
+			folder = path.Join(Workspace, folder)
 		}
-		path := filepath.Join(folder, name)
+		program := path.Join(folder, name)
 		var status syscall.Stat_t
-		if syscall.Stat(path, &status) == nil && status.Mode&syscall.S_IFMT == syscall.S_IFREG && status.Mode&0o111 != 0 {
-			return path, nil
+		if syscall.Stat(program, &status) == nil && status.Mode&syscall.S_IFMT == syscall.S_IFREG && status.Mode&0o111 != 0 {
+			return program, nil
 		}
 	}
 	return "", fmt.Errorf("no such program on the sandbox's PATH (%s)", search)
