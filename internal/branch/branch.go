@@ -47,6 +47,8 @@ type World interface {
 	// Settings returns a configuration that is at least as new as every version that the branch was given.
 	Settings() *Settings
 	Now() time.Time
+	// NewLock returns a lock that may be held while a call to the world blocks.
+	NewLock() sync.Locker
 	// NewSpill returns an empty temporary file.
 	NewSpill() (Spill, error)
 	// Failed hears, once, why the branch can serve no more. It must not call the branch.
@@ -71,7 +73,7 @@ type Branch struct {
 	options Options
 	started int64 // the modification time of directories, until the branch changes them
 
-	mu       sync.Mutex
+	mu       sync.Locker
 	version  uint64
 	snapshot Snapshot
 	failure  error
@@ -100,7 +102,7 @@ var _ agent.Calls = (*Branch)(nil)
 // New returns a branch with no changes. Its calls fail once ctx ends. The caller must Close it.
 func New(ctx context.Context, world World, options Options) *Branch {
 	now := world.Now()
-	b := &Branch{ctx: ctx, world: world, options: options, started: now.UnixNano()}
+	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
 	b.space = space{world: world, limit: spaceLimit(options.Tenant)}
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)

@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/store"
+	"github.com/branchyard/branchyard/internal/worker"
 )
 
 func roleServer(role string) func(context.Context, *node.Node) error {
@@ -21,7 +22,7 @@ func roleServer(role string) func(context.Context, *node.Node) error {
 		folder.Sequencer: sequencer.Serve,
 		folder.Store:     store.Serve,
 		folder.Gateway:   gateway.Serve,
-		// ROLES
+		folder.Worker:    worker.Serve,
 	}[role]
 }
 

@@ -9,7 +9,7 @@ import (
 var (
 	// Execute carries a run to its receipt. An error means that the outcome is not known.
 	Execute = wire.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute"}
-	// Tail waits for a run's output. A worker remembers an ended run's output for a short while.
+	// Tail waits for a live run's output. An ended run's output is in the stores.
 	Tail = wire.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
 	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
 	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}

@@ -207,6 +207,9 @@ func (w *Workspace) Pass(d time.Duration) {
 	w.skew += d
 }
 
+// NewLock implements branch.World.
+func (w *Workspace) NewLock() sync.Locker { return new(sync.Mutex) }
+
 // NewSpill implements branch.World.
 func (w *Workspace) NewSpill() (branch.Spill, error) { return os.CreateTemp(w.t.TempDir(), "spill") }
 

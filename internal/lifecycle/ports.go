@@ -1,0 +1,107 @@
+// Package lifecycle carries one run from its acceptance to its receipt.
+//
+//	accept -> [ slot -> agent -> checks -> seal -> stage -> submit ] -> receipt
+//	             ^------------ retry, or repair <-- conflict --'
+//
+// The sequencer owns the truth about a run: its attempt number, its abort count and its one receipt.
+// This package only proposes, and every call that it makes may be repeated. So losing a sequencer, a store
+// or a gateway makes a call slow and nothing else, and a worker that was given up for lost cannot commit.
+//
+// The code is straight-line and blocks in its ports. It starts no goroutine and has no channel, timer or
+// clock of its own, so a simulation can run it as a coroutine.
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/builtin"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// Host is the worker, as its runs see it.
+type Host struct {
+	// Name is the worker's.
+	Name string
+	// InlineBytes is the size up to which a body travels in the log.
+	InlineBytes int
+
+	Sequencer Sequencer
+	Stores    Stores
+	Clock     Clock
+}
+
+// Sequencer reaches the leader.
+type Sequencer interface {
+	// Call sends a request, again if need be, until a leader answers it or ctx ends.
+	Call(ctx context.Context, request *pb.Request) (*pb.Response, error)
+	// Settings waits for a configuration with this epoch or a later one. It never waits for epoch 0.
+	Settings(ctx context.Context, epoch uint64) (*branch.Settings, error)
+}
+
+// Stores reads and stages. Its calls ride out the loss of a replica.
+type Stores interface {
+	builtin.History
+	Shards() int
+	Stage(ctx context.Context, tenant string, uploads []snapshot.Upload) ([]*pb.StageProof, error)
+}
+
+// Clock tells the time, and schedules.
+type Clock interface {
+	Now() time.Time
+	// AfterFunc calls f later, on a goroutine or coroutine of its own, unless stop is called first.
+	AfterFunc(d time.Duration, f func()) (stop func() bool)
+	// NewLock returns a lock that may be held while a port blocks.
+	NewLock() sync.Locker
+}
+
+// Machine runs the agents of one run.
+type Machine interface {
+	// Enter waits for a slot, which leave gives back. An urgent attempt holds reservations, so others wait for it.
+	Enter(ctx context.Context, urgent bool) (leave func(), err error)
+	// Run runs a command in a sandbox. It returns once the command has ended and its calls have returned.
+	// Ending ctx kills it.
+	Run(ctx context.Context, command *Command) (Exit, error)
+	// ScriptClock passes time for an inline script.
+	ScriptClock(ctx context.Context) script.Clock
+	// NewSpill returns an empty temporary file.
+	NewSpill() (branch.Spill, error)
+}
+
+// ErrCannotStart marks an error of Machine.Run for a command that never ran.
+var ErrCannotStart = errors.New("cannot start")
+
+// Command is a program to run on a branch.
+type Command struct {
+	Argv           []string
+	Env            []string
+	Stdin          []byte
+	Stdout, Stderr io.Writer
+	Tenant         *api.Tenant
+	// Mount is nil if the program needs only the socket.
+	Mount  *branch.Branch
+	Socket Socket
+}
+
+// Socket is what a command may call.
+type Socket interface {
+	agent.Calls
+	agent.Repairer
+	// Stale returns what the current repair has to fix.
+	Stale() ([]agent.Stale, error)
+}
+
+// Exit says how a command ended.
+type Exit struct {
+	Code        int
+	OutOfMemory bool
+	CPU         time.Duration
+}

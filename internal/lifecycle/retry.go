@@ -1,0 +1,201 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/builtin"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+const (
+	// namedConflicts is how many of one attempt's conflicts its receipt names.
+	namedConflicts = 16
+	// namedKeys is how many reserved keys `reservations` can name.
+	namedKeys = 8
+	// footprintKeys bounds what a run remembers of its attempts. A reserving attempt asks for the rest as it goes.
+	footprintKeys = 250_000
+)
+
+// footprint is everything that a run's attempts have touched, in order of first touch.
+type footprint struct {
+	holds map[keys.Key]branch.Hold
+	order []keys.Key
+	names []string
+}
+
+func (f *footprint) add(key keys.Key, hold branch.Hold, name string) {
+	if f.holds == nil {
+		f.holds = map[keys.Key]branch.Hold{}
+	}
+	if f.holds[key] == 0 {
+		if len(f.order) == footprintKeys {
+			return
+		}
+		f.order = append(f.order, key)
+	}
+	f.holds[key] |= hold
+	if name != "" && len(f.names) < namedKeys && !slices.Contains(f.names, name) {
+		f.names = append(f.names, name)
+	}
+}
+
+func (f *footprint) encode() *pb.Footprint {
+	encoded := &pb.Footprint{Names: f.names}
+	for _, key := range f.order {
+		hold := f.holds[key]
+		if hold&branch.Read != 0 {
+			encoded.Reads = append(encoded.Reads, key)
+		}
+		if hold&branch.Write != 0 {
+			encoded.Writes = append(encoded.Writes, key)
+		} else if hold&branch.BlindWrite != 0 && hold&branch.Read != 0 {
+			encoded.BlindWrites = append(encoded.BlindWrites, key)
+		}
+	}
+	return encoded
+}
+
+// prepare reserves, before the first attempt, the files that the caller named.
+func (r *Run) prepare() error {
+	if len(r.spec.Reserve) == 0 || r.spec.DryRun {
+		return nil
+	}
+	b := r.look(r.ctx, r.attempt.Load().head)
+	defer b.Close()
+	write := func(path string) { r.footprint.add(keys.File(path), branch.Write, r.Output.secrets.mask(path)) }
+	for _, pattern := range r.spec.Reserve {
+		matches, err := b.Glob(pattern)
+		if err != nil {
+			return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, detail: sentence(fmt.Errorf("--reserve: %w", err))})
+		}
+		if len(matches) == 0 && branch.IsLiteral(pattern) {
+			write(pattern) // the run may create it
+		}
+		for _, match := range matches {
+			write(match.Path)
+		}
+	}
+	r.remember(b)
+	return r.sendRetry(&pb.Retry{})
+}
+
+func (r *Run) remember(b *branch.Branch) {
+	b.Footprint(func(key keys.Key, hold branch.Hold, name string) {
+		r.footprint.add(key, hold, r.Output.secrets.mask(name))
+	})
+}
+
+// retry reports a conflict, and waits until the next attempt may start. After the last one it returns the run's ending.
+func (s *session) retry(conflict *branch.Conflict, repair bool) error {
+	defer s.watch.pause()()
+	s.longest = max(s.longest, s.watch.lap())
+	names := s.branch.Names()
+	conflicts, err := s.nameConflicts(conflict.Stale, names)
+	if err != nil {
+		return err
+	}
+	if s.lastAttempt() {
+		return s.noteFork(s.outOfAttempts(conflicts))
+	}
+	// What was lost comes first, so that it is among the names shown.
+	for _, stale := range conflict.Stale {
+		hold := branch.Read
+		if !s.finished && stale.Key == keys.File(names[stale.Key]) {
+			// An attempt that was stopped early has not shown its writes. If several runs held a file
+			// shared and then all wrote it, all but one would lose again.
+			hold = branch.Write
+		}
+		s.footprint.add(stale.Key, hold, s.Output.secrets.mask(names[stale.Key]))
+	}
+	s.remember(s.branch)
+	s.Output.flush()
+	s.effects = nil
+	return s.sendRetry(&pb.Retry{Conflicts: conflicts, ElapsedMs: uint32(s.longest.Milliseconds()), Finished: s.finished, Repair: repair})
+}
+
+func (r *Run) sendRetry(retry *pb.Retry) error {
+	if !r.spec.PlainRetry || len(retry.Conflicts) == 0 {
+		retry.Footprint = r.footprint.encode()
+	}
+	response, err := r.wait(r.ctx, &pb.Request{Call: &pb.Request_Retry{Retry: retry}})
+	if err == nil {
+		r.begin(response, retry.Footprint)
+	}
+	return err
+}
+
+func (s *session) outOfAttempts(conflicts []*api.Conflict) error {
+	e := &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: fmt.Sprintf("Its last attempt lost %q to %s.", conflicts[0].Path, winner(conflicts[0]))}
+	if s.effects != nil {
+		if err := s.keeping(e); errors.Is(err, e) {
+			e.detail += " " + s.applyHint()
+		}
+	}
+	return e
+}
+
+func winner(conflict *api.Conflict) string {
+	if conflict.Run == "" {
+		return "another run"
+	}
+	return "run " + conflict.Run
+}
+
+// nameConflicts says which path each stale key stands for, and which run changed it.
+func (r *Run) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (conflicts []*api.Conflict, err error) {
+	winners := map[uint64]string{0: ""}
+	for _, s := range stale {
+		path := r.shown([]string{cmp.Or(names[s.Key], "(reserved for an earlier attempt)")})[0]
+		if len(conflicts) == namedConflicts || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.Path == path }) {
+			continue
+		}
+		conflict := &api.Conflict{Path: path, Version: s.Version, Run: s.Run}
+		if conflict.Run == "" {
+			if conflict.Run, err = r.winnerOf(s.Version, winners); err != nil {
+				return nil, err
+			}
+		}
+		conflicts = append(conflicts, conflict)
+	}
+	if len(conflicts) == 0 { // a Retry without one would not count as an abort
+		conflicts = []*api.Conflict{{Path: "(unknown)"}}
+	}
+	return conflicts, nil
+}
+
+// winnerOf returns the run that made a version, or "" if the history no longer says. It fails only if the run must stop.
+func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) {
+	if _, found := known[version]; !found {
+		known[version] = ""
+		for end := range r.host.Stores.Commits(r.ctx, r.spec.Tenant, version, version) {
+			known[version] = end.GetReceipt().GetId()
+		}
+	}
+	return known[version], r.ctx.Err()
+}
+
+// diverged is the ending of an apply or a revert that no longer fits. Another attempt would fare no better.
+func (s *session) diverged(d *builtin.Diverged) error {
+	names := d.Names[:min(len(d.Names), namedConflicts)]
+	found, err := s.host.Stores.At(s.spec.Tenant, s.branch.Version()).Lookup(s.ctx, names, false)
+	if err != nil {
+		return err
+	}
+	stale, byKey := make([]*pb.Stale, len(names)), map[keys.Key]string{}
+	for i, name := range names {
+		stale[i], byKey[keys.File(name)] = &pb.Stale{Key: keys.File(name), Version: found[i].Version}, name
+	}
+	conflicts, err := s.nameConflicts(stale, byKey)
+	if err != nil {
+		return err
+	}
+	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: sentence(d) + " Nothing was committed. Make the change again on the current files."}
+}

@@ -1,0 +1,216 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/script"
+)
+
+// Run is one run on one worker.
+type Run struct {
+	host    *Host
+	machine Machine
+	request *pb.Execute
+	spec    *api.RunSpec
+	script  *script.Script
+
+	// lease ends when the worker is given up for lost. ctx also ends when the run is killed.
+	lease, ctx  context.Context
+	kill        context.CancelCauseFunc
+	incarnation uint64
+
+	// Output is what the run's programs have printed.
+	Output Output
+
+	serial  uint64
+	tenant  *api.Tenant
+	attempt atomic.Pointer[attempt]
+	tally   tally
+
+	// Only whoever drives the run uses the rest.
+	footprint footprint
+	longest   time.Duration // of its attempts
+	finished  bool          // some attempt ran to its end
+	repairs   uint32        // of the current branch
+	ordinal   uint32        // of the last body staged
+	fork      uint64        // what the last attempt saw
+	receipt   *api.Receipt
+	commitUs  uint64
+}
+
+// tally adds up over all attempts.
+type tally struct{ waited, cpu atomic.Int64 }
+
+// attempt is what the sequencer said when it let an attempt start.
+type attempt struct {
+	*pb.Start
+	head, index uint64
+	held        *pb.Footprint
+}
+
+// New returns a run that has not been accepted yet. lease ends when this incarnation is given up for lost.
+// The error says what is wrong with the request.
+func New(lease context.Context, incarnation uint64, host *Host, machine Machine, request *pb.Execute) (*Run, error) {
+	r := &Run{host: host, machine: machine, request: request, spec: request.Spec, lease: lease, incarnation: incarnation}
+	if len(r.spec.InlineScript) > 0 {
+		var err error
+		if r.script, err = script.Parse(r.spec.InlineScript); err != nil {
+			return nil, err
+		}
+	}
+	r.ctx, r.kill = context.WithCancelCause(lease)
+	return r, nil
+}
+
+// Kill ends the run as killed, unless it commits first. It may be called at any time, and does not wait.
+func (r *Run) Kill() { r.kill(errKilled) }
+
+// Execute has the run accepted, calls accepted, and carries the run to its receipt. nonce is random.
+func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
+	defer r.kill(nil)
+	defer r.Output.close()
+	if refused := r.accept(nonce); refused != nil {
+		return refused
+	}
+	accepted()
+
+	err := r.prepare()
+	for err == nil || errors.Is(err, errAgain) {
+		err = r.play()
+	}
+	if err := r.finish(err); err != nil {
+		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+	}
+	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
+}
+
+// accept returns nil once the run is in the log. A kill does not interrupt it: nobody would end that run.
+func (r *Run) accept(nonce uint64) *pb.Executed {
+	settings, err := r.host.Sequencer.Settings(r.lease, 0)
+	if err != nil {
+		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+	}
+	r.tenant = settings.Tenants[r.spec.Tenant]
+	response, err := r.host.Sequencer.Call(r.lease, &pb.Request{Tenant: r.spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
+		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
+		Summary: summarize(r.spec, secretsOf(r.tenant)), TimeoutMs: uint32(r.timeLimit().Milliseconds()),
+		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry,
+	}}})
+	if err == nil && response.Status != pb.Response_OK {
+		return &pb.Executed{Status: response.Status, Refusal: response.Refusal, Error: response.Error}
+	}
+	if err == nil {
+		settings, err = r.host.Sequencer.Settings(r.lease, response.ConfigEpoch)
+	}
+	if err != nil {
+		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+	}
+	r.serial, r.tenant = response.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
+	r.Output.hide(secretsOf(r.tenant))
+	r.begin(response, nil)
+	return nil
+}
+
+func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
+	next := &attempt{Start: response.Start, head: response.Head, index: response.Index}
+	if next.Reserving {
+		next.held = footprint
+	}
+	r.attempt.Store(next)
+	r.Output.begin(next.Attempt)
+}
+
+func (r *Run) timeLimit() time.Duration {
+	limit := cmp.Or(time.Duration(r.spec.TimeoutMs)*time.Millisecond, limits.DefaultTimeout)
+	return min(limit, limits.MaxTimeout, cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
+}
+
+// lastAttempt reports whether a conflict would end the run.
+func (r *Run) lastAttempt() bool {
+	return r.attempt.Load().Attempt >= min(cmp.Or(r.spec.MaxAttempts, limits.Attempts), limits.Attempts)
+}
+
+// over is the error of a call that found that the run has its receipt.
+type over struct {
+	receipt *api.Receipt // nil if it is only in the stores
+	index   uint64
+}
+
+func (*over) Error() string { return "the run has ended" }
+
+// errFenced means that the sequencer no longer hears this attempt.
+var errFenced = errors.New("the cluster gave this worker up for lost")
+
+// call speaks for the current attempt, for as long as the answer is to wait.
+// A response's status is OK, CONFLICT or STAGE_AGAIN, and any other is an error.
+func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	request.Tenant = r.spec.Tenant
+	request.Attempt = &pb.Attempt{Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt, Incarnation: r.incarnation}
+	for {
+		response, err := r.host.Sequencer.Call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		switch response.Status {
+		case pb.Response_WAITING:
+		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN:
+			// The policy that a branch merges by must be no older than its snapshot.
+			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch)
+			return response, err
+		case pb.Response_ENDED:
+			return nil, &over{response.Receipt, response.Index}
+		case pb.Response_FENCED:
+			return nil, errFenced
+		default:
+			return nil, fmt.Errorf("%w: %s", limits.ErrExceeded, cmp.Or(response.Error, response.Refusal.GetDetail()))
+		}
+	}
+}
+
+// wait is call for a request that waits for other runs.
+func (r *Run) wait(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	defer r.waitedSince(r.host.Clock.Now())
+	return r.call(ctx, request)
+}
+
+func (r *Run) waitedSince(start time.Time) { r.tally.waited.Add(int64(r.host.Clock.Now().Sub(start))) }
+
+// world is what a branch of this run sees.
+type world struct {
+	*Run
+	failed func(error)
+}
+
+func (w world) At(version uint64) branch.Snapshot { return w.host.Stores.At(w.spec.Tenant, version) }
+func (w world) Now() time.Time                    { return w.host.Clock.Now() }
+func (w world) NewLock() sync.Locker              { return w.host.Clock.NewLock() }
+func (w world) NewSpill() (branch.Spill, error)   { return w.machine.NewSpill() }
+func (w world) Failed(cause error)                { w.failed(cause) }
+
+func (w world) Settings() *branch.Settings {
+	settings, _ := w.host.Sequencer.Settings(w.lease, 0) // it does not wait, so it cannot fail
+	return settings
+}
+
+func (r *Run) branchOptions(version uint64) branch.Options {
+	options := branch.Options{Version: version, Tenant: r.tenant, Operator: r.request.Operator}
+	if !r.spec.DryRun {
+		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
+	}
+	return options
+}
+
+// look returns a branch that is only looked at, and never submitted.
+func (r *Run) look(ctx context.Context, version uint64) *branch.Branch {
+	return branch.New(ctx, world{r, func(error) {}}, r.branchOptions(version))
+}

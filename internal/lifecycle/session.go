@@ -1,0 +1,278 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/builtin"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// errAgain ends a session whose run goes on with a new branch.
+var errAgain = errors.New("the run starts again on a new branch")
+
+// A session is the life of one branch: one attempt, and any more that repair it.
+type session struct {
+	*Run
+	// ctx ends, with the reason as its cause, when the session's agent must stop.
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	branch *branch.Branch
+	watch  watch
+	leave  func() // gives the slot back
+
+	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
+	stopAgent context.CancelFunc
+	verdict   error
+
+	effects    *branch.Effects // set once the current attempt is sealed
+	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
+	stale      atomic.Pointer[[]agent.Stale]
+	willRepair atomic.Bool // the agent has said that it will repair
+}
+
+// play runs one session. It returns errAgain, or else the reason why the run ends.
+func (r *Run) play() error {
+	s := &session{Run: r}
+	r.repairs = 0 // nothing that an earlier session kept is in this one
+	s.ctx, s.stop = context.WithCancelCause(r.ctx)
+	defer s.stop(nil)
+	defer s.leaveSlot()
+
+	version, err := s.enterSlot()
+	if err != nil {
+		return s.because(err)
+	}
+	options := r.branchOptions(version)
+	options.Guard = s.guard()
+	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
+	defer s.branch.Close()
+	s.watch.start(s)
+	defer s.watch.end()
+
+	err = s.runAgent()
+	for {
+		if err == nil {
+			err = s.runChecks()
+		}
+		if err == nil {
+			s.leaveSlot()
+			err = s.submit()
+		}
+		conflict, lost := errors.AsType[*branch.Conflict](s.because(err))
+		if !lost {
+			return s.noteFork(s.because(err))
+		}
+		s.leaveSlot()
+		repair := len(r.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
+		if err := s.retry(conflict, repair); err != nil {
+			return err
+		}
+		if !repair {
+			return errAgain
+		}
+		err = s.runRepairCommand()
+	}
+}
+
+// because returns why the session was stopped, if it was, and otherwise err. A receipt outranks both.
+func (s *session) because(err error) error {
+	if _, ended := errors.AsType[*over](err); ended || s.ctx.Err() == nil {
+		return err
+	}
+	return context.Cause(s.ctx)
+}
+
+// noteFork has the receipt of an ending say which snapshot the attempt saw.
+func (s *session) noteFork(err error) error {
+	s.fork = s.branch.Version()
+	return err
+}
+
+// enterSlot waits for a slot, and returns the version to start from.
+func (s *session) enterSlot() (version uint64, err error) {
+	attempt, start := s.attempt.Load(), s.host.Clock.Now()
+	if s.leave, err = s.machine.Enter(s.ctx, attempt.Reserving); err != nil {
+		return 0, err
+	}
+	s.waitedSince(start)
+	if attempt.Reserving || s.host.Clock.Now().Sub(start) < longWait {
+		return attempt.head, nil
+	}
+	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
+	return response.GetHead(), err
+}
+
+// After a wait for a slot of this length, the attempt asks for a newer fork.
+const longWait = 50 * time.Millisecond
+
+func (s *session) leaveSlot() {
+	if s.leave != nil {
+		s.leave()
+		s.leave = nil
+	}
+}
+
+// optimized reports whether the run may advance its snapshot and be stopped early.
+func (r *Run) optimized() bool { return !r.spec.PlainRetry && !r.spec.DryRun }
+
+func (s *session) guard() branch.Guard {
+	attempt := s.attempt.Load()
+	if !s.optimized() && !attempt.Reserving {
+		return branch.Guard{}
+	}
+	// Work that will be repaired or kept is worth finishing.
+	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
+	return branch.Guard{Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token, Held: attempt.held}
+}
+
+// judge asks the sequencer on a branch's behalf. The time that takes is not the agent's.
+type judge struct{ *session }
+
+func (j judge) Check(ctx context.Context, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	defer j.watch.pause()()
+	response, err := j.call(ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: since, Keys: served}}})
+	if err == nil && slices.ContainsFunc(response.Stale, func(stale *pb.Stale) bool { return stale.Run != "" }) {
+		err = &branch.Conflict{Stale: response.Stale} // a reservation was overridden, so the other keys were not checked
+	}
+	return response.GetHead(), response.GetStale(), err
+}
+
+func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	defer j.watch.pause()()
+	response, err := j.wait(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})
+	if response.GetStatus() == pb.Response_CONFLICT {
+		err = &branch.Conflict{Stale: response.Stale}
+	}
+	return response.GetHead(), response.GetStale(), err
+}
+
+// runAgent returns nil if the agent wants its changes to land.
+func (s *session) runAgent() error {
+	switch {
+	case s.script != nil:
+		s.stopAgent = func() {} // a script returns by itself once it has submitted
+		code, err := s.script.Run(socket{s.branch, s}, meteredClock{s.machine.ScriptClock(s.ctx), &s.tally}, s.Output.stream(false))
+		if s.submitting.Swap(false) {
+			return s.verdict
+		}
+		if err != nil || code == 0 {
+			return s.agentFailed(err)
+		}
+		return exited(code)
+	case len(s.spec.Command) > 0:
+		code, err := s.runCommand(s.spec.Command, s.spec.Env, s.spec.Stdin, true)
+		if err != nil || code == 0 {
+			return err
+		}
+		return exited(code)
+	}
+	job := &builtin.Job{
+		Branch: s.branch, History: s.host.Stores, Tenant: s.tenant, Operator: s.request.Operator,
+		Index: s.attempt.Load().index, Stdout: s.Output.stream(false),
+		Fork: func(version uint64) *branch.Branch { return s.look(s.ctx, version) },
+	}
+	switch {
+	case s.spec.Apply != nil:
+		return s.agentFailed(job.Apply(s.ctx, s.spec.Apply))
+	case s.spec.Revert != nil:
+		return s.agentFailed(job.Revert(s.ctx, s.spec.Revert))
+	}
+	return s.agentFailed(job.Effects(s.spec.Effects))
+}
+
+// agentFailed turns the error of an agent that runs inside the worker into the run's ending.
+func (s *session) agentFailed(err error) error {
+	if err == nil || s.ctx.Err() != nil {
+		return err
+	}
+	if diverged, ok := errors.AsType[*builtin.Diverged](err); ok {
+		return s.diverged(diverged)
+	}
+	return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonExit, exitCode: 1, detail: sentence(err)})
+}
+
+// runCommand runs a program in a sandbox, and returns its exit code.
+func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
+	command := &Command{
+		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Socket: socket{s.branch, s},
+		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true),
+		Env: slices.Concat(env, s.tenant.Secrets, []string{
+			agent.RunVariable + "=" + s.spec.Id,
+			agent.TenantVariable + "=" + s.spec.Tenant,
+			agent.AttemptVariable + "=" + strconv.Itoa(int(s.attempt.Load().Attempt)),
+		}),
+	}
+	if !isAgent {
+		command.Socket = checkSocket{socket{s.branch, s}}
+	} else if s.spec.SocketOnly {
+		command.Mount = nil
+	}
+	ctx, stopAgent := context.WithCancel(s.ctx)
+	defer stopAgent()
+	s.stopAgent = stopAgent
+	exit, err := s.machine.Run(ctx, command)
+	s.tally.cpu.Add(int64(exit.CPU))
+	s.Output.flush()
+	switch {
+	case s.submitting.Swap(false):
+		return 0, s.verdict
+	case s.ctx.Err() != nil:
+		return 0, context.Cause(s.ctx)
+	case exit.OutOfMemory:
+		return 0, errOutOfMemory
+	case errors.Is(err, ErrCannotStart):
+		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
+	}
+	return exit.Code, err
+}
+
+// checks returns the commands that must pass in the branch before it lands.
+func (r *Run) checks() (own, required []string) {
+	if r.spec.DryRun {
+		return nil, nil
+	}
+	if !r.request.Operator {
+		required = r.tenant.RequiredCheck
+	}
+	return r.spec.Apply.GetCheck(), required
+}
+
+// NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
+func (r *Run) NeedsSandbox() bool {
+	own, required := r.checks()
+	return len(r.spec.Command)+len(r.spec.RepairCommand)+len(own)+len(required) > 0
+}
+
+func (s *session) runChecks() error {
+	if owed := s.branch.Owed(); len(owed) > 0 {
+		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
+	}
+	own, required := s.checks()
+	if err := s.runCheck("The check", own, s.spec.Env); err != nil {
+		return err
+	}
+	// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
+	return s.runCheck("The tenant's required check", required, nil)
+}
+
+func (s *session) runCheck(what string, argv, env []string) error {
+	if len(argv) == 0 {
+		return nil
+	}
+	code, err := s.runCommand(argv, env, nil, false)
+	if err != nil || code == 0 {
+		return err
+	}
+	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code, detail: fmt.Sprintf(
+		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", what, shellWords(argv), code, s.spec.Id)}
+}

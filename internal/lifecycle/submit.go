@@ -1,0 +1,172 @@
+package lifecycle
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+const (
+	// Output of up to this size always travels in the log, which spares most runs a shard to stage on.
+	inlineOutput = 256
+	// namedPaths bounds each list of paths in a receipt.
+	namedPaths = 1000
+	// hashStep is how much of a large file is read at a time to hash it.
+	hashStep = 1 << 20
+)
+
+// submit seals the branch and asks to commit it. The error is an *over if it did.
+func (s *session) submit() error {
+	defer s.watch.pause()()
+	exited := s.host.Clock.Now()
+	effects, err := s.branch.Seal()
+	if err != nil {
+		return err
+	}
+	s.effects, s.finished = effects, true
+	if s.spec.DryRun {
+		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
+	}
+
+	var uploads []snapshot.Upload
+	room := limits.LoggedBytes/2 - effects.LoggedBytes
+	for _, content := range effects.Contents {
+		body := content.Mutation.Body
+		inline := body.Size == 0 || int64(body.Size) <= min(int64(s.host.InlineBytes), room)
+		if inline {
+			room -= int64(body.Size)
+		}
+		shard := keys.ShardOfPath(content.Mutation.Key, s.host.Stores.Shards())
+		if uploads, err = s.place(uploads, snapshot.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
+			return err
+		}
+	}
+	receipt := s.newReceipt()
+	receipt.Ignored, receipt.Merged, receipt.Excused = uint32(effects.Ignored), s.shown(effects.Merged), s.shown(effects.Excused)
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
+	submit.Output, uploads = s.runBody(uploads, s.Output.encode())
+
+	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	if err != nil {
+		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
+		return err
+	}
+	return &branch.Conflict{Stale: response.Stale}
+}
+
+// place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
+func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bool) ([]snapshot.Upload, error) {
+	body := upload.Body
+	if upload.Source == nil {
+		sum := sha256.Sum256(upload.Data)
+		body.Sha256 = sum[:]
+	} else {
+		hash := sha256.New()
+		var kept bytes.Buffer
+		to := io.Writer(hash)
+		if inline {
+			to = io.MultiWriter(hash, &kept)
+		}
+		if _, err := io.CopyBuffer(to, io.NewSectionReader(upload.Source, 0, int64(body.Size)), make([]byte, min(body.Size+1, hashStep))); err != nil {
+			return nil, err
+		}
+		body.Sha256, upload.Data = hash.Sum(nil), kept.Bytes()
+	}
+	if inline {
+		body.Serial, body.Ordinal, body.Inline = 0, 0, upload.Data
+		return uploads, nil
+	}
+	r.ordinal++
+	body.Serial, body.Ordinal = r.serial, r.ordinal
+	return append(uploads, upload), nil
+}
+
+// runBody is place for bytes that live with the run's receipt. No bytes make no body.
+func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snapshot.Upload) {
+	if len(data) == 0 {
+		return nil, uploads
+	}
+	upload := snapshot.Upload{Shard: keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), Body: &pb.Body{Size: uint64(len(data))}, Data: data}
+	uploads, _ = r.place(uploads, upload, len(data) <= max(r.host.InlineBytes, inlineOutput)) // only a Source can fail
+	return upload.Body, uploads
+}
+
+// stageAndCall stages bodies and sends the request that refers to them, again whenever the stores
+// that vouched for them no longer count.
+func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proofs *[]*pb.StageProof, request *pb.Request) (*pb.Response, error) {
+	for {
+		var err error
+		if len(uploads) > 0 {
+			if *proofs, err = r.host.Stores.Stage(ctx, r.spec.Tenant, uploads); err != nil {
+				return nil, err
+			}
+		}
+		response, err := r.call(ctx, request)
+		if err != nil || response.Status != pb.Response_STAGE_AGAIN {
+			return response, err
+		}
+	}
+}
+
+// finish gets the run its receipt. why is the reason that it ended.
+func (r *Run) finish(why error) error {
+	ended, isOver := errors.AsType[*over](why)
+	if !isOver {
+		if errors.Is(why, errFenced) || r.lease.Err() != nil {
+			return errFenced
+		}
+		if r.ctx.Err() != nil {
+			why = context.Cause(r.ctx)
+		}
+		err := r.sendFinish(endingOf(why, broken(why)))
+		if ended, isOver = errors.AsType[*over](err); !isOver {
+			return errors.Join(errFenced, err)
+		}
+	}
+	if r.receipt = ended.receipt; r.receipt == nil {
+		end, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, ended.index)
+		if r.receipt = end.GetReceipt(); r.receipt == nil {
+			return errors.Join(errFenced, err)
+		}
+	}
+	return nil
+}
+
+func (r *Run) sendFinish(e *ending) error {
+	receipt := r.newReceipt()
+	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
+	receipt.Detail, receipt.Conflicts, receipt.Ignored = r.Output.secrets.mask(e.detail), e.conflicts, uint32(e.ignored)
+	finish := &pb.Finish{Receipt: receipt}
+	var uploads []snapshot.Upload
+	finish.Output, uploads = r.runBody(uploads, r.Output.encode())
+	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
+	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, &pb.Request{Call: &pb.Request_Finish{Finish: finish}})
+	return err
+}
+
+// newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
+func (r *Run) newReceipt() *api.Receipt {
+	return &api.Receipt{
+		Message: r.Output.secrets.mask(r.spec.Message), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
+		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
+		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
+	}
+}
+
+// shown returns paths as a receipt gives them.
+func (r *Run) shown(paths []string) (texts []string) {
+	for _, path := range paths[:min(len(paths), namedPaths)] {
+		texts = append(texts, api.QuotePath(r.Output.secrets.mask(path)))
+	}
+	return texts
+}

@@ -1,0 +1,156 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// leasePatience is how long a new run waits for the worker to register, before it is sent elsewhere.
+const leasePatience = time.Second
+
+// A liveRun is a run that this worker is executing.
+type liveRun struct {
+	*lifecycle.Run
+	spec   *api.RunSpec
+	ticket *ticket
+
+	// Guarded by worker.mu.
+	watchers []chan<- *pb.Executed
+}
+
+// execute runs on the connection's reader, and leaves the work to a goroutine that outlives the caller.
+func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
+	w.mu.Lock()
+	stopping := w.stopping
+	if !stopping {
+		w.live.Add(1)
+	}
+	w.mu.Unlock()
+	if stopping {
+		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
+		return
+	}
+	go func() {
+		defer w.live.Done()
+		answered := false
+		result := w.carry(request, func() {
+			if answered = request.Detach; answered {
+				reply(&pb.Executed{}, nil)
+			}
+		})
+		w.metrics.ended(result)
+		if !answered {
+			reply(result, nil)
+		}
+	}()
+}
+
+func (w *worker) carry(request *pb.Execute, accepted func()) *pb.Executed {
+	spec := request.Spec
+	if err := w.check(spec); err != nil {
+		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	}
+	incarnation, lease, err := w.sequencer.lease(leasePatience)
+	if err != nil {
+		return &pb.Executed{Status: pb.Response_FENCED, Error: "the worker is not registered"}
+	}
+	run := &liveRun{spec: spec}
+	if run.Run, err = lifecycle.New(lease, incarnation, &w.host, machine{w, run}, request); err != nil {
+		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	}
+	pool := w.inline
+	if len(spec.Command) > 0 {
+		pool = w.sandboxes
+	}
+	var refusal *pb.Refusal
+	if run.ticket, refusal = pool.admit(spec.Tenant, spec.SizeVT()); refusal != nil {
+		run.Kill()
+		return &pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}
+	}
+	defer run.ticket.close()
+
+	// The run is listed before it is accepted, since a Stop can overtake the sequencer's reply. Of two requests
+	// for one id, at most one is accepted, and that one takes the listing.
+	w.list(run, false)
+	result := run.Execute(rand.Uint64(), func() {
+		w.list(run, true)
+		accepted()
+	})
+	w.unlist(run, result)
+	return result
+}
+
+func (w *worker) check(spec *api.RunSpec) error {
+	switch {
+	case spec == nil:
+		return errors.New("the request has no run in it")
+	case len(spec.InlineScript) > 0 && !w.node.Settings.AllowInline:
+		return errors.New("inline scripts are off; start the cluster with --allow-inline")
+	}
+	return nil
+}
+
+func (w *worker) list(run *liveRun, accepted bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if accepted || w.runs[run.spec.Id] == nil {
+		w.runs[run.spec.Id] = run
+	}
+}
+
+func (w *worker) unlist(run *liveRun, result *pb.Executed) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.runs[run.spec.Id] == run {
+		delete(w.runs, run.spec.Id)
+	}
+	for _, watcher := range run.watchers {
+		watcher <- result
+	}
+}
+
+func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error) {
+	w.mu.Lock()
+	run := w.runs[request.Run]
+	w.mu.Unlock()
+	if run == nil {
+		return &pb.Output{Unknown: true}, nil
+	}
+	for {
+		more := make(chan struct{})
+		if output := run.Output.Frames(int(request.FromFrame), func() { close(more) }); output != nil {
+			return output, nil
+		}
+		select {
+		case <-more:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (w *worker) stop(ctx context.Context, request *pb.Stop) (*pb.Executed, error) {
+	ended := make(chan *pb.Executed, 1)
+	w.mu.Lock()
+	run := w.runs[request.Run]
+	if run != nil {
+		run.watchers = append(run.watchers, ended)
+	}
+	w.mu.Unlock()
+	if run == nil {
+		return &pb.Executed{Status: pb.Response_INVALID, Error: "this worker does not have the run"}, nil
+	}
+	run.Kill()
+	select {
+	case result := <-ended:
+		return result, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

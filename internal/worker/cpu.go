@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cgroup"
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/script"
+)
+
+const (
+	// An inline script burns CPU in turns of this length.
+	burnTurn = 2 * time.Millisecond
+	// balanceInterval is how often local weights are corrected.
+	balanceInterval = time.Second
+	// A local weight is at most this many times its tenant's weight, and at least that fraction of it.
+	maxCorrection = 4
+)
+
+// cpuShares divides the worker's CPU among tenants: by cgroup for sandboxes, and by a fair gate for inline scripts.
+type cpuShares struct {
+	groups *cgroup.Tree
+	gate   *fair.Gate
+	fifo   bool
+
+	mu     sync.Mutex
+	burned map[string]time.Duration
+}
+
+func newCPUShares(groups *cgroup.Tree, fifo bool) *cpuShares {
+	// One thread stays free of burning, for heartbeats and commits.
+	gate := fair.NewGate(max(1, runtime.GOMAXPROCS(0)-1), fair.Options{FIFO: fifo, PerTenant: 2 * inlineSlots})
+	return &cpuShares{groups: groups, gate: gate, fifo: fifo, burned: map[string]time.Duration{}}
+}
+
+// use returns the CPU time that each tenant has used here.
+func (c *cpuShares) use() (use []*pb.TenantUse) {
+	totals := map[string]time.Duration{}
+	maps.Copy(totals, c.groups.Usage())
+	c.mu.Lock()
+	for tenant, burned := range c.burned {
+		totals[tenant] += burned
+	}
+	c.mu.Unlock()
+	for _, tenant := range slices.Sorted(maps.Keys(totals)) {
+		use = append(use, &pb.TenantUse{Tenant: tenant, CpuUs: uint64(totals[tenant].Microseconds())})
+	}
+	return use
+}
+
+// inlineClock is the clock of an inline script.
+type inlineClock struct {
+	script.RealClock
+	shares *cpuShares
+	tenant string
+}
+
+func (c inlineClock) Burn(d time.Duration) error {
+	for ; d > 0; d -= burnTurn {
+		turn := min(d, burnTurn)
+		if err := c.shares.gate.Acquire(c.Context, c.tenant, uint64(turn.Microseconds())); err != nil {
+			return err
+		}
+		err := c.RealClock.Burn(turn)
+		c.shares.gate.Release()
+		if err != nil {
+			return err
+		}
+		c.shares.mu.Lock()
+		c.shares.burned[c.tenant] += turn
+		c.shares.mu.Unlock()
+	}
+	return nil
+}
+
+// A balancer corrects local CPU weights from the cluster's totals.
+//
+// Equal weights on each worker are fair across the cluster only if every tenant's runs are spread evenly.
+// A tenant that runs on few workers gets less than its share, so there it is given more weight.
+// The correction moves in small steps, since the totals are a heartbeat old and respond to it.
+type balancer struct {
+	totals      map[string]uint64
+	corrections map[string]float64
+}
+
+// step takes the cluster's running totals, and sets the correction for each tenant that used CPU since the last step.
+func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
+	totals, recent := make(map[string]uint64, len(use)), map[string]float64{}
+	var sum, weights float64
+	for _, u := range use {
+		totals[u.Tenant] = u.CpuUs
+		if before, known := b.totals[u.Tenant]; known && u.CpuUs > before {
+			weight := float64(max(1, tenants[u.Tenant].GetWeight()))
+			recent[u.Tenant] = float64(u.CpuUs-before) / weight
+			sum, weights = sum+float64(u.CpuUs-before), weights+weight
+		}
+	}
+	corrections := make(map[string]float64, len(recent))
+	for tenant, used := range recent {
+		// Half of the old correction fades at each step, so being idle earns little credit.
+		previous := cmp.Or(b.corrections[tenant], 1)
+		corrections[tenant] = min(max(math.Sqrt(previous*sum/weights/used), 1.0/maxCorrection), maxCorrection)
+	}
+	b.totals, b.corrections = totals, corrections
+}
+
+// follow keeps the worker's weights up to date with the configuration and with the cluster's use of CPU.
+func (w *worker) follow(ctx context.Context) {
+	ticker := time.NewTicker(balanceInterval)
+	defer ticker.Stop()
+	var balance balancer
+	applied := map[string]float64{}
+	for {
+		changed := w.link.Changed()
+		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
+		for name, tenant := range settings.Tenants {
+			w.sandboxes.setWeight(name, tenant.Weight)
+			w.inline.setWeight(name, tenant.Weight)
+			weight := float64(max(1, tenant.Weight)) * cmp.Or(balance.corrections[name], 1)
+			if applied[name] == weight || w.cpu.fifo {
+				continue
+			}
+			applied[name] = weight
+			w.cpu.gate.SetWeight(name, uint32(weight*16))
+			if err := w.cpu.groups.SetWeight(name, weight); err != nil {
+				w.node.Log.Warn("cannot set a tenant's CPU weight", "tenant", name, "error", err)
+			}
+		}
+		select {
+		case <-changed:
+		case <-ticker.C:
+			balance.step(w.link.Use(), settings.Tenants)
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package worker
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// sequencer implements lifecycle.Sequencer. It parses each configuration once.
+type sequencer struct {
+	*link.Link
+	parsing  sync.Mutex
+	settings atomic.Pointer[branch.Settings]
+	granted  atomic.Pointer[grant]
+}
+
+// A grant is the worker's current lease.
+type grant struct {
+	incarnation uint64
+	ctx         context.Context
+}
+
+func newSequencer(l *link.Link) *sequencer {
+	s := &sequencer{Link: l}
+	s.settings.Store(&branch.Settings{})
+	return s
+}
+
+func (s *sequencer) Settings(ctx context.Context, epoch uint64) (*branch.Settings, error) {
+	if settings := s.settings.Load(); settings.Epoch >= max(epoch, s.Config().Epoch) {
+		return settings, nil
+	}
+	config, err := s.ConfigAtLeast(ctx, epoch)
+	if err != nil {
+		return nil, err
+	}
+	s.parsing.Lock()
+	defer s.parsing.Unlock()
+	if s.settings.Load().Epoch < config.Epoch {
+		s.settings.Store(branch.NewSettings(config))
+	}
+	return s.settings.Load(), nil
+}
+
+// lease returns the worker's incarnation, and a context that ends when that is given up for lost.
+func (s *sequencer) lease(patience time.Duration) (uint64, context.Context, error) {
+	if current := s.granted.Load(); current != nil && current.ctx.Err() == nil {
+		return current.incarnation, current.ctx, nil
+	}
+	waiting, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	incarnation, ctx, err := s.Lease(waiting)
+	if err == nil {
+		s.granted.Store(&grant{incarnation, ctx})
+	}
+	return incarnation, ctx, err
+}
+
+// stores implements lifecycle.Stores.
+type stores struct{ *snapshot.Client }
+
+func (s stores) At(tenant string, version uint64) branch.Snapshot {
+	return s.Client.At(tenant, version)
+}
+
+func (s stores) Commits(ctx context.Context, tenant string, first, last uint64) iter.Seq2[*pb.End, error] {
+	return s.Client.At(tenant, last).History(ctx, first, false)
+}
+
+// clock implements lifecycle.Clock.
+type clock struct{}
+
+func (clock) Now() time.Time                                  { return time.Now() }
+func (clock) AfterFunc(d time.Duration, f func()) func() bool { return time.AfterFunc(d, f).Stop }
+func (clock) NewLock() sync.Locker                            { return new(sync.Mutex) }

@@ -1,0 +1,230 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+const (
+	// A tenant may have this many times its share waiting, and at least minQueue runs.
+	queueShares = 2
+	minQueue    = 256
+	// specBytes bounds the commands and standard input of one tenant's live runs.
+	specBytes = 512 << 20
+	// retryAfterMs is what a refusal asks for.
+	retryAfterMs = 250
+)
+
+// slots shares a number of places to run among tenants.
+//
+// A running agent cannot be paused, so a queue alone would let a flood of long runs keep everyone else
+// waiting. So there are two limits. Anyone may fill the capacity, in fair order, which keeps the worker
+// busy when a tenant is alone. A tenant below its weighted share of the capacity does not wait for that:
+// it takes headroom. The shares add up to the capacity, so headroom of the same size is enough, and it
+// drains as the flood's runs end, since nobody over its share starts until the total is back under capacity.
+type slots struct {
+	quota    string // what refusals call it
+	capacity int
+	fifo     bool
+
+	mu      sync.Mutex
+	running int
+	queue   *fair.Queue[*waiter]
+	weights map[string]uint32
+	active  map[string]*slotUser // the tenants that have live runs
+	weight  int                  // of the active tenants
+}
+
+type slotUser struct {
+	name    string
+	weight  int
+	users   int // tickets, waiters and running attempts
+	running int
+	pending int // admitted or waiting, and not running
+	bytes   int
+}
+
+type waiter struct {
+	user    *slotUser
+	granted chan struct{}
+}
+
+func newSlots(quota string, capacity int, fifo bool) *slots {
+	return &slots{
+		quota: quota, capacity: capacity, fifo: fifo, weights: map[string]uint32{}, active: map[string]*slotUser{},
+		queue: fair.NewQueue[*waiter](fair.Options{FIFO: fifo, PerTenant: 1 << 30}), // admit is what bounds it
+	}
+}
+
+func (s *slots) setWeight(tenant string, weight uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.weights[tenant] = weight
+	s.queue.SetWeight(tenant, weight)
+	if user := s.active[tenant]; user != nil {
+		s.weight += int(max(1, weight)) - user.weight
+		user.weight = int(max(1, weight))
+	}
+}
+
+func (s *slots) join(tenant string) *slotUser {
+	user := s.active[tenant]
+	if user == nil {
+		user = &slotUser{name: tenant, weight: int(max(1, s.weights[tenant]))}
+		s.active[tenant] = user
+		s.weight += user.weight
+	}
+	user.users++
+	return user
+}
+
+func (s *slots) part(user *slotUser) {
+	if user.users--; user.users == 0 {
+		delete(s.active, user.name)
+		s.weight -= user.weight
+	}
+}
+
+func (s *slots) share(user *slotUser) int { return max(1, s.capacity*user.weight/s.weight) }
+
+// A ticket is a run's place in its tenant's bounded queue.
+type ticket struct {
+	slots   *slots
+	user    *slotUser
+	bytes   int
+	arrived bool
+}
+
+// admit lets a new run in, unless its tenant is over its share and has a full queue besides.
+func (s *slots) admit(tenant string, bytes int) (*ticket, *pb.Refusal) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	user := s.join(tenant)
+	share := s.share(user)
+	var refusal *pb.Refusal
+	switch limit := max(minQueue, queueShares*share); {
+	case user.pending >= limit:
+		refusal = &pb.Refusal{Quota: s.quota, RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
+			"tenant %s has %d runs going and %d waiting on one worker, where its share is %d", tenant, user.running, user.pending, share)}
+	case user.bytes+bytes > specBytes:
+		refusal = &pb.Refusal{Quota: "input_bytes", RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
+			"the live runs of tenant %s hold %d MiB of commands and input on one worker", tenant, user.bytes>>20)}
+	default:
+		user.pending++
+		user.bytes += bytes
+		return &ticket{slots: s, user: user, bytes: bytes}, nil
+	}
+	s.part(user)
+	return nil, refusal
+}
+
+// arrive says that the run is about to ask for a slot, and will be counted there.
+func (t *ticket) arrive() {
+	if t.arrived {
+		return
+	}
+	t.slots.mu.Lock()
+	defer t.slots.mu.Unlock()
+	t.arrived = true
+	t.user.pending--
+}
+
+func (t *ticket) close() {
+	t.arrive()
+	t.slots.mu.Lock()
+	defer t.slots.mu.Unlock()
+	t.user.bytes -= t.bytes
+	t.slots.part(t.user)
+}
+
+// hasHeadroom reports whether a tenant may start an attempt without waiting its turn.
+func (s *slots) hasHeadroom(user *slotUser, urgent bool) bool {
+	return s.running < 2*s.capacity && (urgent || (!s.fifo && user.running < s.share(user)))
+}
+
+// enter waits for a slot. An urgent attempt holds reservations, so it goes first.
+func (s *slots) enter(ctx context.Context, tenant string, urgent bool) (leave func(), err error) {
+	s.mu.Lock()
+	user := s.join(tenant)
+	leave = func() { s.leave(user) }
+	if s.running < s.capacity || (s.hasHeadroom(user, urgent) && (urgent || s.queue.Waiting(tenant) == 0)) {
+		s.start(user)
+		s.mu.Unlock()
+		return leave, nil
+	}
+	w, line := &waiter{user, make(chan struct{})}, tenant
+	if urgent {
+		line = fair.Cluster
+	}
+	if err := s.queue.Push(line, 1, w); err != nil {
+		s.part(user)
+		s.mu.Unlock()
+		return nil, err
+	}
+	user.pending++
+	s.dispatch(user)
+	s.mu.Unlock()
+
+	select {
+	case <-w.granted:
+		return leave, nil
+	case <-ctx.Done():
+	}
+	s.mu.Lock()
+	removed := s.queue.Remove(line, func(other *waiter) bool { return other == w })
+	if removed {
+		user.pending--
+		s.part(user)
+	}
+	s.mu.Unlock()
+	if !removed {
+		leave()
+	}
+	return nil, ctx.Err()
+}
+
+func (s *slots) start(user *slotUser) {
+	s.running++
+	user.running++
+}
+
+func (s *slots) leave(user *slotUser) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running--
+	user.running--
+	s.dispatch(user)
+	s.part(user)
+}
+
+// dispatch starts whoever may start now. Only this user's own count has changed.
+func (s *slots) dispatch(user *slotUser) {
+	grant := func(w *waiter) bool {
+		w.user.pending--
+		s.start(w.user)
+		close(w.granted)
+		return true
+	}
+	for s.running < 2*s.capacity && s.queue.Remove(fair.Cluster, grant) {
+	}
+	for s.hasHeadroom(user, false) && s.queue.Remove(user.name, grant) {
+	}
+	for s.running < s.capacity {
+		_, w, ok := s.queue.Pop()
+		if !ok {
+			return
+		}
+		grant(w)
+	}
+}
+
+// counts returns how many attempts run, and how many wait.
+func (s *slots) counts() (running, waiting int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.running, s.queue.Len()
+}

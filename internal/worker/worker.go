@@ -1,0 +1,106 @@
+// Package worker is the process that runs agents. It gives package lifecycle its ports:
+// the link to the leader, the stores, real time, sandboxes, and a fair share of slots and CPU.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sandbox"
+	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/workerapi"
+)
+
+const (
+	// cacheBytes is the memory for cached entries and file content.
+	cacheBytes = 512 << 20
+	// inlineSlots is how many runs that need no sandbox execute at once.
+	inlineSlots = 50_000
+)
+
+type worker struct {
+	node      *node.Node
+	link      *link.Link
+	sequencer *sequencer
+	host      lifecycle.Host
+	runner    *sandbox.Runner
+	spillDir  string
+	sandboxes *slots
+	inline    *slots
+	cpu       *cpuShares
+	metrics   *metrics
+
+	mu       sync.Mutex
+	runs     map[string]*liveRun
+	stopping bool
+	live     sync.WaitGroup
+}
+
+// Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
+func Serve(ctx context.Context, n *node.Node) error {
+	w := &worker{node: n, runs: map[string]*liveRun{}, spillDir: filepath.Join(n.Dir, "spill")}
+	if err := os.MkdirAll(w.spillDir, 0o700); err != nil {
+		return err
+	}
+	var err error
+	w.runner, err = sandbox.NewRunner(sandbox.Options{Dir: filepath.Join(n.Dir, "sandbox"), NoCgroups: n.Settings.NoCgroups, Log: n.Log})
+	if err != nil {
+		return fmt.Errorf("preparing sandboxes: %w", err)
+	}
+	defer w.runner.Close()
+	w.sandboxes = newSlots("sandboxes", cmp.Or(n.Settings.Slots, defaultSandboxes()), n.Settings.FIFO)
+	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
+	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
+	w.metrics = newMetrics(w)
+
+	// The link outlives ctx, since the last runs need their lease.
+	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
+	defer unlink()
+	serving := make(chan struct{})
+	w.link = link.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
+	w.sequencer = newSequencer(w.link)
+	w.host = lifecycle.Host{
+		Name: n.Name, InlineBytes: n.Settings.InlineBytes,
+		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes)}, Clock: clock{},
+	}
+	workerapi.Execute.HandleAsync(n.Server, w.execute)
+	workerapi.Tail.Handle(n.Server, w.tail)
+	workerapi.Stop.Handle(n.Server, w.stop)
+	if err := n.Listen(); err != nil {
+		return err
+	}
+	close(serving)
+	w.link.Poke()
+	go w.follow(linked)
+
+	<-ctx.Done()
+	w.mu.Lock()
+	w.stopping = true
+	n.Log.Info("stopping once the live runs have ended", "runs", len(w.runs))
+	w.mu.Unlock()
+	w.link.Poke()
+	w.live.Wait()
+	return nil
+}
+
+func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
+	beat.Node.Slots, beat.Use = uint32(w.sandboxes.capacity), w.cpu.use()
+	select {
+	case <-serving:
+	default:
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if beat.Ready = !w.stopping; w.stopping {
+		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
+	}
+}
