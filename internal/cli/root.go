@@ -67,6 +67,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 	addGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage())
 	addGroup(root, "Rules and tenants",
 		newPolicy(),
+		newMergeFile(),
 		newTenant(),
 	)
 	addGroup(root, "Clusters", newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())

@@ -40,10 +40,11 @@ func NewDraft(rule Rule, base rope.Rope) *Draft {
 // Content returns the file as the branch sees it.
 func (d *Draft) Content() rope.Rope { return d.content }
 
-// Append adds text at the end.
+// Append adds text at the end. In a changelog, that means under the last heading.
 func (d *Draft) Append(text []byte) {
 	d.content = d.content.Splice(d.content.Len(), 0, text)
-	d.unfit = d.unfit || d.rule.Kind != Append
+	d.rewritten = d.rewritten || d.rule.Kind == Changelog
+	d.unfit = d.unfit || (d.rule.Kind != Append && d.rule.Kind != Changelog)
 }
 
 // Rewrite replaces the content, which nobody may change afterwards.

@@ -88,8 +88,8 @@ type change struct {
 type comparison struct {
 	before, after document
 	changes       []change
-	// groups holds the presence of every group that has a change inside it.
-	groups []string
+	// relied holds what the edit reads even if all its splices turn out to have been made already.
+	relied []string
 }
 
 func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
@@ -118,7 +118,7 @@ func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
 	if splices, err = fitEnding(splices, before, after, c.before.root.Commas); err != nil {
 		return nil, err
 	}
-	return withReads(splices, len(before), c.groups), nil
+	return withReads(splices, len(before), c.relied), nil
 }
 
 // withReads adds a splice that only reads. Unlike those of a fact, its reads are never waived.
@@ -202,7 +202,6 @@ func keysOf(nodes []*format.Node) []string {
 
 func (c *comparison) compareChildren(path []string, before, after *format.Node) {
 	hunks := align(keysOf(before.Children), keysOf(after.Children))
-	first := len(c.changes)
 	var survivor *format.Node
 	i, j := 0, 0
 	for _, h := range append(hunks, hunk{Start: len(before.Children), End: -1}) {
@@ -219,7 +218,7 @@ func (c *comparison) compareChildren(path []string, before, after *format.Node) 
 	}
 	// Two edits must not empty a group between them: its tool would have left the group out.
 	if len(path) > 0 && !before.MayBeEmpty && survivor != nil && len(after.Children) < len(before.Children) {
-		c.changes[first].Reads = append(c.changes[first].Reads, presenceOf(append(slices.Clip(path), survivor.Key)))
+		c.relied = append(c.relied, presenceOf(append(slices.Clip(path), survivor.Key)))
 	}
 }
 
@@ -229,7 +228,7 @@ func (c *comparison) compare(path []string, before, after *format.Node) {
 	case c.before.of(before) == c.after.of(after):
 	case c.sameGroup(before, after):
 		path = append(slices.Clip(path), before.Key)
-		c.groups = append(c.groups, presenceOf(path))
+		c.relied = append(c.relied, presenceOf(path))
 		c.compareChildren(path, before, after)
 	default:
 		c.add(path, before, after, &pb.Splice{
@@ -299,7 +298,7 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 	if node.Repeats {
 		path[len(parents)] = fmt.Sprintf("the text %.80q", node.Key)
 	}
-	s.Fact = (!node.Repeats || (after == nil && node.Key == "")) && !node.Count && (after == nil || !after.Count)
+	s.Fact = isFact(before, after)
 	if before != nil || !node.Repeats {
 		s.Reads, s.Writes = append(s.Reads, nameOf(path)), []string{nameOf(path)}
 	}
@@ -313,4 +312,18 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 		s.Writes = append(s.Writes, nameOf(parents[:i+1]))
 	}
 	c.changes = append(c.changes, change{s, before, after})
+}
+
+// isFact reports whether a change needs making only once, however many edits ask for it.
+func isFact(before, after *format.Node) bool {
+	switch {
+	case before == nil:
+		return !after.Repeats && !after.Count
+	case before.Repeats:
+		return before.Key == "" // Text that two edits remove, they may each have put back reworded.
+	case before.MayBeEmpty:
+		return false // Likewise, they may each have put a section's items under a new heading.
+	default:
+		return !before.Count && (after == nil || !after.Count)
+	}
 }

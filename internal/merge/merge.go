@@ -6,6 +6,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -90,7 +91,7 @@ func finish(baseVersion uint64, baseSize int64, splices []*pb.Splice, err error)
 }
 
 // Files merges two descendants of base as a cluster would if theirs committed first and ours second.
-// The error is an *edit.Conflict, or wraps ErrNotUnderstood.
+// Any error is a conflict, and says why. It wraps ErrNotUnderstood if one side's change is a replacement.
 func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	if bytes.Equal(base, theirs) {
 		return ours, nil
@@ -106,7 +107,7 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 			return nil, err
 		}
 		if e, err = history.Rebase(e); err != nil {
-			return nil, err
+			return nil, explain(err)
 		}
 		history.Add(uint64(i+1), e)
 		if merged, err = edit.Apply(merged, e); err != nil {
@@ -114,4 +115,12 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 		}
 	}
 	return merged.Bytes(), nil
+}
+
+// explain words a conflict for someone who has two files and no versions.
+func explain(err error) error {
+	if conflict, found := errors.AsType[*edit.Conflict](err); found {
+		return fmt.Errorf("the two changes meet at %s", cmp.Or(conflict.Entry, "the same or neighbouring lines"))
+	}
+	return err
 }

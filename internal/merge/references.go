@@ -58,11 +58,11 @@ func (c *comparison) addReferences(unstated bool) {
 	for _, name := range graphOf(c.before.root).provides {
 		defined[name] = true
 	}
-	dropped := map[format.Need]change{}
+	dropped := map[format.Need]bool{}
 	inherited := map[use]bool{}
 	for _, ch := range c.changes {
 		for _, need := range graphOf(ch.old).needs {
-			dropped[target(need)] = ch
+			dropped[target(need)] = true
 			if need.Range != "" && len(ch.old.Provides) > 0 {
 				inherited[use{ch.old.Provides[0], need}] = true
 			}
@@ -92,20 +92,20 @@ func (c *comparison) addReferences(unstated bool) {
 		ch.Writes = append(ch.Writes, sortedSet(writes)...)
 	}
 	if len(dropped) > 0 {
-		readRemainingUsers(nil, c.after.root, dropped)
+		c.readRemainingUsers(nil, c.after.root, dropped)
 	}
 }
 
-// readRemainingUsers makes each change that dropped a reference read the first entry that still has it.
-func readRemainingUsers(parents []string, group *format.Node, dropped map[format.Need]change) {
+// readRemainingUsers makes the edit read, for each reference that it dropped, the first entry that still has it.
+func (c *comparison) readRemainingUsers(parents []string, group *format.Node, dropped map[format.Need]bool) {
 	for _, node := range group.Children {
 		path := append(slices.Clip(parents), node.Key)
 		for _, need := range node.Needs {
-			if ch, found := dropped[target(need)]; found {
-				ch.Reads = append(append(ch.Reads, nameOf(path)), presences(parents)...)
+			if dropped[target(need)] {
+				c.relied = append(append(c.relied, nameOf(path)), presences(parents)...)
 				delete(dropped, target(need))
 			}
 		}
-		readRemainingUsers(path, node, dropped)
+		c.readRemainingUsers(path, node, dropped)
 	}
 }

@@ -38,7 +38,7 @@ var (
 	releaseLine   = regexp.MustCompile(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	versionNumber = regexp.MustCompile(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
 	linkTarget    = regexp.MustCompile(`^(\[[^\]]+\]|\.\. _[^:]+):`)
-	placeholder   = regexp.MustCompile(`(?i)^\W*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}\W*$`)
+	placeholder   = regexp.MustCompile(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
 )
 
 type section struct {
