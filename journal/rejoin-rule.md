@@ -1,0 +1,48 @@
+# How a restarted voter rejoins
+
+## The problem
+
+With etcd's Raft, a voter that returns with an old disk can help elect a leader that lacks acknowledged commits, with no
+error. If the old leader is still up, the voter instead panics on its first heartbeat, because a leader never lowers
+what it believes a follower to hold. Nothing on the disk shows that it is a copy.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Rejoin under a new Raft id when the disk is empty, as etcd and Kafka do | Does nothing for an old copy, which keeps its id. Needs two changes of membership. Not built. |
+| Force an election at every restart, to fence what the earlier life said | Every follower's restart would stop commits for an election. Not built. |
+| Ask a majority of the other voters for their terms and logs, and keep to the newest | The starting design. **Unsafe with five voters**: see below. |
+| The same, with crash vectors | Needs ordered incarnation numbers, which must themselves survive restarts. Not built. |
+| The same, with rounds | Chosen. |
+
+## What the starting design missed
+
+It covers quorums that were complete before the restart, and not one that is still forming. The model in `spec/` finds
+this in 12 steps (`no rounds`). B votes for A, restarts, and hears from C, D and E that nothing has happened. Then C votes
+for A, and B and D vote for E. A and E both lead the term.
+
+Rounds close that. Every message says how many restarts its sender has seen. C's late vote carries a changed count,
+so A discards what it had gathered. Nothing is stored or ordered. A leader does the same with acknowledgements, which
+also cures the panic. So an empty disk needs no new id, and there is one path for every restart.
+
+Raft has no call to forget a follower's progress. The leader removes and adds the member in its own memory, with a
+silent stand-in added first so that the quorum never shrinks in between. Doing both in one change does not work:
+the library turns two changes into a joint configuration, which keeps the progress.
+
+## Evidence
+
+| voters | states, for the two choices of who restarts | result |
+| ---: | --- | --- |
+| 3 | 18,517 and 18,580 | safe |
+| 4 | 153,491 and 191,799 | safe |
+| 5 | 5,700,722 and 7,850,240 | safe |
+
+Leaving out the testimony, one witness, the term floor or the log floor fails with three voters. Leaving out rounds
+fails only with five. The model is a breadth-first search in Go and not Promela, so that CI needs no other tool. The real
+code passed 4,000 random schedules with reordered and duplicated messages and about 17 restores each
+(`go test ./internal/consensus -seeds 4000`).
+
+## The price
+
+With three voters, one dead and another restarted is a stall that plain Raft would survive. Five voters have a spare.
