@@ -200,10 +200,11 @@ func (l *Log) commitRandom() {
 	add := func(m *pb.Mutation) { commit.Mutations = append(commit.Mutations, m) }
 	path := pick(l.random, paths)
 	commit.Reads = []uint64{keys.File(path)}
-	switch _, exists := w.Files[path]; {
-	case exists && l.random.IntN(2) == 0:
+	_, exists := w.Files[path]
+	switch choice := l.random.IntN(4); {
+	case exists && choice < 2:
 		add(l.edit(w, path))
-	case exists && l.random.IntN(2) == 0:
+	case exists && choice == 2:
 		delete(w.Files, path)
 		add(&pb.Mutation{Op: pb.Mutation_DELETE_FILE, Key: path})
 	default:
