@@ -90,18 +90,30 @@ func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.Fee
 	f.failures, f.trimmed = 0, false
 }
 
+// request asks for the shards that are near the furthest one. The second follower does the same among the
+// rest, so a shard that has just been rebuilt catches up before the log is trimmed past it again.
 func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
-	progress, furthest := r.Progress(), uint64(0)
-	for _, shard := range progress {
-		furthest = max(furthest, shard.AppliedIndex)
+	request, rest := furthest(r.Progress())
+	if !f.front {
+		request, _ = furthest(rest)
 	}
-	request := &pb.FeedRequest{FromIndex: furthest + 1, MaxBytes: feedBytes}
+	return request
+}
+
+func furthest(progress []*pb.ShardProgress) (request *pb.FeedRequest, rest []*pb.ShardProgress) {
+	highest := uint64(0)
 	for _, shard := range progress {
-		if near := shard.AppliedIndex+nearby >= furthest; near == f.front {
+		highest = max(highest, shard.AppliedIndex)
+	}
+	request = &pb.FeedRequest{FromIndex: highest + 1, MaxBytes: feedBytes}
+	for _, shard := range progress {
+		if shard.AppliedIndex+nearby < highest {
+			rest = append(rest, shard)
+		} else {
 			request.Shards, request.FromIndex = append(request.Shards, shard.Shard), min(request.FromIndex, shard.AppliedIndex+1)
 		}
 	}
-	return request
+	return request, rest
 }
 
 func (f *follower) sequencers() (addresses []string) {
