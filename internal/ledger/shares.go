@@ -14,7 +14,8 @@ import (
 // A tenant may lose a fifth of its commits in a window before its share is broken. The leader counts the
 // commits that each tenant has parked behind each other tenant's holders, and kills the worst holder well
 // before that. There are two signs. Runs that keep arriving pile up, until they are a tenth of the window's
-// commits. A fixed set of agents just stops, so most of the tenant's runs are parked for a second.
+// commits, or for a slow tenant more than all of them.
+// A fixed set of agents just stops, so most of the tenant's runs are parked for a second.
 //
 // Killing throws paid work away, so small numbers prove nothing, and commits that race each other for one
 // file count once: only one of them could have landed anyway.
@@ -54,7 +55,8 @@ func (l *Leader) guardShares() {
 		if stalls {
 			victim.stalled += elapsed
 		}
-		piles := g.recent >= fewestParked && float64(g.recent) > parkedShare*(victim.recentCommits+float64(g.recent))
+		piles := g.recent >= fewestParked && float64(g.recent) > parkedShare*(victim.recentCommits+float64(g.recent)) ||
+			g.parked >= fewestParked && float64(g.parked) > victim.recentCommits
 		if (piles || stalls && victim.stalled >= longestStall || g.culprit.Paused) && g.worst.owner.Count() > 0 {
 			g.culprit.barredUntil = l.clock + shareWindow
 			l.killRun(g.worst, api.ReasonFairness, fmt.Sprintf(

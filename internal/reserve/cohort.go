@@ -14,9 +14,13 @@ import (
 // and starve themselves. So readers and writers take turns, as at a one-lane bridge.
 //
 // A broad request that meets a fence opens a cohort, and later ones that share a key with it join. The cohort
-// waits for the broad holders of that moment to end, then leaves a gap for the writers in proportion to how
-// long that took, and then starts as one, past every fence. No length is predicted: the rhythm follows the
-// runs. A broad request that meets nobody starts at once, so a quiet cluster never sees a cohort.
+// waits for the broad holders of that moment to end, leaves a gap for the writers, and then starts as one,
+// past every fence. The gap lasts until all who were waiting when it began have had their turn, within bounds
+// set by how long the holders took. No length is predicted: the rhythm follows the runs. A broad request that
+// meets nobody starts at once, so a quiet cluster never sees a cohort.
+
+// longestGap bounds the gap, as a multiple of the time that the holders took.
+const longestGap = 3
 
 type cohort struct {
 	members  []*Owner
@@ -24,6 +28,9 @@ type cohort struct {
 	draining []*Owner // broad holders that were there first
 	formed   time.Duration
 	drained  time.Duration
+	// The waits up to lastOwed began before the gap, and owed of them have not ended.
+	lastOwed uint64
+	owed     int
 }
 
 func (o *Owner) broad() bool { return len(o.shared) >= broadKeys }
@@ -54,8 +61,8 @@ func (t *Table) joinCohort(o *Owner, request Request, found obstacle) bool {
 	}
 	t.cohort.members = append(t.cohort.members, o)
 	t.unfence(o)
+	t.dequeue(w)
 	w.inCohort = true
-	t.queued--
 	return true
 }
 
@@ -66,28 +73,49 @@ func (c *cohort) overlaps(shared []keys.Key) bool {
 	})
 }
 
-func (c *cohort) released(o *Owner, now time.Duration) {
-	if c != nil && slices.Contains(c.draining, o) {
-		c.draining, c.drained = remove(c.draining, o), now
+func (t *Table) enqueue(w *wait) {
+	t.queued++
+	t.waits++
+	w.number = t.waits
+}
+
+func (t *Table) dequeue(w *wait) {
+	t.queued--
+	if c := t.cohort; c != nil && w.number <= c.lastOwed {
+		c.owed--
 	}
+}
+
+func (t *Table) releasedBroad(o *Owner) {
+	t.broad = remove(t.broad, o)
+	if c := t.cohort; c != nil && slices.Contains(c.draining, o) {
+		c.draining, c.drained, c.lastOwed, c.owed = remove(c.draining, o), t.now, t.waits, t.queued
+	}
+}
+
+func (t *Table) cohortDue() bool {
+	c := t.cohort
+	took, gap := float64(c.drained-c.formed), float64(t.now-c.drained)
+	switch {
+	case t.queued == 0 || len(c.members) == 0 || t.now-c.formed > patience:
+		return true
+	case len(c.draining) > 0:
+		return false
+	}
+	return c.owed == 0 && gap >= t.policy.Gap*took || gap >= longestGap*took
 }
 
 // Tick sets the table's clock, and starts the cohort if it is due.
 func (t *Table) Tick(now time.Duration) {
 	t.now = now
-	c := t.cohort
-	if c == nil {
+	if t.cohort == nil || !t.cohortDue() {
 		return
 	}
-	gap := time.Duration(t.policy.Gap * float64(c.drained-c.formed))
-	due := t.queued == 0 || len(c.draining) == 0 && now >= c.drained+gap || now-c.formed > patience
-	if !due && len(c.members) > 0 {
-		return
-	}
+	members := t.cohort.members
 	t.cohort = nil
-	for _, o := range c.members {
+	for _, o := range members {
 		o.wait.inCohort, o.wait.passFences = false, true
-		t.queued++
+		t.enqueue(o.wait)
 		t.wake(o)
 	}
 }

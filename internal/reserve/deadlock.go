@@ -7,8 +7,8 @@ import (
 
 // breakCycle looks for a cycle through an owner that has just gone to sleep, and reports whether it broke one.
 //
-// Each waiter sleeps on one owner, so a cycle is found by following one chain, and only the newest link can
-// close one. A deadlock that the chains do not show yet shows once the owners outside it have gone.
+// Each waiter sleeps on one owner, so a cycle is found by following one chain. A deadlock
+// that the chains do not show yet shows once the owners outside it have gone.
 //
 // Nobody is aborted here. One waiter is let past the owner that it sleeps on, choosing the link that does
 // least harm: a fence, which protects nothing; else a request for keys, after which two owners hold the same

@@ -23,7 +23,7 @@ type Policy struct {
 	HotKeys bool
 	// Cohorts starts broad readers together.
 	Cohorts bool
-	// Gap is the time left to writers between cohorts, as a share of the time that the last one took.
+	// Gap is the least time left to writers between cohorts, as a share of the time that the last one took.
 	Gap float64
 	// Backfill lets small requests pass a waiter that is behind a broad holder.
 	Backfill bool

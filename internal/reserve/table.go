@@ -64,7 +64,8 @@ type Table struct {
 	sorted bool
 	cohort *cohort
 	now    time.Duration
-	queued int // waiters that are not in a cohort
+	queued int    // waiters that are not in a cohort
+	waits  uint64 // how many there have been
 }
 
 // NewTable returns an empty table with the default policy.
@@ -121,8 +122,7 @@ func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 // Release drops all that the owner holds.
 func (t *Table) Release(o *Owner) {
 	if o.broad() {
-		t.broad = remove(t.broad, o)
-		t.cohort.released(o, t.now)
+		t.releasedBroad(o)
 	}
 	for _, held := range [][]keys.Key{o.shared, o.exclusive} {
 		for _, key := range held {

@@ -38,8 +38,10 @@ type Request struct {
 type wait struct {
 	purpose Purpose
 	since   time.Duration
+	number  uint64 // in order of joining the queue
 	fenced  []keys.Key
 	obstacle
+	place       int // among its blocker's dependents
 	ready       bool
 	behindBroad bool     // it cannot go before some broad holder ends
 	inCohort    bool     // it waits for its cohort to start
@@ -66,11 +68,12 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	}
 	if o.wait == nil {
 		o.wait = &wait{purpose: request.Purpose, since: t.now}
-		t.queued++
+		t.enqueue(o.wait)
 	}
 	if o.wait.inCohort {
 		return false
 	}
+	previous := o.wait.obstacle
 	t.detach(o)
 	broad := len(o.shared)+len(request.Shared) >= broadKeys
 	found, exclusive := t.firstObstacle(o, request, broad)
@@ -81,6 +84,10 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		return true
 	}
 	t.sleep(o, found, exclusive)
+	// Callers ask again every few seconds, and only a new link can close a cycle.
+	if found == previous || !t.breakCycle(o) {
+		t.noteBroad(o)
+	}
 	return false
 }
 
@@ -93,7 +100,7 @@ func (t *Table) Leave(o *Owner) {
 	if w.inCohort {
 		t.cohort.members = remove(t.cohort.members, o)
 	} else {
-		t.queued--
+		t.dequeue(w)
 	}
 	t.detach(o)
 	t.unfence(o)
@@ -176,18 +183,20 @@ func (l *lock) place(o *Owner) int {
 
 func (t *Table) sleep(o *Owner, found obstacle, exclusive bool) {
 	w, blocker := o.wait, found.blocker
-	w.obstacle = found
+	w.obstacle, w.place = found, len(blocker.dependents)
 	blocker.dependents = append(blocker.dependents, o)
 	l := t.locks[found.key]
 	if i := l.place(o); i == len(l.fences) || l.fences[i].owner != o {
 		l.fences = slices.Insert(l.fences, i, claim{o, exclusive})
 		w.fenced = append(w.fenced, found.key)
 	}
-	if t.breakCycle(o) {
-		return
-	}
-	was := w.behindBroad
-	w.behindBroad = !found.fence && blocker.broad() || blocker.wait != nil && blocker.wait.behindBroad
+}
+
+// noteBroad records whether a waiter is behind a broad holder. If it newly is, those behind it may pass.
+func (t *Table) noteBroad(o *Owner) {
+	w := o.wait
+	was, blocker := w.behindBroad, w.blocker
+	w.behindBroad = !w.fence && blocker.broad() || blocker.wait != nil && blocker.wait.behindBroad
 	if w.behindBroad && !was {
 		t.wakeDependents(o)
 	}
@@ -196,7 +205,11 @@ func (t *Table) sleep(o *Owner, found obstacle, exclusive bool) {
 func (t *Table) detach(o *Owner) {
 	w := o.wait
 	if w.blocker != nil {
-		w.blocker.dependents = remove(w.blocker.dependents, o)
+		dependents := w.blocker.dependents
+		last := len(dependents) - 1
+		dependents[last].wait.place = w.place
+		dependents[w.place] = dependents[last]
+		dependents[last], w.blocker.dependents = nil, dependents[:last]
 	}
 	w.obstacle, w.ready = obstacle{}, false
 }
@@ -222,10 +235,8 @@ func (t *Table) wake(o *Owner) {
 }
 
 func (t *Table) wakeDependents(o *Owner) {
-	dependents := o.dependents
-	o.dependents = nil
-	for _, dependent := range dependents {
-		t.wake(dependent)
+	for len(o.dependents) > 0 {
+		t.wake(o.dependents[len(o.dependents)-1])
 	}
 }
 
