@@ -16,7 +16,11 @@ import (
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
-var agentCommand = []string{"branchyard", script.Command}
+var (
+	agentCommand = []string{"branchyard", script.Command}
+	// An agent does one thing at a time, and more threads would only cost it time and memory.
+	agentEnv = []string{"GOMAXPROCS=1"}
+)
 
 // request turns a run into what the cluster is sent, and the record that its answer will complete.
 func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Record) {
@@ -30,7 +34,7 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 	if b.Agents == Inline {
 		spec.InlineScript = agent.Encode()
 	} else {
-		spec.Command, spec.Stdin, spec.SocketOnly = agentCommand, agent.Encode(), b.SocketOnly
+		spec.Command, spec.Env, spec.Stdin, spec.SocketOnly = agentCommand, agentEnv, agent.Encode(), b.SocketOnly
 	}
 
 	record := &checker.Record{
