@@ -131,7 +131,9 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, faults []*Fault, r
 	var faultErr error
 	go func() {
 		defer close(enough)
-		faultErr = t.settle()
+		if faultErr = t.sleep(time.Until(t.start) + calm); faultErr == nil {
+			faultErr = t.settle()
+		}
 		for i := 0; i < len(faults) && faultErr == nil; i++ {
 			report.Faults = append(report.Faults, faults[i])
 			if err := t.strike(faults[i]); err != nil {
