@@ -350,7 +350,7 @@ func (a *applier) previous(s *shard, n name) (*pb.Entry, error) {
 
 func (a *applier) updateCache(s *shard) {
 	if a.published > 0 {
-		s.current.Clear()
+		s.forget()
 		return
 	}
 	for _, n := range a.order[s.number] {

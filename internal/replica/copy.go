@@ -107,5 +107,5 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	}
 	b.target.collected = max(at.collected, peer.collected)
 	b.target.horizon = max(b.target.horizon, b.target.collected)
-	return true, r.commit(r.db.NewBatch(), map[*shard]*position{s: b.target}, func(s *shard) { s.current.Clear() })
+	return true, r.commit(r.db.NewBatch(), map[*shard]*position{s: b.target}, (*shard).forget)
 }

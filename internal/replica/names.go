@@ -64,6 +64,22 @@ func (s *shard) remember(n name, c *current) {
 	s.current.Put(n, c, int64(overhead+len(n.text)+len(c.encoded)+len(c.inline)))
 }
 
+// offer caches an entry that was read from the rows at the position that went with losses. Every change
+// since then has been put in the cache, so if nothing was lost and the name is absent, the entry still holds.
+func (s *shard) offer(n name, c *current, losses uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, present := s.current.Get(n); !present && s.current.Losses() == losses {
+		s.remember(n, c)
+	}
+}
+
+// forget empties the cache, and has it filled again in the background. It needs the shard's mutex.
+func (s *shard) forget() {
+	s.current.Clear()
+	s.cold = spaceKey(s.number, pb.Space_PATHS)
+}
+
 func (s *shard) publish(serial, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -137,7 +153,7 @@ func (r *Replica) entryAt(s *shard, n name, version uint64) (*pb.Entry, error) {
 func (r *Replica) find(s *shard, n name, version uint64) (*current, error) {
 	s.mutex.Lock()
 	found, cached := s.current.Get(n)
-	at := s.at.Load()
+	at, losses := s.at.Load(), s.current.Losses()
 	s.mutex.Unlock()
 	if at == nil {
 		return nil, ErrNotHeld
@@ -147,11 +163,7 @@ func (r *Replica) find(s *shard, n name, version uint64) (*current, error) {
 		if found, err = r.loadCurrent(s, n, at.version); err != nil {
 			return nil, err
 		}
-		s.mutex.Lock()
-		if s.at.Load() == at {
-			s.remember(n, found)
-		}
-		s.mutex.Unlock()
+		s.offer(n, found, losses)
 	}
 	if found.version <= version {
 		return found, nil

@@ -84,7 +84,7 @@ func positionOf(s *pb.ShardState) position {
 	return position{s.Index, s.Version, s.Horizon, s.OldestLiveSerial, s.Collected}
 }
 
-// A shard is what memory holds of one shard. Only the holder of Replica.writing changes any of it but current.
+// A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
 type shard struct {
 	number uint32
 	// at is nil unless the store holds the shard. It changes under mutex, together with current.
@@ -93,6 +93,7 @@ type shard struct {
 
 	mutex     sync.Mutex
 	current   *cache.Cache[name, *current]
+	cold      []byte            // the key from which Warm goes on, or nil
 	published map[uint64]uint64 // tableImports
 }
 
@@ -183,6 +184,7 @@ func (r *Replica) load() error {
 	for _, saved := range state.Shards {
 		s, at := r.shards[saved.Shard], positionOf(saved)
 		s.at.Store(&at)
+		s.forget()
 		s.durable.Store(at.index)
 		if err := r.loadImports(s); err != nil {
 			return err
@@ -239,7 +241,7 @@ func (r *Replica) Drop(number uint32) error {
 	// Readers look at the position again when they finish, so it must go before the rows do.
 	s.mutex.Lock()
 	s.at.Store(nil)
-	s.current.Clear()
+	s.forget()
 	clear(s.published)
 	s.mutex.Unlock()
 	s.durable.Store(0)

@@ -172,6 +172,10 @@ func TestAnyScheduleGivesTheSameRows(t *testing.T) {
 				case 5:
 					troubled.apply()
 					troubled.checkFiles(t, log.Horizon+random.Uint64N(log.Head()-log.Horizon+1))
+				case 8:
+					for must(troubled.Warm()) && must(steady.Warm()) {
+						continue
+					}
 				case 6, 7:
 					troubled.apply(shard)
 				}

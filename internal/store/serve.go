@@ -86,7 +86,7 @@ func (s *server) run(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	var loops sync.WaitGroup
 	front, behind := &follower{server: s, front: true}, &follower{server: s}
-	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.stager.run, s.persist, s.repair, s.tidy} {
+	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.stager.run, s.persist, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
 	for !r.Broken() && sleep(ctx, 250*time.Millisecond) {

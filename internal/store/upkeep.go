@@ -16,6 +16,7 @@ const (
 	// syncInterval is about how much of the log a crash makes the store apply again.
 	syncInterval   = 2 * time.Second
 	repairInterval = 500 * time.Millisecond
+	warmInterval   = 100 * time.Millisecond
 	// tidyInterval is the pause between passes that collect garbage. Every checkInterval one also reads all data.
 	tidyInterval  = 15 * time.Second
 	checkInterval = 10 * time.Minute
@@ -93,6 +94,17 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 		}
 		if s.metrics.damagedPieces.Set(float64(len(lacking))); len(lacking) > 0 {
 			s.complain("repairing bodies", fmt.Errorf("no store that answers has a sound copy of %d pieces", len(lacking)))
+		}
+	}
+}
+
+// warm fills the cache of current entries after a start, an import or a rebuild.
+func (s *server) warm(ctx context.Context, r *replica.Replica) {
+	for sleep(ctx, warmInterval) {
+		for more := true; more && ctx.Err() == nil; {
+			var err error
+			more, err = r.Warm()
+			s.complain("filling the cache", err)
 		}
 	}
 }
