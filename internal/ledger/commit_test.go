@@ -220,3 +220,15 @@ func TestASnapshotIsOfOneMoment(t *testing.T) {
 		}
 	}
 }
+
+func TestALoneImportIsForgottenAtOnce(t *testing.T) {
+	c := newCluster(t, Options{})
+	a := c.start("a")
+	a.chunk(0, create("d/x")).ok()
+	a.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 1}}).commits()
+	same(t, len(c.follower.changed.sorted()), 0)
+	early, late := c.start("early"), c.start("late")
+	early.fork = 0
+	early.check(files("d/x")...).is(pb.Response_CONFLICT)
+	late.submit(nil, put("d/x")).commits()
+}

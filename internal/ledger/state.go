@@ -158,8 +158,8 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	s.head, s.hash = commit.Version, commit.Hash
 	r.tenant.commits++
 	r.tenant.cost += uint64(end.Receipt.Cost)
-	for _, chunk := range r.chunks {
-		s.publish(r, chunk)
+	if len(r.chunks) > 0 {
+		s.publish(r)
 	}
 	s.markChanged(appendChanged(s.buffer[:0], commit.Mutations))
 	for _, m := range commit.Mutations {
