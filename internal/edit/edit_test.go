@@ -173,6 +173,33 @@ func TestOffsetsFollowTheirBytes(t *testing.T) {
 	}
 }
 
+// TestBlocksGiveTheSameAnswers crowds insertions of a few orders, and rare removals, into a few places.
+func TestBlocksGiveTheSameAnswers(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	var history History
+	sizes := []uint64{4}
+	for range 2000 {
+		base := max(0, len(sizes)-1-random.IntN(700))
+		s := put(sizes[base]-random.Uint64N(4), 0, "aaaaaaaaaaaaaaab"[random.IntN(16):][:1])
+		if s.Exclusive = random.IntN(300) == 0; random.IntN(50) == 0 && s.Offset < sizes[base] {
+			s.Remove = 1
+		}
+		want, fits := int64(s.Offset), true
+		for _, r := range history.records[base:] {
+			shift, passes := shiftOver(r.Splices, want, s)
+			want, fits = want+shift, fits && passes
+		}
+		rebased, err := history.Rebase(&pb.Edit{BaseVersion: uint64(base), BaseSize: sizes[base], Splices: []*pb.Splice{s}})
+		if fits != (err == nil) || (fits && rebased.Splices[0].Offset != uint64(want)) {
+			t.Fatalf("got %v, %v, and one edit at a time gives %d, %v", rebased, err, want, fits)
+		}
+		if fits {
+			history.Add(uint64(len(sizes)), rebased)
+			sizes = append(sizes, Size(rebased))
+		}
+	}
+}
+
 func FuzzRebase(f *testing.F) {
 	for _, splices := range [][]*pb.Splice{{put(1, 0, "z"), put(1, 0, "a")}, {put(1, 0, "m", entry("m"), fact), put(2, 2, "")}} {
 		encoded, _ := (&pb.Edit{Splices: splices}).MarshalVT()

@@ -134,7 +134,7 @@ func (h *History) twin(s *pb.Splice, base uint64) *pb.PastSplice {
 func (h *History) carry(s *pb.Splice, index, end int) (int64, *Conflict) {
 	offset := int64(s.Offset)
 	for index < end {
-		passed, shift := h.skip(index, end, offset, offset+int64(s.Remove))
+		passed, shift := h.skip(s, offset, index, end)
 		if passed == 0 {
 			var fits bool
 			if shift, fits = shiftOver(h.records[index].Splices, offset, s); !fits {

@@ -26,8 +26,8 @@ import (
 // references.go adds the names that keep a dependency graph whole.
 
 const (
-	anyEntry = "an entry, which may depend on the settings"
-	settings = "the settings, on which every entry depends"
+	anyEntry = "the entries, which depend on a file-wide setting"
+	settings = "a file-wide setting"
 	ending   = "the line feed at the end"
 )
 
@@ -302,8 +302,8 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 	if before != nil || !node.Repeats {
 		s.Reads, s.Writes = append(s.Reads, nameOf(path)), []string{nameOf(path)}
 	}
-	if node.Claim != "" && (before == nil || after == nil) {
-		s.Reads, s.Writes = append(s.Reads, node.Claim), append(s.Writes, node.Claim)
+	if before == nil || after == nil {
+		s.Reads, s.Writes = append(s.Reads, node.Claims...), append(s.Writes, node.Claims...)
 	}
 	if before != nil && (len(before.Children) > 0 || before.MayBeEmpty || (after == nil && len(parents) > 0)) {
 		s.Writes = append(s.Writes, presenceOf(path))

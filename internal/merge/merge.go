@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/merge/format"
@@ -101,13 +102,15 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	}
 	var history edit.History
 	merged := rope.New(base)
+	var splices []*pb.Splice
 	for i, side := range [][]byte{theirs, ours} {
 		e, err := Diff(rule, 0, base, side)
 		if err != nil {
 			return nil, err
 		}
+		splices = append(splices, e.Splices...)
 		if e, err = history.Rebase(e); err != nil {
-			return nil, explain(err)
+			return nil, explain(err, splices)
 		}
 		history.Add(uint64(i+1), e)
 		if merged, err = edit.Apply(merged, e); err != nil {
@@ -118,9 +121,16 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 }
 
 // explain words a conflict for someone who has two files and no versions.
-func explain(err error) error {
-	if conflict, found := errors.AsType[*edit.Conflict](err); found {
-		return fmt.Errorf("the two changes meet at %s", cmp.Or(conflict.Entry, "the same or neighbouring lines"))
+func explain(err error, splices []*pb.Splice) error {
+	conflict, found := errors.AsType[*edit.Conflict](err)
+	if !found {
+		return err
 	}
-	return err
+	place := cmp.Or(conflict.Entry, "the same or neighbouring lines")
+	for _, s := range splices {
+		if (place == settings || place == anyEntry) && slices.Contains(s.Writes, settings) {
+			place = s.Writes[0] + ", on which every entry depends"
+		}
+	}
+	return fmt.Errorf("the two changes meet at %s", place)
 }

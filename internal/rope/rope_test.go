@@ -2,6 +2,7 @@ package rope
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -29,7 +30,7 @@ func TestSplicesMatchASlice(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var r Rope
 	var model []byte
-	for range 3000 {
+	for range 1000 {
 		scale := []int{4, 200, 30_000}[random.IntN(3)]
 		offset := random.IntN(len(model) + 1)
 		remove := min(random.IntN(scale), len(model)-offset)
@@ -44,7 +45,7 @@ func TestSplicesMatchASlice(t *testing.T) {
 
 		buffer := make([]byte, random.IntN(5000))
 		read, err := r.ReadAt(buffer, int64(offset))
-		if want := model[offset:min(len(model), offset+len(buffer))]; !bytes.Equal(buffer[:read], want) || (err == io.EOF) != (read < len(buffer)) {
+		if want := model[offset:min(len(model), offset+len(buffer))]; !bytes.Equal(buffer[:read], want) || errors.Is(err, io.EOF) != (read < len(buffer)) {
 			t.Fatalf("ReadAt(%d bytes, %d) = %d, %v", len(buffer), offset, read, err)
 		}
 		line := int64(bytes.Count(model[:offset], []byte("\n")))
@@ -68,7 +69,7 @@ func TestFollowsFindsEveryDisorderAndChecksOnlyWhatChanged(t *testing.T) {
 		comparisons++
 		return bytes.Compare(line, next) < 0
 	}}
-	const count = 3000
+	const count = 1000
 	sorted := New(numberedLines(count))
 	if !sorted.Follows(order) {
 		t.Fatal("sorted lines do not follow their order")

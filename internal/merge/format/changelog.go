@@ -87,21 +87,25 @@ func parseChangelog(text string, start int) (*Node, error) {
 }
 
 // orderReleases sorts new releases by version, in the direction that the file has, with an unnumbered one as the
-// newest. Two edits may not add the same version. Nor may they add any two in a file with links that compare each
+// newest. Two edits may not add the same version. Nor may they add two that have links which compare a
 // release with the one before, since one of the links would be stale.
 func (p *changelogParser) orderReleases() {
+	const compareLink = "/compare/"
+	linked := strings.Contains(p.text, compareLink)
 	var numbered []string
 	for _, release := range p.releases {
 		version := versionNumber.FindString(release.Key)
-		if release.Claim = "the release " + version; version == "" {
-			release.Claim, release.Rank = "the release that has no number", "\xff"
+		if version == "" {
+			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
 		} else {
-			release.Rank = versionOrder("v" + version)
+			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+version)
 			numbered = append(numbered, release.Rank)
+		}
+		if linked && (version != "" || strings.Contains(release.Key, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
+			release.Claims = append(release.Claims, "the chain of links between releases")
 		}
 	}
 	newestFirst := len(numbered) == 0 || numbered[0] >= numbered[len(numbered)-1]
-	linked := strings.Contains(p.text, "/compare/")
 	for _, release := range p.releases {
 		rank := []byte(release.Rank)
 		for i := range rank {
@@ -109,9 +113,7 @@ func (p *changelogParser) orderReleases() {
 				rank[i] = ^rank[i]
 			}
 		}
-		if release.Rank = sectionRank(releaseLevel) + string(rank); linked {
-			release.Claim = "the chain of links between releases"
-		}
+		release.Rank = sectionRank(releaseLevel) + string(rank)
 	}
 }
 

@@ -52,8 +52,8 @@ type Node struct {
 	Fixed bool
 	// Count marks a value that two branches may each have advanced, so that even equal changes conflict.
 	Count bool
-	// Claim names something that only one of two concurrent edits may change by adding or removing such a node.
-	Claim string
+	// Claims names things that only one of two concurrent edits may change by adding or removing such a node.
+	Claims []string
 
 	// Provides names the packages that this node defines, without their versions.
 	Provides []string

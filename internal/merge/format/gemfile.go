@@ -16,7 +16,7 @@ func parseGemfileLock(text string, start int) (*Node, error) {
 			if title == "GIT" {
 				node.flatten() // Its gems are those of one revision.
 			}
-			node.Claim = "the list of sources"
+			node.Claims = []string{"the list of sources"}
 		case "DEPENDENCIES":
 			node = section.group(gemDependency)
 		case "CHECKSUMS":

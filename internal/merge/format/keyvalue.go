@@ -43,7 +43,7 @@ func parseKeyValue(text string, start int) (*Node, error) {
 		switch {
 		case isPair:
 			root.Children = append(root.Children, &Node{Key: key, Start: l.start, End: l.end, Count: true})
-		case l.isRemark("#"):
+		case l.isRemark():
 			root.Children = append(root.Children, l.remark())
 		default:
 			return nil, l.unexpected("key=value")

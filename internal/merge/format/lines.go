@@ -25,10 +25,10 @@ func (l line) blank() bool { return strings.TrimSpace(l.text) == "" }
 
 func (l line) indent() int { return len(l.text) - len(strings.TrimLeft(l.text, " ")) }
 
-// isRemark reports whether the line is blank or a comment that starts with marker.
-func (l line) isRemark(marker string) bool {
+// isRemark reports whether the line is blank or a comment.
+func (l line) isRemark() bool {
 	text := strings.TrimSpace(l.text)
-	return text == "" || strings.HasPrefix(text, marker)
+	return text == "" || strings.HasPrefix(text, "#")
 }
 
 func (l line) node(key string) *Node { return &Node{Key: key, Start: l.start, End: l.end} }

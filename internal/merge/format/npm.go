@@ -54,7 +54,7 @@ func parsePackageJSON(text string, start int) (*Node, error) {
 			return section.object(func(m member) *Node {
 				node := m.leaf() // The first condition that matches wins, so their order is part of the value.
 				if !strings.HasPrefix(m.key, ".") && !strings.HasPrefix(m.key, "#") {
-					node.Claim = "the conditions of " + section.key
+					node.Claims = []string{"the conditions of " + section.key}
 				}
 				return node
 			})

@@ -31,7 +31,7 @@ func blocksOf(lines []line) []block {
 // afterHeader returns the lines that follow the comments at the top of a file, with one blank line before them.
 func afterHeader(lines []line) []line {
 	first := 0
-	for first < len(lines) && lines[first].isRemark("#") {
+	for first < len(lines) && lines[first].isRemark() {
 		first++
 	}
 	if first > 0 && lines[first-1].blank() {

@@ -56,6 +56,16 @@ func pnpmSection(section block) *Node {
 				return node
 			})
 		})
+	case key == "overrides" || key == "patchedDependencies":
+		node := section.group(func(rule block) *Node {
+			node := rule.leaf()
+			for selector := range strings.SplitSeq(node.Key, ">") { // "parent>name@range"
+				node.Provides = append(node.Provides, npmName(selector))
+			}
+			return node
+		})
+		node.Fixed = len(node.Children) == 0
+		return node
 	case key == "specifiers" || slices.Contains(pnpmDependencyFields, key):
 		return pnpmField(section) // Before version 9, a lone project has no importers.
 	default:

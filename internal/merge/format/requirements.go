@@ -49,16 +49,16 @@ func parseRequirements(text string, start int) (*Node, error) {
 	continued := false
 	for _, l := range splitLines(text, start) {
 		switch {
-		case continued || (entry != nil && l.indent() > 0 && !l.blank() && l.isRemark("#")):
+		case continued || (entry != nil && l.indent() > 0 && !l.blank() && l.isRemark()):
 			entry.End = l.end
-		case l.isRemark("#"):
+		case l.isRemark():
 			entry = nil
 			root.Children = append(root.Children, l.remark())
 		default:
 			entry = requirement(l)
 			root.Children = append(root.Children, entry)
 		}
-		continued = entry != nil && !l.isRemark("#") && strings.HasSuffix(l.text, `\`)
+		continued = entry != nil && !l.isRemark() && strings.HasSuffix(l.text, `\`)
 	}
 	if continued {
 		return nil, fmt.Errorf("%s ends in a backslash", entry.Key)
@@ -83,7 +83,7 @@ func requirement(l line) *Node {
 			node.Key += " ;" + marker
 		}
 	default:
-		node.Claim = "the requirements that have no name" // Two different changes to one would look like additions.
+		node.Claims = []string{"the requirements that have no name"} // Two different changes to one would look like additions.
 	}
 	return node
 }

@@ -14,7 +14,7 @@ func parseYarnLock(text string, start int) (*Node, error) {
 	}}
 	for _, b := range blocksOf(afterHeader(splitLines(text, start))) {
 		header, isHeader := strings.CutSuffix(b.head.text, ":")
-		if !isHeader || b.head.isRemark("#") || b.head.indent() > 0 {
+		if !isHeader || b.head.isRemark() || b.head.indent() > 0 {
 			return nil, b.head.unexpected("an entry's header")
 		}
 		node := b.group(yarnField)
