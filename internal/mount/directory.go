@@ -13,7 +13,7 @@ import (
 
 // Lookup describes a name, or tells the kernel to remember that it is missing.
 func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	return m.shared(header, func(r request) error {
+	return m.dispatch(header, func(r request) error {
 		path, err := r.child(name)
 		if err != nil {
 			return err
@@ -37,11 +37,15 @@ func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 func (m *Mount) enter(dir *node, name string, info agent.Info, out *fuse.EntryOut) {
 	n := m.nodes.reference(dir, name, info.Mode&agent.ModeType)
 	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+	if n.pushBytes = 0; m.planPush(n, info) {
+		out.AttrValid = 0
+	}
+	n.seen = true
 }
 
 // create adds a name to a directory, with a new node.
 func (m *Mount) create(header *fuse.InHeader, name string, out *fuse.EntryOut, add func(branch.FS, string) (agent.Info, error)) fuse.Status {
-	return m.shared(header, func(r request) error {
+	return m.dispatch(header, func(r request) error {
 		path, err := r.child(name)
 		if err != nil {
 			return err
@@ -86,12 +90,12 @@ func (m *Mount) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOut) fuse
 
 // Unlink removes a file or link.
 func (m *Mount) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return m.exclusive(header, func(r request) error { return m.displace(r, name, r.fs.Remove) })
+	return m.dispatch(header, func(r request) error { return m.displace(r, name, r.fs.Remove) })
 }
 
 // Rmdir removes an empty directory.
 func (m *Mount) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return m.exclusive(header, func(r request) error { return m.displace(r, name, r.fs.Rmdir) })
+	return m.dispatch(header, func(r request) error { return m.displace(r, name, r.fs.Rmdir) })
 }
 
 // Rename moves a name. The kernel has already checked RENAME_NOREPLACE.
@@ -99,7 +103,7 @@ func (m *Mount) Rename(_ <-chan struct{}, in *fuse.RenameIn, fromName, toName st
 	if in.Flags&^unix.RENAME_NOREPLACE != 0 {
 		return fuse.EINVAL
 	}
-	return m.exclusive(&in.InHeader, func(from request) error {
+	return m.dispatch(&in.InHeader, func(from request) error {
 		source, err := from.child(fromName)
 		if err != nil {
 			return err
@@ -141,7 +145,7 @@ func (m *Mount) displace(r request, name string, change func(path string) error)
 
 // ReadDir lists names and types.
 func (m *Mount) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return m.shared(&in.InHeader, func(r request) error {
+	return m.dispatch(&in.InHeader, func(r request) error {
 		if r.removed {
 			return syscall.ENOENT
 		}

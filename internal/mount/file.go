@@ -59,6 +59,7 @@ func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
 }
 
 func (m *Mount) describe(r request, out *fuse.AttrOut) error {
+	r.node.pushBytes = 0                          // with its attributes, the kernel can open the file
 	info := agent.Info{Mode: r.node.kind | 0o755} // all that is left of a removed directory or link
 	if !r.removed || r.node.kind == agent.ModeFile {
 		file, err := m.content(r)
@@ -81,12 +82,17 @@ func (m *Mount) describe(r request, out *fuse.AttrOut) error {
 
 // GetAttr describes a node.
 func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return m.shared(&in.InHeader, func(r request) error { return m.describe(r, out) })
+	return m.dispatch(&in.InHeader, func(r request) error {
+		if r.node.pushBytes > 0 && !r.removed {
+			m.push(r)
+		}
+		return m.describe(r, out)
+	})
 }
 
 // SetAttr changes a node's size, mode or modification time. The kernel has refused any change of owner.
 func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return m.shared(&in.InHeader, func(r request) error {
+	return m.dispatch(&in.InHeader, func(r request) error {
 		size, resized := in.GetSize()
 		if resized {
 			file, err := m.content(r)
@@ -120,8 +126,9 @@ func (m *Mount) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 
 // Read reads part of a file.
 func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	m.pushes = pushesPerRead
 	var count int
-	status := m.shared(&in.InHeader, func(r request) error {
+	status := m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)
 		if err == nil {
 			count, err = file.ReadAt(buffer[:in.Size], int64(in.Offset))
@@ -133,7 +140,7 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 
 // Write writes part of a file.
 func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), m.shared(&in.InHeader, func(r request) error {
+	return uint32(len(data)), m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)
 		if err != nil {
 			return err
@@ -147,7 +154,7 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 			}
 			if offset != info.Size {
 				offset = info.Size
-				go m.server.InodeNotify(r.node.id, 0, 0) // it waits for pages that this request has locked
+				go m.kernel.dropContent(r.node) // it waits for pages that this request has locked
 			}
 		}
 		return file.WriteAt(data, offset)
@@ -157,7 +164,7 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 // Readlink returns a link's target.
 func (m *Mount) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
 	var target string
-	status := m.shared(header, func(r request) (err error) {
+	status := m.dispatch(header, func(r request) (err error) {
 		if r.removed {
 			return syscall.ENOENT
 		}

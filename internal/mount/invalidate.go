@@ -14,6 +14,7 @@ import (
 // is also what makes it exact: once a name's entry is dropped, any lookup that saw the old state has been
 // answered and its node is in the tree. Notifications fail only if the kernel has nothing to drop.
 func (m *Mount) invalidate(path string) {
+	m.changes.Add(1)
 	dir, walked := m.nodes.root, ""
 	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
 		walked = join(walked, name)
@@ -25,14 +26,14 @@ func (m *Mount) invalidate(path string) {
 	}
 	// The path is a directory that stays, though another may have been renamed over it.
 	for name := range m.nodes.takeAbsent(dir) {
-		m.server.EntryNotify(dir.id, name)
+		m.kernel.dropEntry(dir, name)
 	}
 	m.invalidateListing(dir)
 }
 
 func (m *Mount) invalidateListing(dir *node) {
 	m.nodes.touch(dir)
-	m.server.InodeNotify(dir.id, 0, 0)
+	m.kernel.dropContent(dir)
 }
 
 // invalidateName drops one name, unless it was a directory and still is. It then returns that directory,
@@ -40,13 +41,13 @@ func (m *Mount) invalidateListing(dir *node) {
 func (m *Mount) invalidateName(dir *node, name, path string) *node {
 	n := m.nodes.referenced(dir, name)
 	if n == nil || n.kind != agent.ModeDir {
-		m.server.EntryNotify(dir.id, name)
+		m.kernel.dropEntry(dir, name)
 		if n = m.nodes.referenced(dir, name); n == nil {
 			return nil
 		}
 	}
 	if n.kind != agent.ModeDir {
-		m.server.InodeNotify(n.id, 0, 0)
+		m.kernel.dropContent(n)
 		return nil
 	}
 	// The kernel goes on relying on the answer, so it is right that this counts as a read.
@@ -54,6 +55,6 @@ func (m *Mount) invalidateName(dir *node, name, path string) *node {
 		return n
 	}
 	m.nodes.remove(dir, name, nil)
-	m.server.EntryNotify(dir.id, name)
+	m.kernel.dropEntry(dir, name)
 	return nil
 }

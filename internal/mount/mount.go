@@ -12,7 +12,9 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"sync"
+	"log/slog"
+	"runtime/debug"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -24,10 +26,8 @@ import (
 const (
 	// forever is how long the kernel may cache, in seconds.
 	forever = 1 << 30
-	// transferBytes is the size of the largest read or write.
-	transferBytes = 128 << 10
-	// concurrentRequests bounds the threads and buffers that one sandbox can make its worker use.
-	concurrentRequests = 16
+	// backgroundRequests is how many reads ahead and mapped pages the kernel may queue.
+	backgroundRequests = 16
 	// requestCost is about what one request costs the worker in CPU.
 	requestCost = 20 * time.Microsecond
 )
@@ -48,45 +48,44 @@ type Mount struct {
 
 	branch  *branch.Branch
 	options Options
-	server  *fuse.Server
+	kernel  *connection
 	nodes   *tree
 
-	// paths is held for as long as a request uses a node's path, and exclusively to change what paths mean.
-	paths  sync.RWMutex
-	closed bool
+	// pushes is how many more files may be pushed, and changes counts the invalidations begun.
+	pushes  int
+	changes atomic.Uint64
 }
 
-// Serve answers the kernel on a mounted FUSE device, which it takes over, until the file system is unmounted.
+// Serve answers the kernel on a mounted FUSE device, which it takes over.
 func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
 	m := &Mount{RawFileSystem: fuse.NewDefaultRawFileSystem(), branch: b, options: options, nodes: newTree()}
-	var err error
-	m.server, err = fuse.NewServer(m, fmt.Sprintf("/dev/fd/%d", device), &fuse.MountOptions{
+	protocol := fuse.NewProtocolServer(m, &fuse.MountOptions{
 		Name:                     "branchyard",
 		MaxWrite:                 transferBytes,
-		MaxBackground:            concurrentRequests,
-		MaxInflightRequestBytes:  concurrentRequests * transferBytes,
+		MaxBackground:            backgroundRequests,
 		DisableReadDirPlus:       true,
 		DisableXAttrs:            true,
-		DisableSplice:            true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,
 		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests
-		PanicHandler:             func(cause any) fuse.Status { panic(cause) },
+		PanicHandler: func(cause any) fuse.Status {
+			slog.Error("a request to the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
+			return fuse.EIO
+		},
 	})
-	if err != nil {
+	var err error
+	if m.kernel, err = newConnection(device, protocol, options.Charge); err != nil {
 		return nil, fmt.Errorf("serve the workspace: %w", err)
 	}
 	b.OnChange(m.invalidate)
-	go m.server.Serve()
+	go m.kernel.serve()
 	return m, nil
 }
 
-// Close waits for the requests in progress. The mount never touches the branch again.
+// Close waits for the request in progress. The mount never touches the branch again.
 func (m *Mount) Close() {
 	m.branch.OnChange(nil)
-	m.paths.Lock()
-	defer m.paths.Unlock()
-	m.closed = true
+	m.kernel.close()
 	m.nodes.closeHandles()
 }
 
@@ -99,25 +98,8 @@ type request struct {
 	removed bool
 }
 
-// shared serves a request that leaves every path's meaning as it is.
-func (m *Mount) shared(header *fuse.InHeader, serve func(request) error) fuse.Status {
-	m.paths.RLock()
-	defer m.paths.RUnlock()
-	return m.dispatch(header, serve)
-}
-
-// exclusive serves a request that removes or moves a name.
-func (m *Mount) exclusive(header *fuse.InHeader, serve func(request) error) fuse.Status {
-	m.paths.Lock()
-	defer m.paths.Unlock()
-	return m.dispatch(header, serve)
-}
-
+// dispatch finds a request's node, and turns the outcome of serving it into a status.
 func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
-	if m.closed {
-		return fuse.EIO
-	}
-	m.options.Charge(requestCost)
 	pid := header.Pid
 	r := request{fs: branch.FS{Branch: m.branch, Program: func() string { return m.options.Program(pid) }}}
 	if r.node, r.path, r.removed = m.nodes.resolve(header.NodeId); r.node == nil {

@@ -211,6 +211,32 @@ func TestEveryLookIsRecorded(t *testing.T) {
 	}
 }
 
+func TestWalkingAheadRecordsAndShowsOnlyTheTruth(t *testing.T) {
+	files, want := map[string]string{}, ""
+	for i := range 200 {
+		name := fmt.Sprintf("f%03d", i)
+		files[name] = strings.Repeat(name, 1+7*i) + "\n"
+		if i < 100 {
+			want += files[name]
+		}
+	}
+	b := branchtest.New(t, files).Branch(branch.Options{})
+	// f100 and f101 are fetched ahead with the others.
+	got := run(t, b, `cat f0* >/dev/null; cat f0*; branchyard typed write f100 new; cat f100 f101 >/tmp/f; head -1 /tmp/f`)
+	if got != strings.Join(strings.Fields(want), " ")+" new" {
+		t.Errorf("the content differs; it ends in %q", got[max(0, len(got)-20):])
+	}
+	effects, err := b.Seal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name := range files {
+		if read := slices.Contains(effects.Reads, keys.File(name)); read != (name <= "f101") {
+			t.Errorf("%s counts as read: %v", name, read)
+		}
+	}
+}
+
 func TestLinksResolveInsideTheSandbox(t *testing.T) {
 	outside := t.TempDir() + "/secret"
 	if err := os.WriteFile(outside, []byte("secret"), 0o666); err != nil {

@@ -31,6 +31,11 @@ type node struct {
 	// changedNs is when a name in the directory last changed. Programs cache listings by that time.
 	changedNs int64
 
+	// Only the goroutine that serves requests uses these two. seen is set once the kernel has had the
+	// node, and pushBytes is the size of a push that is planned.
+	seen      bool
+	pushBytes int
+
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle
 }
@@ -219,8 +224,12 @@ func (t *tree) setListing(dir *node, entries []branch.Entry) {
 func (t *tree) listingAfter(dir *node, offset uint64) ([]fuse.DirEntry, bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	first, _ := slices.BinarySearchFunc(dir.listing, offset+1, func(entry fuse.DirEntry, offset uint64) int {
+	return dir.listingAfter(offset), dir.listing != nil
+}
+
+func (n *node) listingAfter(offset uint64) []fuse.DirEntry {
+	first, _ := slices.BinarySearchFunc(n.listing, offset+1, func(entry fuse.DirEntry, offset uint64) int {
 		return cmp.Compare(entry.Off, offset)
 	})
-	return dir.listing[first:], dir.listing != nil
+	return n.listing[first:]
 }

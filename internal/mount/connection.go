@@ -1,0 +1,142 @@
+package mount
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// transferBytes is the size of the largest read or write.
+	transferBytes = 128 << 10
+	// messageBytes leaves room for the headers too.
+	messageBytes = transferBytes + 4096
+
+	// linger is how long the server keeps asking for the next request before it sleeps.
+	linger = 100 * time.Microsecond
+	// maxRest is the most requests for which it gives up lingering.
+	maxRest = 64
+)
+
+// buffers are held only while a mount is busy.
+type buffers struct{ request, reply [messageBytes]byte }
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
+
+// connection answers the kernel's requests, one at a time. A branch serves one call at a time anyway.
+//
+// A program that walks a tree sends each request a few microseconds after the last reply, and waking a
+// sleeping thread for it costs ten times as much as answering. So the server lingers after a reply. When
+// that does not pay, because the program is computing or waiting for a core, it lingers ever more rarely.
+// An idle connection holds no thread and no buffer.
+type connection struct {
+	device   *os.File
+	raw      syscall.RawConn
+	protocol *fuse.ProtocolServer
+	charge   func(time.Duration)
+	done     chan struct{}
+
+	// resting counts the replies after which the server will not linger, and rest is its next value.
+	resting, rest int
+}
+
+func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
+	err := syscall.SetNonblock(device, true)
+	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, charge: charge, done: make(chan struct{})}
+	if err == nil {
+		c.raw, err = c.device.SyscallConn()
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.device.Close())
+	}
+	c.resting = 4 // every command makes a few requests to start
+	return c, nil
+}
+
+// serve returns when the connection is closed or the file system is unmounted.
+func (c *connection) serve() {
+	defer close(c.done)
+	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
+	_ = c.raw.Read(c.answerAll)
+}
+
+// answerAll answers requests until there are none, and reports whether the connection has ended.
+func (c *connection) answerAll(device uintptr) bool {
+	b := spareBuffers.Get().(*buffers)
+	defer spareBuffers.Put(b)
+	var lingering time.Time
+	for {
+		size, err := syscall.Read(int(device), b.request[:])
+		switch {
+		case err == nil:
+			cost := requestCost
+			if !lingering.IsZero() {
+				cost, c.rest = max(cost, time.Since(lingering)), 0
+			}
+			c.charge(cost)
+			c.answer(int(device), b, size)
+			if lingering = (time.Time{}); c.resting > 0 {
+				c.resting--
+			} else {
+				lingering = time.Now()
+			}
+		case errors.Is(err, syscall.EINTR), errors.Is(err, syscall.ENOENT): // ENOENT is a withdrawn request
+		case !errors.Is(err, syscall.EAGAIN):
+			return true
+		case lingering.IsZero():
+			return false
+		case time.Since(lingering) > linger:
+			c.charge(linger)
+			c.resting, c.rest = c.rest, min(2*c.rest+1, maxRest)
+			return false
+		}
+	}
+}
+
+func (c *connection) answer(device int, b *buffers, size int) {
+	size, status := c.protocol.HandleRequest([][]byte{b.request[:size]}, [][]byte{b.reply[:]})
+	if !status.Ok() {
+		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(b.request[8:])}
+		size, _ = binary.Encode(b.reply[:], binary.NativeEndian, header) // there is room
+	}
+	if size > 0 {
+		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
+	}
+}
+
+// close ends the connection, and waits for the request in progress.
+func (c *connection) close() {
+	c.device.Close()
+	<-c.done
+}
+
+const outHeaderBytes = 16
+
+// dropEntry makes the kernel forget a name.
+func (c *connection) dropEntry(dir *node, name string) {
+	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir.id, NameLen: uint32(len(name))}, []byte(name+"\x00"))
+}
+
+// dropContent makes the kernel forget a node's attributes and pages.
+func (c *connection) dropContent(n *node) {
+	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.id}, nil)
+}
+
+// storeContent fills the kernel's cache of a file.
+func (c *connection) storeContent(n *node, content []byte) {
+	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.id, Size: uint32(len(content))}, content)
+}
+
+// notify sends a message that has no reply. It fails only if the kernel no longer knows the subject.
+func (c *connection) notify(code int32, body any, payload []byte) {
+	message, _ := binary.Append(make([]byte, outHeaderBytes, 64), binary.NativeEndian, body) // every body has a fixed size
+	binary.NativeEndian.PutUint32(message, uint32(len(message)+len(payload)))
+	binary.NativeEndian.PutUint32(message[4:], uint32(-code))
+	_ = c.raw.Control(func(device uintptr) { _, _ = unix.Writev(int(device), [][]byte{message, payload}) })
+}
