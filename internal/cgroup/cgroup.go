@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -33,12 +34,15 @@ type Tree struct {
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
 	tenants   map[string]*Tenant
+	// halvings is how often every weight is halved to fit the kernel's range.
+	halvings int
 }
 
 // Tenant is one tenant's group.
 type Tenant struct {
 	tree    *Tree
 	folder  string
+	weight  float64
 	charged atomic.Int64
 }
 
@@ -52,7 +56,7 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 	if tenant, ok := t.tenants[name]; ok {
 		return tenant, nil
 	}
-	tenant := &Tenant{tree: t, folder: FolderName(name)}
+	tenant := &Tenant{tree: t, folder: FolderName(name), weight: 1}
 	for _, top := range t.tops {
 		if err := os.MkdirAll(filepath.Join(top, tenant.folder), 0o755); err != nil {
 			return nil, err
@@ -63,6 +67,11 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 			return nil, err
 		}
 	}
+	if t.halvings > 0 {
+		if err := tenant.applyWeight(); err != nil {
+			return nil, err
+		}
+	}
 	if t.tenants == nil {
 		t.tenants = map[string]*Tenant{}
 	}
@@ -70,15 +79,38 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 	return tenant, nil
 }
 
-// SetWeight sets a tenant's CPU weight, also while it runs. Only ratios matter. The default is 1,
-// and weights are clamped to the range from 0.01 to 100.
+// SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter, and
+// the kernel keeps them up to about 1 in 10,000.
 func (t *Tree) SetWeight(name string, weight float64) error {
 	tenant, err := t.Tenant(name)
 	if err != nil || !t.Enabled() {
 		return err
 	}
-	scaled := min(max(weight, 0.01), 100) * t.version.defaultWeight
-	return write(tenant.path(cpu, t.version.weight), strconv.Itoa(int(scaled+0.5)))
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tenant.weight = weight
+	if weight <= maxWeight*t.divisor() {
+		return tenant.applyWeight()
+	}
+	// It does not fit the kernel's range, so all are scaled down, for good.
+	for weight > maxWeight*t.divisor() {
+		t.halvings++
+	}
+	for _, other := range t.tenants {
+		err = errors.Join(err, other.applyWeight())
+	}
+	return err
+}
+
+// The range of weights that both versions of cgroups take, relative to their default.
+const minWeight, maxWeight = 0.01, 100
+
+func (t *Tree) divisor() float64 { return math.Ldexp(1, t.halvings) }
+
+func (t *Tenant) applyWeight() error {
+	version := t.tree.version
+	scaled := max(t.weight/t.tree.divisor(), minWeight) * version.defaultWeight
+	return write(t.path(cpu, version.weight), strconv.Itoa(int(scaled+0.5)))
 }
 
 // Usage returns the CPU that each tenant has used since the tree was made, live commands included.

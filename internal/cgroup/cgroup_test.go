@@ -97,11 +97,11 @@ func TestRealGroups(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	for weight, want := range map[float64]float64{3: 3, 1e9: 100} {
-		must(t, tree.SetWeight("a/b", weight))
-		got, err := readNumber(filepath.Join(tree.tops[cpu], FolderName("a/b"), tree.version.weight), "")
+	must(t, errors.Join(tree.SetWeight("a/b", 8), tree.SetWeight("c", 800)))
+	for name, want := range map[string]float64{"a/b": 1, "c": 100} {
+		got, err := readNumber(filepath.Join(tree.tops[cpu], FolderName(name), tree.version.weight), "")
 		if err != nil || float64(got) != want*tree.version.defaultWeight {
-			t.Errorf("weight %v became %d (%v)", weight, got, err)
+			t.Errorf("%s has weight %d (%v)", name, got, err)
 		}
 	}
 	must(t, tree.Close())
