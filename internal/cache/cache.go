@@ -38,7 +38,7 @@ func (c *Cache[K, V]) Get(key K) (V, bool) {
 func (c *Cache[K, V]) Put(key K, value V, weight int64) {
 	c.weight -= c.young[key].weight
 	if c.weight+weight > c.capacity/2 && c.weight > 0 {
-		c.young, c.old, c.weight = map[K]item[V]{}, c.young, 0
+		c.young, c.old, c.weight = make(map[K]item[V], len(c.young)), c.young, 0
 		c.losses++
 	}
 	delete(c.old, key)

@@ -24,6 +24,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -154,6 +155,7 @@ func (r *Replica) pebbleOptions(fs vfs.FS, memory int64, log *slog.Logger) *pebb
 			},
 		},
 	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // Nearly every receipt that is asked for is absent.
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	return options

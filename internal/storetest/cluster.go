@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -138,11 +139,13 @@ func (c *Cluster) Start(i int) {
 	})
 	go sequencer.Serve(ctx, listener)
 
-	port, name := must(net.Listen("tcp", "127.0.0.1:0")), fmt.Sprint("store", i)
+	// On a loopback address of its own, nobody else takes the port between finding it and using it.
+	host := net.IPv4(127, byte(1+rand.N(200)), byte(rand.N(256)), byte(1+rand.N(200))).String()
+	port, name := must(net.Listen("tcp", host+":0")), fmt.Sprint("store", i)
 	c.Configure(func(config *pb.Config) { config.Nodes[i].Address, c.beats[i] = port.Addr().String(), nil })
 	n := must(node.Open(folder.Settings{
 		Member:  folder.Member{Name: name, Role: folder.Store, Address: port.Addr().String(), HTTPAddress: "127.0.0.1:0"},
-		Options: folder.Options{Shards: Shards}, Credentials: c.credentials(name, folder.Store),
+		Options: folder.Options{Shards: Shards}, Credentials: must(c.authority.Issue(name, folder.Store, host)),
 		Sequencers: []folder.Member{{Address: listener.Addr().String()}},
 	}, c.Dir(i), slog.New(slog.NewTextHandler(c.t.Output(), nil))))
 	port.Close()
