@@ -25,6 +25,8 @@ const (
 	prepareAhead  = 512
 	askAgainAfter = 100 * time.Millisecond
 	progressEvery = 5 * time.Second
+	// killedWithin is how long the receipts of killed runs may take.
+	killedWithin = 30 * time.Second
 	// silenceAllowed, on top of six passes of the longest script, is how long no run may end before the rest are given up.
 	silenceAllowed = 5 * time.Minute
 )
@@ -82,10 +84,8 @@ func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
 	cause := context.Cause(o.ctx)
 	o.stop(nil)
 	watchers.Wait()
-	if cause != nil {
-		o.killRest()
-	}
 	if cause != nil && !errors.Is(cause, errGaveUp) {
+		o.killRest()
 		return nil, cause
 	}
 	return recording, b.fetchOutputs(ctx, recording.Records)
@@ -254,12 +254,18 @@ func (o *offering) watch() {
 		}
 		patience := silenceAllowed + limits.Attempts*time.Duration(o.longestUs.Load())*time.Microsecond
 		if ended < offered && (at-lastProgress > patience || o.Drain > 0 && at-lastArrival > o.Drain) {
+			o.say("killing the %d runs that are left", offered-ended)
+			o.endArrivals()
+			// A run that is still on its way is not live, so one round of kills can miss it.
+			for deadline := at + killedWithin; at < deadline && o.sleepUntil(o.ctx, at); at += time.Second {
+				o.killRest()
+			}
 			o.stop(errGaveUp)
 		}
 	}
 }
 
-// killRest leaves the cluster idle after an offering that was cut short.
+// killRest ends every live run of the trace's tenants.
 func (o *offering) killRest() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 10*time.Second)
 	defer cancel()

@@ -63,7 +63,7 @@ Scenarios, with their default scale and duration:
 	flags.Float64Var(&f.repair, "repair", 0, "agents repair instead of running again, in this `fraction` of their think time")
 	flags.BoolVar(&f.bench.PlainRetry, "plain-retry", false, "six optimistic tries and nothing else: the yardstick for added wait")
 	flags.DurationVar(&f.bench.PlainP99, "plain-p99", 0, "the p99 of added wait that --plain-retry gave, to compare with")
-	flags.DurationVar(&f.bench.Drain, "drain", 0, "give up on receipts this long after arrivals stop (default: when they stop coming)")
+	flags.DurationVar(&f.bench.Drain, "drain", 0, "kill the runs that are left this long after arrivals stop (default: wait while receipts keep coming)")
 	flags.StringVar(&f.history, "history", "", "save what was sent and answered to this `file`")
 	flags.BoolVar(&f.loadOnly, "load-only", false, "several machines, first: load the workspace and stop")
 	flags.StringVar(&f.part, "part", "", "several machines, second: offer only this part of the runs, such as 2/5, and save its --history")

@@ -26,11 +26,14 @@ func noisyTenant(o Options) *Generator {
 	header := o.header(time.Minute)
 	header.Tenants = []Tenant{{"quiet-8", 8}, {"quiet-4", 4}, {"quiet-2", 2}, {"quiet-1a", 1}, {"quiet-1b", 1}, {"noisy", 4}}
 	noisy := header.Tenants[len(header.Tenants)-1]
-	header.Trees = []Tree{
-		{Root: "src", Count: o.scaled(500_000, 10_000), PerDir: 20, Text: "0\n", Pads: []int64{15}},
-		{Root: "noisy", Count: 10_000, PerDir: 20, Text: "0\n", Pads: []int64{15}},
-	}
 	capacity := o.rate(noisyRate)
+	tree := func(root string, count int64) Tree {
+		return Tree{Root: root, Count: count, PerDir: 20, Text: "0\n", Pads: []int64{7}}
+	}
+	// Ordinary runs must seldom conflict even when they are slow, or conflicts would be measured and not queues.
+	written := min(max(int64(25*capacity), 2000), 500_000)
+	header.Trees = []Tree{tree("library", 10_000), tree("quiet", written), tree("noisy", written)}
+	library, quiet, own := &header.Trees[0], &header.Trees[1], &header.Trees[2]
 	quietRate := quietLoad * capacity
 	floodRate := (cmp.Or(o.Flood, 10) - quietLoad) * capacity * float64(noisy.Weight) / float64(totalWeight(header.Tenants))
 	startMs := int64(floodFrom * float64(header.DurationMs))
@@ -43,7 +46,7 @@ func noisyTenant(o Options) *Generator {
 	return &Generator{header: header, rate: rate, build: func(random *rand.Rand, _ int64, run *Run) {
 		if random.Float64()*rate(run.AtMs) < quietRate {
 			run.Tenant, run.Label = byWeight(random, header.Tenants), "quiet"
-			smallChange(random, run, &header.Trees[0])
+			smallChange(random, run, library, quiet)
 			return
 		}
 		wasted := o.Variant
@@ -51,25 +54,24 @@ func noisyTenant(o Options) *Generator {
 			wasted = each[(run.AtMs-startMs)*int64(len(each))/(header.DurationMs-startMs)]
 		}
 		run.Tenant, run.Label = noisy.ID, "flood-"+wasted
-		waste(wasted, random, run, &header.Trees[0], &header.Trees[1])
+		smallChange(random, run, library, own)
+		waste(wasted, random, run, library, quiet)
 	}}
 }
 
-func smallChange(random *rand.Rand, run *Run, tree *Tree) {
-	files := distinct(nil, 5, random, uniform(tree.Count))
-	run.readAll(tree, files[1:])
+func smallChange(random *rand.Rand, run *Run, library, written *Tree) {
+	run.readAll(library, distinct(nil, 4, random, uniform(library.Count)))
 	run.do(burn(2))
-	run.addToAll(tree, files[:1])
+	run.addToAll(written, []int64{random.Int64N(written.Count)})
 }
 
-// waste builds a run of the flood. Only a waste of reservations touches the files of other tenants.
-func waste(resource string, random *rand.Rand, run *Run, shared, own *Tree) {
-	smallChange(random, run, own)
+// waste adds to a run of the flood. Only a waste of reservations touches the files of other tenants.
+func waste(resource string, random *rand.Rand, run *Run, library, quiet *Tree) {
 	switch resource {
 	case "cpu":
 		run.do(burn(50))
 	case "reads":
-		run.do(script.Step{Op: script.Scan, Path: own.Root + "/" + strconv.FormatInt(random.Int64N(own.Count/own.PerDir/100), 10)})
+		run.do(script.Step{Op: script.Scan, Path: library.Root + "/" + strconv.FormatInt(random.Int64N(library.Count/library.PerDir/100), 10)})
 	case "bytes":
 		run.do(script.Step{Op: script.Write, Path: "bulk/" + strconv.Itoa(random.IntN(200)), Number: 4000})
 	case "paths":
@@ -87,10 +89,10 @@ func waste(resource string, random *rand.Rand, run *Run, shared, own *Tree) {
 		run.TimeoutMs = 5000
 		run.do(script.Step{Op: script.Hang})
 	case "conflicts":
-		run.do(script.Step{Op: script.Add, Path: own.Path(0), Number: 1}, think(10))
+		run.do(script.Step{Op: script.Add, Path: "contested", Number: 1}, think(10))
 	case "reservations":
 		// So many reads are sure to lose, and the run then reserves files that the others write.
-		run.readAll(shared, distinct(nil, 200, random, uniform(shared.Count)))
+		run.readAll(quiet, distinct(nil, 200, random, uniform(quiet.Count)))
 		run.do(think(2000))
 	}
 }
