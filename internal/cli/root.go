@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -70,7 +71,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 		newMergeFile(),
 		newTenant(),
 	)
-	addGroup(root, "Clusters", newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
+	addGroup(root, "Clusters", newDemo(), newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
 	addGroup(root, "Proof",
 		newVerify(),
 		newBackup(),
@@ -99,7 +100,10 @@ func family(name, short string, commands ...*cobra.Command) *cobra.Command {
 	return parent
 }
 
+// release is set by the linker in a release archive.
+var release string
+
 func version() string {
 	info, _ := debug.ReadBuildInfo()
-	return info.Main.Version
+	return cmp.Or(release, info.Main.Version)
 }
