@@ -46,30 +46,31 @@ func TestDashboardInABrowser(t *testing.T) {
 	defer closeBrowser()
 	ctx, closeTab := chromedp.NewContext(ctx)
 	defer closeTab()
-	visit := func(path string) (text string) {
+	do := func(steps ...chromedp.Action[chromedp.Void]) {
 		t.Helper()
-		var planted bool
-		if err := chromedp.Run(ctx, chromedp.Navigate(site+path), chromedp.Text("main", &text, chromedp.ByQuery),
-			chromedp.Evaluate(`document.getElementById("planted") !== null`, &planted)); err != nil || planted {
-			t.Fatalf("%s: %v; an agent's markup was rendered: %v", path, err, planted)
+		if err := chromedp.Do(ctx, steps...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	visit := func(path string) string {
+		t.Helper()
+		do(chromedp.Navigate(site + path))
+		text, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.getElementById("planted") ? "" : document.querySelector("main").innerText`))
+		if err != nil || text == "" {
+			t.Fatalf("%s rendered an agent's markup, or: %v", path, err)
 		}
 		return text
 	}
 	signIn := func(tenant string) {
 		t.Helper()
 		contains(t, visit("/"), "token")
-		if err := chromedp.Run(ctx, chromedp.SendKeys("#token", strings.TrimSpace(c.ok("tenant", "token", tenant))+"\r", chromedp.ByQuery),
-			chromedp.WaitVisible(".figures", chromedp.ByQuery)); err != nil {
-			t.Fatal(err)
-		}
+		do(chromedp.SendKeys(chromedp.CSS("#token"), strings.TrimSpace(c.ok("tenant", "token", tenant))+"\r"), chromedp.WaitVisible(chromedp.CSS(".figures")))
 	}
 
 	signIn("red")
 	contains(t, visit("/?paused=1"), "commits a second", "NEWS", "rule =", "loser")
 	contains(t, visit("/run?id=loser"), "Attempt 2", "Lost NEWS to run winner", "ready "+markup, "+"+markup)
-	if err := chromedp.Run(ctx, chromedp.Click("header button", chromedp.ByQuery), chromedp.WaitVisible("#token", chromedp.ByQuery)); err != nil {
-		t.Fatal(err)
-	}
+	do(chromedp.Click(chromedp.CSS("header button")), chromedp.WaitVisible(chromedp.CSS("#token")))
 	signIn("blue")
 	if page := visit("/?paused=1") + visit("/run?id=loser"); strings.Contains(page, "winner") || strings.Contains(page, "bold") {
 		t.Errorf("another tenant sees:\n%s", page)
