@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -136,6 +137,8 @@ func (o *outbox) writeTo(conn net.Conn) error {
 		case <-o.closed:
 			return net.ErrClosed
 		}
+		// A woken goroutine runs next, ahead of those that are about to add frames. Let them go first.
+		runtime.Gosched()
 		o.mutex.Lock()
 		frames := o.pending
 		o.pending = spare[:0]

@@ -28,7 +28,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func pool(t *testing.T, authority pki.Credentials, role string) *wire.Pool {
+func pool(t testing.TB, authority pki.Credentials, role string) *wire.Pool {
 	p := wire.NewPool(must(must(authority.Issue("caller", role, "")).Mutual()), nil)
 	t.Cleanup(p.Close)
 	return p
@@ -41,7 +41,7 @@ type fixture struct {
 	stop            context.CancelFunc
 }
 
-func serve(t *testing.T) *fixture {
+func serve(t testing.TB) *fixture {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	f := &fixture{authority: must(pki.NewAuthority()), address: listener.Addr().String(), blocked: make(chan struct{}), undone: make(chan struct{})}
 	server := wire.NewServer(must(must(f.authority.Issue("server", "store", "")).Mutual()))
