@@ -3,10 +3,7 @@ package local
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"slices"
 
@@ -87,28 +84,6 @@ func (c *Cluster) Add(role string) (folder.Member, error) {
 	c.Members = append(c.Members, folder.Member{Name: c.NewName(role), Role: role})
 	member := &c.Members[len(c.Members)-1]
 	return *member, c.findPorts(member)
-}
-
-// findPorts replaces each address of a stopped member that is missing or that something else has taken.
-// Ports come from below the kernel's ephemeral range, so that no connection takes one while its node is down.
-func (c *Cluster) findPorts(member *folder.Member) error {
-	for _, address := range []*string{&member.Address, &member.HTTPAddress} {
-		for tries := 0; *address == "" || !free(*address); tries++ {
-			if tries == 1000 {
-				return errors.New("found no free loopback port")
-			}
-			candidate := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
-			if !slices.ContainsFunc(c.Members, func(m folder.Member) bool { return m.Address == candidate || m.HTTPAddress == candidate }) {
-				*address = candidate
-			}
-		}
-	}
-	return nil
-}
-
-func free(address string) bool {
-	listener, err := net.Listen("tcp", address)
-	return err == nil && listener.Close() == nil
 }
 
 // Up starts every node that is not running, and returns when all of them serve.

@@ -62,6 +62,13 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 		_ = command.Wait() // the node's log says why
 		close(done)
 	}()
+	for c.PID(name) == 0 {
+		select {
+		case <-done:
+			return done, nil
+		case <-time.After(pollInterval):
+		}
+	}
 	return done, nil
 }
 
