@@ -37,7 +37,7 @@ func TestTheRealToolsAgree(t *testing.T) {
 			setUp: `echo '{"name":"app"}' >package.json`, add: `npm install --offline --no-audit --no-update-notifier --package-lock-only ../$1.tgz`,
 		},
 		{
-			name: "cargo", files: []string{"Cargo.lock"},
+			name: "cargo", files: []string{"Cargo.toml", "Cargo.lock"},
 			packages: `cargo new -q --lib --vcs none --name $1 $1; [ -z "$2" ] || (cd $1; cargo add -q --offline --path ../$2)`,
 			setUp:    `cargo init -q --lib --vcs none --name app`, add: `cargo add -q --offline --path ../$1; cargo metadata -q --offline --format-version 1`,
 		},

@@ -148,7 +148,7 @@ func (n *Node) Walk(visit func(*Node)) {
 
 var all = []*Format{
 	keyValue, goSum, goMod, packageJSON, packageLock, yarnLock, pnpmLock,
-	cargoLock, uvLock, poetryLock, requirements, gemfileLock, composerLock,
+	cargoManifest, cargoLock, pyproject, uvLock, poetryLock, requirements, gemfileLock, composerLock,
 }
 
 // Names returns the name of every format.
