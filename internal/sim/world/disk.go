@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -19,6 +20,11 @@ var (
 	ErrPowerLost = errors.New("the simulated disk lost power")
 )
 
+// Injected reports whether an error came from a disk that was made to fail.
+func Injected(err error) bool {
+	return errors.Is(err, ErrFull) || errors.Is(err, ErrSync) || errors.Is(err, ErrPowerLost)
+}
+
 // sectorSize is the unit in which unsynced bytes survive a power loss. It is small, so that small records tear.
 const sectorSize = 64
 
@@ -26,6 +32,9 @@ const sectorSize = 64
 type Disk struct {
 	// Slow is the most that a piece of work waits for the disk.
 	Slow time.Duration
+	// Unsteady names a folder that background threads write, so that its files differ from one replay
+	// to the next. Nothing random is done to them: no call fails, and a power loss keeps just what was synced.
+	Unsteady string
 
 	world *World
 	mutex sync.Mutex
@@ -60,7 +69,7 @@ func (d *Disk) FailAfter(changes int, failure error) {
 func (d *Disk) inject(op errorfs.Op) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.failure == nil || op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
+	if d.failure == nil || d.unsteady(op.Path) || op.Kind.ReadOrWrite() == errorfs.OpIsRead || op.Kind == errorfs.OpFileClose {
 		return nil
 	}
 	d.countdown--
@@ -74,6 +83,12 @@ func (d *Disk) inject(op errorfs.Op) error {
 	}
 	return nil
 }
+
+func (d *Disk) unsteady(path string) bool {
+	return d.Unsteady != "" && strings.Contains(path+"/", "/"+d.Unsteady+"/")
+}
+
+func (d *Disk) steadyFiles() []string { return slices.DeleteFunc(listFiles(d.files, "/"), d.unsteady) }
 
 func (d *Disk) reconnect() {
 	if d.failing && !errors.Is(d.failure, ErrFull) {
@@ -95,7 +110,7 @@ func (d *Disk) Mend() {
 func (d *Disk) LosePower() {
 	before, after := d.files, d.files.CrashClone(vfs.CrashCloneCfg{})
 	survival := Pick(d.world, 0, 0.5, 0.9)
-	for _, path := range listFiles(before, "/") {
+	for _, path := range d.steadyFiles() {
 		written := readFile(before, path)
 		kept := readFile(after, path)
 		_, missing := after.Stat(path)
@@ -133,7 +148,7 @@ func (d *Disk) Erase() { d.files = vfs.NewCrashableMem() }
 
 // Damage flips a bit in one file, cuts it short or deletes it, and says which.
 func (d *Disk) Damage() string {
-	paths := listFiles(d.files, "/")
+	paths := d.steadyFiles()
 	if len(paths) == 0 {
 		return "nothing"
 	}
@@ -150,6 +165,15 @@ func (d *Disk) Damage() string {
 		data[d.world.IntN(len(data))] ^= 1 << d.world.IntN(8)
 		writeFile(d.files, path, data)
 		return path + " has a flipped bit"
+	}
+}
+
+// Shred empties every file in the unsteady folder.
+func (d *Disk) Shred() {
+	for _, path := range listFiles(d.files, "/") {
+		if d.unsteady(path) {
+			writeFile(d.files, path, nil)
+		}
 	}
 }
 

@@ -1,11 +1,6 @@
 package world
 
-import (
-	"errors"
-	"iter"
-	"slices"
-	"time"
-)
+import "time"
 
 // Machine runs one process at a time. Its events end with the life that scheduled them.
 type Machine struct {
@@ -15,6 +10,8 @@ type Machine struct {
 	Skew time.Duration
 	// AfterEvent, if set, runs after each of the life's events.
 	AfterEvent func()
+	// AtDeath, if set, runs when the life ends, to release what the simulator itself would otherwise leak.
+	AtDeath func()
 
 	world  *World
 	boot   func() error
@@ -22,18 +19,26 @@ type Machine struct {
 	up     bool
 	paused bool
 	held   []func()
-	tasks  []*Task
+	tasks  []*task
 	// Stopped is why the process last stopped by itself.
 	Stopped error
 }
 
 // NewMachine returns a machine that is down. Start runs boot.
 func (w *World) NewMachine(name string, boot func() error) *Machine {
-	return &Machine{Name: name, Disk: NewDisk(w), world: w, boot: boot}
+	machine := &Machine{Name: name, Disk: NewDisk(w), world: w, boot: boot}
+	w.machines = append(w.machines, machine)
+	return machine
 }
 
 // Up reports whether the process is running or paused.
 func (m *Machine) Up() bool { return m.up }
+
+// Alive returns a function that reports whether the current life still lasts.
+func (m *Machine) Alive() func() bool {
+	life := m.life
+	return func() bool { return m.up && m.life == life }
+}
 
 // Now reads the machine's clock.
 func (m *Machine) Now() time.Time { return epoch.Add(m.world.now + m.Skew) }
@@ -53,13 +58,16 @@ func (m *Machine) Start() {
 
 // Kill ends the process. What it wrote and did not sync stays, until the power fails.
 func (m *Machine) Kill() {
+	if m.AtDeath != nil {
+		m.AtDeath()
+	}
 	m.life++
-	m.up, m.paused, m.held, m.AfterEvent = false, false, nil, nil
+	m.up, m.paused, m.held, m.AfterEvent, m.AtDeath = false, false, nil, nil, nil
 	tasks := m.tasks
 	m.tasks = nil
-	for _, task := range tasks {
+	for _, t := range tasks {
 		// Not at once, since the task may be the one that is running.
-		m.world.After(0, task.stop)
+		m.world.After(0, t.end)
 	}
 }
 
@@ -126,58 +134,3 @@ func (m *Machine) Go(work func() error, done func()) {
 		m.After(m.world.Between(0, 200*time.Microsecond), done)
 	})
 }
-
-// Task is straight-line code that waits for events. Only one task or event runs at a time.
-type Task struct {
-	machine *Machine
-	resume  func() (struct{}, bool)
-	stop    func()
-	yield   func(struct{}) bool
-	waits   int
-}
-
-var errKilled = errors.New("the task's process was killed")
-
-// Spawn starts a task in the current life.
-func (m *Machine) Spawn(body func(*Task)) {
-	t := &Task{machine: m}
-	t.resume, t.stop = iter.Pull(func(yield func(struct{}) bool) {
-		defer func() {
-			if cause := recover(); cause != nil && cause != any(errKilled) {
-				panic(cause)
-			}
-		}()
-		t.yield = yield
-		body(t)
-		m.tasks = slices.DeleteFunc(m.tasks, func(other *Task) bool { return other == t })
-	})
-	m.tasks = append(m.tasks, t)
-	m.After(0, func() { t.resume() })
-}
-
-// Await suspends the task until something calls the function given to begin, or until the timeout, and reports
-// whether it was called in time. If the process is killed meanwhile, Await unwinds the task instead of returning.
-func (t *Task) Await(timeout time.Duration, begin func(wake func())) (woken bool) {
-	t.waits++
-	wait, m, life := t.waits, t.machine, t.machine.life
-	wakeAfter := func(delay time.Duration, inTime bool) {
-		m.world.After(delay, func() {
-			m.run(life, func() {
-				if t.waits == wait {
-					t.waits++
-					woken = inTime
-					t.resume()
-				}
-			})
-		})
-	}
-	wakeAfter(timeout, false)
-	begin(func() { wakeAfter(0, true) })
-	if !t.yield(struct{}{}) {
-		panic(errKilled)
-	}
-	return woken
-}
-
-// Sleep suspends the task for a while.
-func (t *Task) Sleep(duration time.Duration) { t.Await(duration, func(func()) {}) }

@@ -26,11 +26,21 @@ type World struct {
 	scheduled uint64
 	digest    hash.Hash64
 	story     io.Writer
+	machines  []*Machine
+	running   *task // the last to be resumed
 }
 
 // New returns an empty world. If story is not nil, the world's notes are written there.
 func New(seed uint64, story io.Writer) *World {
 	return &World{Rand: rand.New(rand.NewPCG(seed, 1)), digest: fnv.New64a(), story: story, Network: Network{Delay: time.Millisecond}}
+}
+
+// Close ends every process, and so frees its tasks.
+func (w *World) Close() {
+	for _, machine := range w.machines {
+		machine.Kill()
+	}
+	w.Run(0)
 }
 
 // Elapsed returns the true time since the world began.

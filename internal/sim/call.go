@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/sim/world"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+const (
+	// callTimeout stands in for a broken connection: a call or reply that is lost fails after this long.
+	callTimeout = 700 * time.Millisecond
+	retryDelay  = 20 * time.Millisecond
+)
+
+var errUnreachable = errors.New("node unreachable")
+
+// message is a generated message type. Each delivery gets its own copy, as it would from a socket.
+type message[T any] interface{ CloneVT() T }
+
+// send makes a call without waiting. Done may run any number of times, like the handler.
+func send[Request message[Request], Reply message[Reply]](from, to *world.Machine, request Request, handle func(Request, func(Reply, error)), done func(Reply, error)) {
+	if !to.Up() {
+		var none Reply
+		from.After(time.Millisecond, func() { done(none, errUnreachable) })
+		return
+	}
+	request, alive := request.CloneVT(), from.Alive()
+	from.Send(to, func() {
+		handle(request.CloneVT(), func(reply Reply, err error) {
+			if reply = reply.CloneVT(); err != nil {
+				err = wire.RemoteError(err.Error())
+			}
+			to.Send(from, func() {
+				if alive() {
+					done(reply, err)
+				}
+			})
+		})
+	})
+}
+
+// call makes a call from a task, and waits for its first reply.
+func call[Request message[Request], Reply message[Reply]](l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) (Reply, error) {
+	var reply Reply
+	err, answered := errUnreachable, false
+	l.sim.Await(callTimeout, func(wake func()) {
+		send(l.machine, to, request, handle, func(r Reply, e error) {
+			if !answered {
+				reply, err, answered = r, e, true
+				wake()
+			}
+		})
+	})
+	return reply, err
+}
+
+// waiters are calls that a node holds until something changes.
+type waiters []func()
+
+func (w *waiters) add(retry func()) { *w = append(*w, retry) }
+
+func (w *waiters) wake() {
+	waiting := *w
+	*w = nil
+	for _, retry := range waiting {
+		retry()
+	}
+}

@@ -1,0 +1,350 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sim/world"
+)
+
+// Any number of faults may overlap, on any nodes. The one limit is on losing data that was synced, which
+// no cluster survives everywhere at once: in each simulation that befalls one sequencer and one store.
+
+// Step is a moment in a commit at which a crash can be aimed.
+type Step string
+
+// The steps, in order.
+const (
+	Staging      Step = "before a store syncs the bodies"
+	Staged       Step = "before a store acknowledges the bodies"
+	Submitting   Step = "as the worker submits"
+	Journaled    Step = "once the log commits"
+	Applying     Step = "once a store applies, before it syncs"
+	Acknowledged Step = "once the client has the receipt"
+)
+
+var commitSteps = []Step{Staging, Staged, Submitting, Journaled, Applying, Acknowledged}
+
+func (step Step) crash() Event { return Event("crash " + step) }
+
+// wideBytes is a size that only the messages of an 800-file commit reach.
+const wideBytes = 8000
+
+type faults struct {
+	over bool
+	// forgetful are the machines that may lose what they synced, and images are old copies of their disks.
+	forgetful []*world.Machine
+	images    [][]world.Image
+	lost      []string // machines that never come back
+	trap      Step
+}
+
+type fault struct {
+	name   Event
+	inject func(*simulation)
+}
+
+const wideCrash Event = "crash in an 800-file commit"
+
+var faultKinds = []fault{
+	{"kill", (*simulation).kill},
+	{"kill the leader", func(s *simulation) { s.crash(s.leader().Machine, (*world.Machine).Kill) }},
+	{"planned restart of the leader", (*simulation).restartLeader},
+	{"pause", (*simulation).pause},
+	{"power loss", func(s *simulation) { s.crash(s.victim(), (*world.Machine).LosePower) }},
+	{"power loss everywhere", (*simulation).blackout},
+	{"power loss during a write", func(s *simulation) { s.failDisk(world.ErrPowerLost) }},
+	{"full disk", func(s *simulation) { s.failDisk(world.ErrFull) }},
+	{"failed sync", func(s *simulation) { s.failDisk(world.ErrSync) }},
+	{"slow disk", (*simulation).slowDisk},
+	{"partition", func(s *simulation) { s.partition(true) }},
+	{"one-way partition", func(s *simulation) { s.partition(false) }},
+	{"loss and delay", (*simulation).badNetwork},
+	{"clock jump", (*simulation).jumpClock},
+	{"empty disk", func(s *simulation) { s.forget(func(m *world.Machine, _ world.Image) { m.Disk.Erase() }) }},
+	{"old disk", func(s *simulation) { s.forget(func(m *world.Machine, old world.Image) { m.Disk.Restore(old) }) }},
+	{"old disk that holds the only other copy", (*simulation).restoreWitness},
+	{"damaged file", func(s *simulation) { s.forget(s.damage) }},
+	{wideCrash, (*simulation).setTrap},
+	{"store replaced", (*simulation).replaceStore},
+	{"sequencer replaced", (*simulation).replaceSequencer},
+}
+
+// startFaults draws faults from a few kinds only, so that some seeds repeat rare combinations many times.
+func (s *simulation) startFaults() {
+	f := &s.faults
+	f.forgetful = []*world.Machine{world.Pick(s.World, s.sequencers...).Machine, world.Pick(s.World, s.stores...).Machine}
+	f.images = make([][]world.Image, len(f.forgetful))
+	kinds := make([]fault, 1+s.IntN(8))
+	for i := range kinds {
+		kinds[i] = world.Pick(s.World, faultKinds...)
+	}
+	gap := world.Pick(s.World, time.Second, 2*time.Second, 6*time.Second)
+	s.client.Spawn(func() {
+		for {
+			for i, machine := range f.forgetful {
+				f.images[i] = append(f.images[i], machine.Disk.Copy())
+			}
+			if s.Sleep(s.Between(0, gap)); f.over {
+				return
+			}
+			kind := world.Pick(s.World, kinds...)
+			s.Note("fault: %s", kind.name)
+			s.Events[kind.name]++
+			kind.inject(s)
+		}
+	})
+	// An operator restarts whatever stops by itself.
+	s.client.Every(time.Second, func() {
+		for _, machine := range s.machines {
+			if machine.Stopped != nil {
+				s.restart(machine)
+			}
+		}
+	})
+}
+
+func (s *simulation) endFaults() {
+	s.Note("healing")
+	s.faults.over, s.Network = true, world.Network{Delay: time.Millisecond}
+	// The permanent loss of one machine. Of three sequencers, a restarted one would wait for it for ever.
+	if machine := s.faults.forgetful[s.IntN(2)]; s.Chance(0.2) && len(s.sequencers) == s.shape.sequencers && (s.shape.sequencers == 5 || machine != s.faults.forgetful[0]) {
+		s.retire(machine)
+	}
+	for _, machine := range s.machines {
+		machine.Disk.Mend()
+		machine.Resume()
+		s.restart(machine)
+	}
+}
+
+func (s *simulation) retire(machine *world.Machine) {
+	s.Note("%s is gone for good", machine.Name)
+	s.faults.lost = append(s.faults.lost, machine.Name)
+	machine.Kill()
+}
+
+func (s *simulation) lostForGood(name string) bool { return slices.Contains(s.faults.lost, name) }
+
+func (s *simulation) restart(machine *world.Machine) {
+	if !s.lostForGood(machine.Name) {
+		machine.Start()
+	}
+}
+
+// victim picks a machine, and the leader more often than the rest.
+func (s *simulation) victim() *world.Machine {
+	machine := world.Pick(s.World, s.machines...)
+	if s.Chance(0.2) {
+		machine = s.leader().Machine
+	}
+	s.Note("the victim is %s", machine.Name)
+	return machine
+}
+
+// awhile is how long a fault lasts: mostly briefly, and sometimes past every lease.
+func (s *simulation) awhile() time.Duration {
+	return s.Between(0, world.Pick(s.World, 50*time.Millisecond, time.Second, time.Second, 3*time.Second, 15*time.Second, 45*time.Second))
+}
+
+func (s *simulation) crash(machine *world.Machine, how func(*world.Machine)) {
+	s.Note("%s goes down", machine.Name)
+	how(machine)
+	s.After(s.awhile(), func() { s.restart(machine) })
+}
+
+func (s *simulation) kill() { s.crash(s.victim(), (*world.Machine).Kill) }
+
+func (s *simulation) restartLeader() {
+	n, deadline := s.leader(), s.Elapsed()+2*time.Second
+	n.Every(consensus.TickInterval, func() {
+		if n.core.Group().Resign() || s.Elapsed() > deadline {
+			s.crash(n.Machine, (*world.Machine).Kill)
+		}
+	})
+}
+
+func (s *simulation) pause() {
+	machine := s.victim()
+	machine.Pause()
+	s.After(s.awhile(), machine.Resume)
+}
+
+// jumpClock is harsher than life, where a jump spares the monotonic clock that times things. So a worker's
+// clock is never set far back, which here would put off its time limits.
+func (s *simulation) jumpClock() {
+	machine, back := s.victim(), time.Hour
+	if strings.HasPrefix(machine.Name, folder.Worker) {
+		back = 5 * time.Second
+	}
+	machine.Skew += s.Between(-back, back)
+}
+
+func (s *simulation) blackout() {
+	outage := s.Between(0, time.Second)
+	for _, machine := range s.machines {
+		machine.LosePower()
+		s.After(outage+s.Between(0, 300*time.Millisecond), func() { s.restart(machine) })
+	}
+}
+
+func (s *simulation) failDisk(failure error) { s.victim().Disk.FailAfter(s.IntN(30), failure) }
+
+func (s *simulation) slowDisk() {
+	disk := s.victim().Disk
+	disk.Slow = s.Between(10*time.Millisecond, world.Pick(s.World, 200*time.Millisecond, 3*time.Second))
+	s.After(s.awhile(), disk.Mend)
+}
+
+func (s *simulation) partition(bothWays bool) {
+	side := []*world.Machine{s.victim()}
+	for s.Chance(0.5) {
+		side = append(side, s.victim())
+	}
+	inward := s.Chance(0.5)
+	for _, inside := range side {
+		for _, outside := range append(slices.Clone(s.machines), s.client) {
+			if slices.Contains(side, outside) {
+				continue
+			}
+			if bothWays || inward {
+				s.Network.Cut(outside, inside)
+			}
+			if bothWays || !inward {
+				s.Network.Cut(inside, outside)
+			}
+		}
+	}
+	s.After(s.awhile(), s.Network.Heal)
+}
+
+func (s *simulation) badNetwork() {
+	n := &s.Network
+	n.Delay, n.Loss, n.Duplication, n.Straggling = s.Between(time.Millisecond, 100*time.Millisecond), s.Float64()/5, s.Float64()/10, s.Float64()/10
+	s.After(s.awhile(), func() { n.Delay, n.Loss, n.Duplication, n.Straggling = time.Millisecond, 0, 0, 0 })
+}
+
+// forget stops a forgetful machine, and spoils its disk.
+func (s *simulation) forget(spoil func(machine *world.Machine, old world.Image)) {
+	which := s.IntN(len(s.faults.forgetful))
+	s.crash(s.faults.forgetful[which], func(machine *world.Machine) {
+		machine.Kill()
+		spoil(machine, world.Pick(s.World, s.faults.images[which]...))
+	})
+}
+
+func (s *simulation) damage(machine *world.Machine, _ world.Image) {
+	if machine.Disk.Unsteady != "" && s.Chance(0.3) {
+		machine.Disk.Shred()
+		return
+	}
+	s.Note("damage: %s", machine.Disk.Damage())
+}
+
+// restoreWitness is the schedule in which plain Raft loses commits. A bare majority commits while the rest are cut
+// off. One of that majority returns with an old disk, and the others go down, leaving it with those that were cut off.
+func (s *simulation) restoreWitness() {
+	restored := s.faults.forgetful[0]
+	image, majority := restored.Disk.Copy(), []*world.Machine{}
+	for _, n := range append([]*sequencerNode{s.leader()}, s.sequencers...) {
+		if n.Machine != restored && !slices.Contains(majority, n.Machine) && len(majority) < s.shape.sequencers/2 {
+			majority = append(majority, n.Machine)
+		}
+	}
+	for _, n := range s.sequencers {
+		if n.Machine != restored && !slices.Contains(majority, n.Machine) {
+			for _, inside := range append(majority, restored) {
+				s.Network.Cut(inside, n.Machine)
+			}
+		}
+	}
+	s.After(s.Between(time.Second, 2*time.Second), func() {
+		s.Network.Heal()
+		if s.faults.over {
+			return
+		}
+		for _, machine := range majority {
+			s.crash(machine, (*world.Machine).Kill)
+		}
+		restored.Kill()
+		restored.Disk.Restore(image)
+		s.restart(restored)
+	})
+}
+
+// setTrap starts an 800-file commit, and has a crash wait for one of its steps.
+func (s *simulation) setTrap() {
+	if s.faults.trap == "" && s.Events[wideCrash] <= 3 {
+		s.faults.trap = world.Pick(s.World, commitSteps...)
+		s.offer(s.wideRun())
+	}
+}
+
+// reached springs the trap if it waits for this step: power fails where the step is, on some other machine, or everywhere.
+func (s *simulation) reached(step Step, where *world.Machine, size int) {
+	if step != s.faults.trap || size < wideBytes || s.faults.over {
+		return
+	}
+	s.faults.trap = ""
+	s.Events[step.crash()]++
+	s.Note("crash %s", step)
+	s.After(0, world.Pick(s.World,
+		func() { s.crash(where, (*world.Machine).LosePower) },
+		func() { s.crash(s.leader().Machine, (*world.Machine).LosePower) },
+		func() { s.crash(s.victim(), (*world.Machine).LosePower) },
+		s.blackout,
+	))
+}
+
+// replaceStore adds a store and drains another.
+func (s *simulation) replaceStore() {
+	if len(s.stores) > s.shape.stores {
+		return
+	}
+	drained := world.Pick(s.World, s.stores...)
+	s.addStore().Start()
+	s.client.Spawn(func() { s.configure(&pb.Configure{DrainNode: drained.Name}) })
+}
+
+// replaceSequencer adds a voter, and then removes another and turns it off.
+func (s *simulation) replaceSequencer() {
+	if len(s.sequencers) > s.shape.sequencers {
+		return
+	}
+	old, fresh := world.Pick(s.World, s.sequencers...), s.addSequencer(false)
+	fresh.Start()
+	s.client.Spawn(func() {
+		s.changeGroup(fresh, true)
+		s.changeGroup(old, false)
+		s.retire(old.Machine)
+	})
+}
+
+// changeGroup asks the leader until a sequencer is a voter, or until it is no member.
+func (s *simulation) changeGroup(n *sequencerNode, add bool) {
+	for ; ; s.Sleep(200 * time.Millisecond) {
+		leader := s.leader()
+		if !leader.leads() {
+			continue
+		}
+		members := leader.core.Group().Membership().Members
+		at := slices.IndexFunc(members, func(m *pb.Member) bool { return m.Name == n.Name })
+		if add && at >= 0 && !members[at].Learner || !add && at < 0 {
+			s.Events[GroupChanged]++
+			s.Note("the group has %d members", len(members))
+			return
+		}
+		leader.After(0, func() {
+			// A refusal lasts only while too many are down.
+			if add {
+				_ = leader.core.Group().Add(n.member())
+			} else {
+				_ = leader.core.Group().Remove(n.Name)
+			}
+		})
+	}
+}
