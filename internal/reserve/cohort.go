@@ -15,12 +15,9 @@ import (
 //
 // A broad request that meets a fence opens a cohort, and later ones that share a key with it join. The cohort
 // waits for the broad holders of that moment to end, leaves a gap for the writers, and then starts as one,
-// past every fence. The gap lasts until all who were waiting when it began have had their turn, within bounds
+// past every fence. The gap lasts until all who were waiting when it began have had their turn, up to a bound
 // set by how long the holders took. No length is predicted: the rhythm follows the runs. A broad request that
 // meets nobody starts at once, so a quiet cluster never sees a cohort.
-
-// longestGap bounds the gap, as a multiple of the time that the holders took.
-const longestGap = 3
 
 type cohort struct {
 	members  []*Owner
@@ -102,7 +99,7 @@ func (t *Table) cohortDue() bool {
 	case len(c.draining) > 0:
 		return false
 	}
-	return c.owed == 0 && gap >= t.policy.Gap*took || gap >= longestGap*took
+	return c.owed == 0 || gap >= t.policy.LongestGap*took
 }
 
 // Tick sets the table's clock, and starts the cohort if it is due.

@@ -23,15 +23,15 @@ type Policy struct {
 	HotKeys bool
 	// Cohorts starts broad readers together.
 	Cohorts bool
-	// Gap is the least time left to writers between cohorts, as a share of the time that the last one took.
-	Gap float64
+	// LongestGap bounds the time left to writers between cohorts, as a multiple of the time that the last one took.
+	LongestGap float64
 	// Backfill lets small requests pass a waiter that is behind a broad holder.
 	Backfill bool
 }
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: broadKeys, HotKeys: true, Cohorts: true, Gap: 1, Backfill: true}
+	return Policy{ReserveAfter: 4, LargeFootprint: broadKeys, HotKeys: true, Cohorts: true, LongestGap: 3, Backfill: true}
 }
 
 // A Loser describes a run that is about to try again.

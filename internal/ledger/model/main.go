@@ -57,7 +57,7 @@ func main() {
 	flag.IntVar(&s.policy.LargeFootprint, "large", s.policy.LargeFootprint, "keys from which a run reserves after one abort; 0 is never")
 	flag.BoolVar(&s.policy.HotKeys, "hot-keys", s.policy.HotKeys, "reserve after losing one path twice")
 	flag.BoolVar(&s.policy.Cohorts, "cohorts", s.policy.Cohorts, "start broad readers together")
-	flag.Float64Var(&s.policy.Gap, "gap", s.policy.Gap, "least time between cohorts, as a share of the last one's")
+	flag.Float64Var(&s.policy.LongestGap, "gap", s.policy.LongestGap, "longest time between cohorts, as a multiple of the last one's")
 	flag.BoolVar(&s.policy.Backfill, "backfill", s.policy.Backfill, "small requests pass those that wait for a broad holder")
 	flag.Parse()
 	s.policy.ReserveAfter = uint32(reserveAfter)
