@@ -5,14 +5,7 @@ import (
 	"os"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/sandbox"
-	"github.com/branchyard/branchyard/internal/script"
+	_ "github.com/branchyard/branchyard/internal/early" // runs sandbox helpers and scripted agents before other packages start
 )
 
-func main() {
-	sandbox.Main()
-	if len(os.Args) == 2 && os.Args[1] == script.Command {
-		os.Exit(script.Main())
-	}
-	os.Exit(cli.Main(os.Args[1:]))
-}
+func main() { os.Exit(cli.Main(os.Args[1:])) }
