@@ -35,6 +35,7 @@ type member struct {
 	node      *Node
 	bootstrap bool
 	checked   uint64
+	pulse     Pulse
 }
 
 func newCluster(t *testing.T, seed uint64, size int) *cluster {
@@ -155,6 +156,11 @@ func (m *member) advance() {
 }
 
 func (m *member) Send(address string, envelope Envelope) {
+	m.pulse.Note(m.Now(), address, envelope)
+	m.transmit(address, envelope)
+}
+
+func (m *member) transmit(address string, envelope Envelope) {
 	for _, to := range m.cluster.members {
 		if to.Name == address {
 			m.Machine.Send(to.Machine, func() { to.node.Receive(envelope) })

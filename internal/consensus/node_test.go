@@ -45,6 +45,23 @@ func TestAFollowerThatPausesOrRestartsCausesNoElection(t *testing.T) {
 	}
 }
 
+func TestABusyLeaderIsKeptAndAStuckOneReplaced(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	leader, terms := c.leader(), len(c.leaders)
+	for _, busy := range []time.Duration{3 * time.Second, maxPulse + time.Second} {
+		leader.Pause()
+		for since := leader.Now(); leader.Now().Sub(since) < busy; c.Run(PulseInterval) {
+			leader.pulse.Repeat(leader.Now(), since, leader.transmit)
+		}
+		leader.Resume()
+		c.awaitCommits()
+		if replaced := len(c.leaders) > terms; replaced != (busy > maxPulse) {
+			c.fatalf("after %v, replaced: %t", busy, replaced)
+		}
+	}
+}
+
 func TestResigningHandsOverAtOnce(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.awaitCommits()

@@ -38,6 +38,8 @@ type process struct {
 	work    sync.WaitGroup
 	sends   chan send
 	feed    atomic.Pointer[feedView]
+	// busySince is nil while the core waits for work.
+	busySince atomic.Pointer[time.Time]
 
 	wake   chan struct{}
 	mutex  sync.Mutex
@@ -122,6 +124,7 @@ func (p *process) loop() {
 		p.mutex.Unlock()
 
 		now := time.Now()
+		p.busySince.Store(&now)
 		for _, event := range events {
 			event()
 		}
@@ -134,6 +137,7 @@ func (p *process) loop() {
 		}
 		p.core.Advance(now)
 		p.publishFeed()
+		p.busySince.Store(nil)
 		p.metrics.busy.Add(time.Since(now).Seconds())
 		p.metrics.calls.Add(float64(len(calls)))
 		clear(events)

@@ -44,18 +44,31 @@ func (p *process) Send(address string, envelope consensus.Envelope) {
 }
 
 func (p *process) sendLoop() {
+	var pulse consensus.Pulse
+	ticker := time.NewTicker(consensus.PulseInterval)
+	defer ticker.Stop()
 	for {
 		select {
 		case s := <-p.sends:
-			if encoded, err := encodeEnvelope(s.envelope); err != nil {
-				p.stop(err)
-			} else {
-				_ = raftEnvelope.Send(p.node.Peers.To(s.address), encoded) // may be lost in any case
+			pulse.Note(time.Now(), s.address, s.envelope)
+			p.transmit(s.address, s.envelope)
+		case <-ticker.C:
+			if since := p.busySince.Load(); since != nil {
+				pulse.Repeat(time.Now(), *since, p.transmit)
 			}
 		case <-p.ctx.Done():
 			return
 		}
 	}
+}
+
+func (p *process) transmit(address string, envelope consensus.Envelope) {
+	encoded, err := encodeEnvelope(envelope)
+	if err != nil {
+		p.stop(err)
+		return
+	}
+	_ = raftEnvelope.Send(p.node.Peers.To(address), encoded) // may be lost in any case
 }
 
 // Transfer implements Host.
