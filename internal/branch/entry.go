@@ -151,21 +151,42 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 	}
 	err := b.admit(len(unknown), unknown[0], func() (wanted []keys.Key) {
 		for _, path := range unknown {
-			wanted = append(wanted, b.keyToHold(path, level), keys.Dir(path))
+			wanted = append(wanted, b.keyToHold(path, level))
 		}
 		return wanted
 	})
 	if err != nil {
 		return err
 	}
-	found, err := b.snapshot.Lookup(b.ctx, unknown, true)
+	found, err := b.lookup(unknown)
 	if err != nil {
-		return b.fail(err)
+		return err
 	}
 	for i, path := range unknown {
 		b.learn(path, found[i], level)
 	}
 	return nil
+}
+
+// lookup asks the snapshot. Only then can a reserving attempt know which paths are not files,
+// and so need Dir held as well. If holding those moves the snapshot, it asks again.
+func (b *Branch) lookup(paths []string) ([]*pb.Entry, error) {
+	for {
+		version := b.version
+		found, err := b.snapshot.Lookup(b.ctx, paths, true)
+		if err != nil || !b.guard.Reserving {
+			return found, b.stored(err)
+		}
+		var wanted []keys.Key
+		for i, path := range paths {
+			if found[i].Kind != pb.Entry_FILE {
+				wanted = append(wanted, keys.File(path), keys.Dir(path))
+			}
+		}
+		if err := b.reserve(wanted, paths[0]); err != nil || b.version == version {
+			return found, err
+		}
+	}
 }
 
 // resolve is find without the checks on an agent's path.

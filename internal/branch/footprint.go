@@ -37,8 +37,11 @@ func (b *Branch) Footprint(yield func(key keys.Key, hold Hold, name string)) {
 	}
 	// Also what a lookup of each path will ask for, so that the next attempt waits once and not at each step.
 	for _, e := range b.entries {
-		if e.reliance != unread || e.dirRead {
+		if e.reliance != unread {
 			yield(b.keyToHold(e.path, e.reliance), Read, e.path)
+		}
+		if e.dirRead {
+			yield(keys.File(e.path), Read, e.path)
 			yield(keys.Dir(e.path), Read, e.path)
 		}
 		if e.namesRead {

@@ -82,7 +82,7 @@ func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
 	}
 	switch g := &b.guard; {
 	case g.Reserving:
-		return b.reserve(slices.DeleteFunc(wanted(), g.holds), name)
+		return b.reserve(wanted(), name)
 	case g.Judge != nil && !g.pinned && b.world.Now().Sub(g.checked) > freshFor:
 		return b.check()
 	}
@@ -90,10 +90,10 @@ func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
 }
 
 func (b *Branch) reserve(wanted []keys.Key, name string) error {
-	if len(wanted) == 0 {
+	g := &b.guard
+	if wanted = slices.DeleteFunc(wanted, g.holds); len(wanted) == 0 {
 		return nil
 	}
-	g := &b.guard
 	footprint := &pb.Footprint{Reads: wanted, Names: []string{name}}
 	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
 	if err != nil {

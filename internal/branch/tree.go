@@ -176,11 +176,13 @@ func (b *Branch) rename(source, target *entry) error {
 	targets := make([]*entry, len(sources))
 	for i, e := range sources {
 		path := target.path + e.path[len(source.path):]
-		if targets[i], err = b.find(path, strict); err != nil {
-			return err
+		if known := b.paths[path]; target.bare() && (known == nil || !known.known()) {
+			targets[i], err = &entry{path: path, base: missing}, b.checkPath(path)
+		} else {
+			targets[i], err = b.find(path, strict)
 		}
-		if targets[i].bare() && e.isDir() {
-			b.entryAt(path).base = targets[i].base // spares the lookups under it
+		if err != nil {
+			return err
 		}
 	}
 	for i, e := range sources {

@@ -134,13 +134,6 @@ func (o *Output) Frames(from int, wake func()) *pb.Output {
 	return &pb.Output{Frames: o.frames[from:end:end], Done: o.closed && end == len(o.frames)}
 }
 
-// Size returns about how much memory the output holds.
-func (o *Output) Size() int {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.size
-}
-
 // encode returns the stored form of the output so far.
 func (o *Output) encode() []byte {
 	o.mu.Lock()

@@ -22,6 +22,9 @@ const (
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
 func (s *session) rerun(why string) error {
 	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
+	same := *s.attempt.Load()
+	same.head = max(same.head, s.branch.Version())
+	s.attempt.Store(&same)
 	return errAgain
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
@@ -68,14 +69,14 @@ func (r *Run) prepare() error {
 	}
 	b := r.look(r.ctx, r.attempt.Load().head)
 	defer b.Close()
-	write := func(path string) { r.footprint.add(keys.File(path), branch.Write, r.Output.secrets.mask(path)) }
+	write := func(file string) { r.footprint.add(keys.File(file), branch.Write, r.Output.secrets.mask(file)) }
 	for _, pattern := range r.spec.Reserve {
 		matches, err := b.Glob(pattern)
 		if err != nil {
 			return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, detail: sentence(fmt.Errorf("--reserve: %w", err))})
 		}
 		if len(matches) == 0 && branch.IsLiteral(pattern) {
-			write(pattern) // the run may create it
+			write(path.Clean(pattern)) // the run may create it
 		}
 		for _, match := range matches {
 			write(match.Path)

@@ -2,12 +2,10 @@
 package branchtest
 
 import (
+	"cmp"
 	"context"
-	"maps"
-	"math/big"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -17,7 +15,6 @@ import (
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/rope"
 )
 
 // Workspace holds every version of a workspace, and validates commits as the sequencer does.
@@ -80,6 +77,12 @@ func (w *Workspace) Files() map[string]string {
 // Commit seals a branch and commits it. It returns the names of the stale reads if there are any.
 func (w *Workspace) Commit(b *branch.Branch) (conflicts []string) {
 	w.t.Helper()
+	return w.CommitUnlessHeld(b, nil)
+}
+
+// CommitUnlessHeld is Commit for a branch that is dropped if it would change one of the held keys.
+func (w *Workspace) CommitUnlessHeld(b *branch.Branch, held []keys.Key) (conflicts []string) {
+	w.t.Helper()
 	effects, err := b.Seal()
 	if err != nil {
 		w.t.Fatal(err)
@@ -94,15 +97,15 @@ func (w *Workspace) Commit(b *branch.Branch) (conflicts []string) {
 		}
 	}
 	names := b.Names()
-	for _, stale := range w.Apply(&pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}) {
+	for _, stale := range w.apply(effects, held) {
 		conflicts = append(conflicts, names[stale.Key])
 	}
 	slices.Sort(conflicts)
 	return slices.Compact(conflicts)
 }
 
-// Apply commits mutations whose bodies are inline, unless a read is stale or an edit does not merge.
-func (w *Workspace) Apply(commit *pb.Commit) []*pb.Stale {
+// apply commits effects whose bodies are inline, unless a read is stale or an edit does not merge.
+func (w *Workspace) apply(commit *branch.Effects, held []keys.Key) []*pb.Stale {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if stale := w.stale(commit.Fork, commit.Reads); len(stale) > 0 {
@@ -124,22 +127,30 @@ func (w *Workspace) Apply(commit *pb.Commit) []*pb.Stale {
 		if err := after.apply(m, version); err != nil {
 			w.t.Errorf("applying %v: %v", m, err)
 		}
-		switch m.Op {
-		case pb.Mutation_EDIT_FILE:
-			if w.histories[m.Key] == nil {
-				w.histories[m.Key] = &edit.History{}
-			}
-			w.histories[m.Key].Add(version, m.Edit)
-		case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
-			delete(w.histories, m.Key)
+		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_DELETE_FILE {
 			for dir := keys.Parent(m.Key); dir != ""; dir = keys.Parent(dir) {
 				mutations = append(mutations, &pb.Mutation{Op: pb.Mutation_ADD_DIR, Key: dir})
 			}
 		}
 	}
+	var changed []keys.Key
 	for _, m := range mutations {
 		if m.Op != pb.Mutation_ADD_DIR || before.isDir(m.Key) != after.isDir(m.Key) {
-			keys.Changed(m, func(key keys.Key, _ bool) { w.changedAt[key] = version })
+			keys.Changed(m, func(key keys.Key, _ bool) { changed = append(changed, key) })
+		}
+	}
+	if slices.ContainsFunc(changed, func(key keys.Key) bool { return slices.Contains(held, key) }) {
+		return nil
+	}
+	for _, key := range changed {
+		w.changedAt[key] = version
+	}
+	for _, m := range mutations {
+		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_DELETE_FILE {
+			delete(w.histories, m.Key)
+		} else if m.Op == pb.Mutation_EDIT_FILE {
+			w.histories[m.Key] = cmp.Or(w.histories[m.Key], &edit.History{})
+			w.histories[m.Key].Add(version, m.Edit)
 		}
 	}
 	w.versions = append(w.versions, after)
@@ -225,129 +236,4 @@ func (w *Workspace) Failure() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.failure
-}
-
-// state is one version. It implements branch.Snapshot.
-type state struct {
-	files     map[string]*pb.Entry
-	context   map[string][]byte
-	counters  map[string]*big.Int
-	mailboxes map[string][][]byte
-}
-
-func newState() *state {
-	return &state{map[string]*pb.Entry{}, map[string][]byte{}, map[string]*big.Int{}, map[string][][]byte{}}
-}
-
-func (s *state) clone() *state {
-	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes)}
-}
-
-func (s *state) put(path string, mode uint32, mtimeNs int64, content []byte, version uint64) {
-	s.files[path] = &pb.Entry{
-		Kind: pb.Entry_FILE, Version: version, BaseVersion: version, Mode: mode, MtimeNs: mtimeNs,
-		Size: uint64(len(content)), Content: content, HasContent: len(content) < 1<<10,
-	}
-}
-
-func (s *state) apply(m *pb.Mutation, version uint64) error {
-	old := s.files[m.Key]
-	switch m.Op {
-	case pb.Mutation_PUT_FILE:
-		if m.Creates != (old == nil) || s.isDir(m.Key) {
-			return os.ErrExist
-		}
-		s.put(m.Key, m.Mode, m.MtimeNs, m.Body.Inline, version)
-	case pb.Mutation_EDIT_FILE:
-		content, err := edit.Apply(rope.New(old.Content), m.Edit)
-		s.put(m.Key, old.Mode, old.MtimeNs+1, content.Bytes(), version)
-		s.files[m.Key].BaseVersion = old.BaseVersion
-		return err
-	case pb.Mutation_DELETE_FILE:
-		if old == nil {
-			return os.ErrNotExist
-		}
-		delete(s.files, m.Key)
-	case pb.Mutation_PUT_CONTEXT:
-		s.context[m.Key] = m.Value
-	case pb.Mutation_DELETE_CONTEXT:
-		delete(s.context, m.Key)
-	case pb.Mutation_ADD_COUNTER:
-		value, _ := s.Counter(context.Background(), m.Key)
-		s.counters[m.Key] = new(big.Int).Add(value, big.NewInt(m.Amount))
-	case pb.Mutation_SEND:
-		s.mailboxes[m.Key] = append(slices.Clip(s.mailboxes[m.Key]), m.Value)
-	case pb.Mutation_RECEIVE:
-		s.mailboxes[m.Key] = s.mailboxes[m.Key][m.Amount:]
-	}
-	return nil
-}
-
-func (s *state) isDir(dir string) bool {
-	for path := range s.files {
-		if strings.HasPrefix(path, dir+"/") {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *state) Lookup(_ context.Context, paths []string, _ bool) ([]*pb.Entry, error) {
-	found := make([]*pb.Entry, len(paths))
-	for i, path := range paths {
-		if found[i] = s.files[path]; found[i] == nil {
-			found[i] = &pb.Entry{}
-			if s.isDir(path) {
-				found[i].Kind = pb.Entry_DIRECTORY
-			}
-		}
-	}
-	return found, nil
-}
-
-func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error) {
-	byName := map[string]*pb.Entry{}
-	for path, file := range s.files {
-		if rest, inside := strings.CutPrefix("/"+path, strings.TrimSuffix("/"+dir, "/")+"/"); inside {
-			name, _, deeper := strings.Cut(rest, "/")
-			if byName[name] = (&pb.Entry{Name: name, Kind: pb.Entry_FILE, Mode: file.Mode}); deeper {
-				byName[name] = &pb.Entry{Name: name, Kind: pb.Entry_DIRECTORY}
-			}
-		}
-	}
-	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
-}
-
-func (s *state) ReadRange(_ context.Context, _ string, file *pb.Entry, offset int64, length int) ([]byte, error) {
-	return file.Content[offset:min(int(offset)+length, len(file.Content))], nil
-}
-
-func (s *state) Rope(_ context.Context, _ string, file *pb.Entry) (rope.Rope, error) {
-	return rope.New(file.Content), nil
-}
-
-func (s *state) ContextGet(_ context.Context, key string) ([]byte, bool, error) {
-	value, found := s.context[key]
-	return value, found, nil
-}
-
-func (s *state) ContextList(_ context.Context, prefix string, _ bool) (found []*pb.Entry, _ error) {
-	for _, key := range slices.Sorted(maps.Keys(s.context)) {
-		if strings.HasPrefix(key, prefix) {
-			found = append(found, &pb.Entry{Name: key, Content: s.context[key]})
-		}
-	}
-	return found, nil
-}
-
-func (s *state) Counter(_ context.Context, key string) (*big.Int, error) {
-	if value := s.counters[key]; value != nil {
-		return value, nil
-	}
-	return new(big.Int), nil
-}
-
-func (s *state) Messages(_ context.Context, mailbox string, skip, limit int) ([][]byte, int, error) {
-	all := s.mailboxes[mailbox]
-	return all[min(skip, len(all)):min(skip+limit, len(all))], len(all), nil
 }

@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// crowd asks for slots, and returns where each leave function arrives once it is granted.
+func crowd(ctx context.Context, s *slots, tenant string, count int, urgent bool) chan func() {
+	granted := make(chan func(), count)
+	for range count {
+		go func() {
+			if leave, err := s.enter(ctx, tenant, urgent); err == nil {
+				granted <- leave
+			}
+		}()
+	}
+	synctest.Wait()
+	return granted
+}
+
+func TestAFloodLeavesOthersTheirShare(t *testing.T) {
+	for fifo, want := range map[bool]int{false: 6, true: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlots("sandboxes", 8, fifo)
+			s.setWeight("quiet", 3)
+			flood := crowd(t.Context(), s, "flood", 100, false)
+			quiet := crowd(t.Context(), s, "quiet", 10, false)
+			if len(flood) != 8 || len(quiet) != want {
+				t.Fatalf("fifo %v: the flood runs %d and the other tenant %d, want 8 and %d", fifo, len(flood), len(quiet), want)
+			}
+			if urgent := crowd(t.Context(), s, "flood", 1, true); len(urgent) != 1 {
+				t.Fatal("an attempt that holds reservations had to wait")
+			}
+		})
+	}
+}
+
+func TestHeadroomDrainsAndCancelledWaitersLeave(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlots("sandboxes", 4, false)
+		ctx, cancel := context.WithCancel(t.Context())
+		flood, quiet := crowd(ctx, s, "flood", 20, false), crowd(ctx, s, "quiet", 2, false)
+		for range 2 {
+			(<-flood)()
+		}
+		synctest.Wait()
+		if running, waiting := s.counts(); running != 4 || waiting != 16 {
+			t.Fatalf("%d run and %d wait, want 4 and 16", running, waiting)
+		}
+		cancel()
+		synctest.Wait()
+		for _, granted := range []chan func(){flood, flood, quiet, quiet} {
+			(<-granted)()
+		}
+		if running, waiting := s.counts(); running+waiting+len(s.active)+s.weight != 0 {
+			t.Fatalf("%d run, %d wait and %d tenants are left", running, waiting, len(s.active))
+		}
+	})
+}
+
+func TestOnlyAFullQueueIsRefused(t *testing.T) {
+	s := newSlots("sandboxes", 4, false)
+	var last *ticket
+	for range minQueue {
+		var refusal *pb.Refusal
+		if last, refusal = s.admit("flood", 0); refusal != nil {
+			t.Fatal(refusal)
+		}
+	}
+	if _, refusal := s.admit("flood", 0); refusal.GetQuota() != "sandboxes" || refusal.RetryAfterMs == 0 {
+		t.Fatalf("a full queue gave %v", refusal)
+	}
+	if _, refusal := s.admit("quiet", 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+	last.close()
+	if _, refusal := s.admit("flood", 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+}
+
+// Two tenants of one weight share this worker, and one of them has another worker to itself.
+func TestTheBalancerFavoursATenantThatIsShortAcrossTheCluster(t *testing.T) {
+	var balance balancer
+	wide, narrow := &pb.TenantUse{Tenant: "wide"}, &pb.TenantUse{Tenant: "narrow"}
+	share := 0.5 // narrow's, of this worker
+	for range 10 {
+		narrow.CpuUs += uint64(1e6 * share)
+		wide.CpuUs += uint64(1e6*(1-share) + 0.5e6)
+		balance.step([]*pb.TenantUse{wide, narrow}, map[string]*api.Tenant{})
+		if c := balance.corrections; len(c) > 0 {
+			share = c["narrow"] / (c["narrow"] + c["wide"])
+		}
+	}
+	if fair := 0.75; share < 0.8*fair || share > fair {
+		t.Fatalf("it gets %.2f of this worker, and its share of the cluster is %.2f", share, fair)
+	}
+}
