@@ -89,7 +89,8 @@ type Branch struct {
 	otherReads []keys.Key
 	otherNames map[keys.Key]string
 	readCount  int
-	pinned     *Settings // set once the policy has been read
+	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
+	pinned     *Settings            // set once the policy has been read
 
 	data  data
 	space space
@@ -117,7 +118,9 @@ func (b *Branch) clear() {
 	b.data, b.owed = data{}, nil
 }
 
-func (b *Branch) moveTo(version uint64) { b.version, b.snapshot = version, b.world.At(version) }
+func (b *Branch) moveTo(version uint64) {
+	b.version, b.snapshot, b.ahead = version, b.world.At(version), nil
+}
 
 // Version returns the version at which everything that the branch has served is true.
 func (b *Branch) Version() uint64 {

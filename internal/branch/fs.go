@@ -37,16 +37,6 @@ func (f FS) List(dir string) ([]Entry, error) {
 	return call(f.Branch, f.Program, "list", dir, func() ([]Entry, error) { return f.Branch.list(dir) })
 }
 
-// Prefetch warms the worker's caches with a directory's entries and small files. It serves nothing,
-// records nothing and holds up no other call.
-func (f FS) Prefetch(dir string) {
-	b := f.Branch
-	snapshot, err := call(b, nil, "prefetch", dir, func() (Snapshot, error) { return b.snapshot, b.checkPath(dir) })
-	if err == nil {
-		_, _ = snapshot.List(b.ctx, dir, true) // whoever needs an entry will meet the error
-	}
-}
-
 // withFile runs body on the file or link at a path.
 func (f FS) withFile(verb, path string, body func(*file) error) error {
 	return f.Branch.do(f.Program, verb, path, func() error {

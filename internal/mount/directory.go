@@ -18,6 +18,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err != nil {
 			return err
 		}
+		m.fetchAhead(r, name)
 		info, err := r.fs.Stat(path)
 		if errors.Is(err, syscall.ENOENT) {
 			m.nodes.remove(r.node, name, nil)

@@ -31,6 +31,10 @@ type node struct {
 	// changedNs is when a name in the directory last changed. Programs cache listings by that time.
 	changedNs int64
 
+	// lookups counts those of a directory's listed names, and fetched is set on a name that was fetched ahead.
+	lookups int
+	fetched bool
+
 	// Only the goroutine that serves requests uses these two. seen is set once the kernel has had the
 	// node, and pushBytes is the size of a push that is planned.
 	seen      bool
