@@ -46,6 +46,10 @@ func (s *space) check(more int64) error {
 	return withErrno(limits.Check("the size of the files written in the workspace", s.used()+more, s.limit), syscall.ENOSPC)
 }
 
+func (s *space) fitsDraft(size int64) bool {
+	return s.used()+size <= s.limit && s.drafts+size <= draftMemory
+}
+
 // chargeDraft accounts for bytes that a draft is about to hold.
 func (s *space) chargeDraft(more int64) error {
 	err := cmp.Or(s.check(more), withErrno(limits.Check("the size of typed edits", s.drafts+more, draftMemory), syscall.ENOSPC))

@@ -173,7 +173,7 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 			return edit.Append(e.base.Version, e.base.Size, text), f.own.read(&s.space, text, 0)
 		}
 	}
-	if (f.draft == nil || f.draftFor != e) && (s.space.drafts+max(f.size(), int64(e.base.Size)) > draftMemory || s.space.check(f.size()) != nil) {
+	if (f.draft == nil || f.draftFor != e) && !s.space.fitsDraft(max(f.size(), int64(e.base.Size))) {
 		return nil, nil
 	}
 	draft, err := s.draftOf(f)

@@ -66,10 +66,13 @@ func (b *Branch) clearWay(path string) error {
 		e := b.paths[dir]
 		if e == nil || !e.known() {
 			unknown = append(unknown, dir)
-		} else if e.isFile() {
+			continue
+		}
+		if e.isFile() {
 			b.rely(e, strict)
 			return syscall.ENOTDIR
-		} else if e.isDir() {
+		}
+		if e.isDir() {
 			break
 		}
 	}

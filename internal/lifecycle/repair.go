@@ -149,13 +149,12 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 			}
 		}
 	}
-	if err != nil {
-		s.verdict = err
+	if s.verdict = err; s.verdict == nil {
+		s.submitting.Store(false)
+	} else {
 		s.stopAgent()
-		return false, nil
 	}
-	s.submitting.Store(false)
-	return true, nil
+	return s.verdict == nil, nil
 }
 
 // checkSocket is the socket of a check, which may not end the attempt.

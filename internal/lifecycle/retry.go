@@ -175,8 +175,10 @@ func (r *Run) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (confl
 func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) {
 	if _, found := known[version]; !found {
 		known[version] = ""
-		for end := range r.host.Stores.Commits(r.ctx, r.spec.Tenant, version, version) {
-			known[version] = end.GetReceipt().GetId()
+		for end, err := range r.host.Stores.Commits(r.ctx, r.spec.Tenant, version, version) {
+			if err == nil {
+				known[version] = end.Receipt.GetId()
+			}
 		}
 	}
 	return known[version], r.ctx.Err()

@@ -106,9 +106,9 @@ func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
 	}
 	corrections := make(map[string]float64, len(recent))
 	for tenant, used := range recent {
-		// Half of the old correction fades at each step, so being idle earns little credit.
-		previous := cmp.Or(b.corrections[tenant], 1)
-		corrections[tenant] = min(max(math.Sqrt(previous*sum/weights/used), 1.0/maxCorrection), maxCorrection)
+		// Part of the old correction fades at each step, so being idle earns little credit.
+		previous := math.Pow(cmp.Or(b.corrections[tenant], 1), 0.8)
+		corrections[tenant] = min(max(previous*math.Sqrt(sum/weights/used), 1.0/maxCorrection), maxCorrection)
 	}
 	b.totals, b.corrections = totals, corrections
 }

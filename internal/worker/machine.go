@@ -22,7 +22,7 @@ import (
 func defaultSandboxes() int {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // fails only on a bad address
-	return int(min(max(uint64(info.Totalram)*uint64(info.Unit)>>25, 64), 1024))
+	return int(min(max(info.Totalram*uint64(info.Unit)>>25, 64), 1024))
 }
 
 // machine implements lifecycle.Machine for one run.

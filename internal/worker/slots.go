@@ -209,9 +209,11 @@ func (s *slots) dispatch(user *slotUser) {
 		close(w.granted)
 		return true
 	}
-	for s.running < 2*s.capacity && s.queue.Remove(fair.Cluster, grant) {
+	for s.queue.Waiting(fair.Cluster) > 0 && s.hasHeadroom(user, true) {
+		s.queue.Remove(fair.Cluster, grant)
 	}
-	for s.hasHeadroom(user, false) && s.queue.Remove(user.name, grant) {
+	for s.queue.Waiting(user.name) > 0 && s.hasHeadroom(user, false) {
+		s.queue.Remove(user.name, grant)
 	}
 	for s.running < s.capacity {
 		_, w, ok := s.queue.Pop()

@@ -146,9 +146,10 @@ func (w *Workspace) apply(commit *branch.Effects, held []keys.Key) []*pb.Stale {
 		w.changedAt[key] = version
 	}
 	for _, m := range mutations {
-		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_DELETE_FILE {
+		switch m.Op {
+		case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
 			delete(w.histories, m.Key)
-		} else if m.Op == pb.Mutation_EDIT_FILE {
+		case pb.Mutation_EDIT_FILE:
 			w.histories[m.Key] = cmp.Or(w.histories[m.Key], &edit.History{})
 			w.histories[m.Key].Add(version, m.Edit)
 		}
