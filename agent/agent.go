@@ -90,8 +90,6 @@ type Repairer interface {
 	// SubmitOrRestart is Submit for an agent that keeps its work in its own memory. After a conflict it
 	// reports true, and the branch is then a fresh one at a newer version.
 	SubmitOrRestart() (restarted bool, err error)
-	// Discard drops every change that the branch holds, and with them the duty to read stale paths again.
-	Discard() error
 }
 
 // File is one result of ReadFiles.

@@ -232,9 +232,6 @@ func (c *Client) Messages(mailbox string) ([][]byte, error) {
 // ExpectRepair implements Repairer.
 func (c *Client) ExpectRepair() error { return c.do("expect_repair") }
 
-// Discard implements Repairer.
-func (c *Client) Discard() error { return c.do("discard") }
-
 // Submit implements Repairer.
 func (c *Client) Submit() ([]Stale, error) { return records(c, 4, parseStale, "submit") }
 

@@ -173,7 +173,7 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 func (b *Branch) lookup(paths []string) ([]*pb.Entry, error) {
 	for {
 		version := b.version
-		found, err := b.snapshot.Lookup(b.ctx, paths, true)
+		found, err := b.ask(paths)
 		if err != nil || !b.guard.Reserving {
 			return found, b.stored(err)
 		}

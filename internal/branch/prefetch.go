@@ -30,8 +30,8 @@ func (f FS) Prefetch(paths []string) {
 	})
 }
 
-// lookup asks the snapshot about paths, unless it is one that was prefetched.
-func (b *Branch) lookup(paths []string) ([]*pb.Entry, error) {
+// ask asks the snapshot about paths, unless it is one that was prefetched.
+func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
 	if entry := b.ahead[paths[0]]; entry != nil && len(paths) == 1 {
 		delete(b.ahead, paths[0])
 		return []*pb.Entry{entry}, nil

@@ -28,19 +28,6 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
 	b.moveTo(version)
 	b.sealed = nil
-	b.discard()
-}
-
-// Discard drops every change and every read. Nothing that was served can then shape the commit,
-// except through the agent's memory, for which a repairing agent answers.
-func (b *Branch) Discard() error {
-	return b.do(nil, "discard", "the branch", func() error {
-		b.discard()
-		return nil
-	})
-}
-
-func (b *Branch) discard() {
 	for _, e := range b.entries {
 		b.unlink(e)
 		b.notice(e.path)

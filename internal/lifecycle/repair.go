@@ -100,13 +100,6 @@ func (k socket) Stale() ([]agent.Stale, error) {
 	return nil, nil
 }
 
-func (k socket) Discard() error {
-	if k.session.stale.Swap(nil) == nil {
-		return fmt.Errorf("only a repair may discard: %w", syscall.EINVAL)
-	}
-	return k.Branch.Discard()
-}
-
 func (k socket) Submit() (stale []agent.Stale, err error) {
 	_, err = k.session.submitFromAgent(func() (bool, error) {
 		stale, err = k.session.moveOn()

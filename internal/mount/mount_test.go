@@ -74,8 +74,8 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 		err = b.Append(words[1], []byte(words[2]+"\n"))
 	case "remove":
 		err = b.Remove(words[1])
-	case "discard":
-		err = b.Discard()
+	case "restart":
+		b.Restart(b.Version(), branch.Guard{})
 	case "rename":
 		err = b.Rename(words[1], words[2])
 	}
@@ -172,7 +172,7 @@ func TestTypedChangesShowAtOnce(t *testing.T) {
 		`t remove a; t write a/f file; cat a/f`:                            "file",
 		`test ! -e x; t rename d x; test ! -e d/b; cat x/e/c; ls`:          "gamma a x",
 		`mkdir x; test ! -e x/b; t rename d x; cat x/b`:                    "beta",
-		`cd d; rm b; echo new >n; ls; t discard; /bin/pwd; ls; cat b`:      "e n /workspace/d b e beta",
+		`cd d; rm b; echo new >n; ls; t restart; /bin/pwd; ls; cat b`:      "e n /workspace/d b e beta",
 		`t rename a d/b; cat d/b; test ! -e a`:                             "alpha",
 		`mkdir m; ls m; t write m/f new; ls m`:                             "f",
 		`m=$(stat -c %y d); t write d/n x; test "$m" != "$(stat -c %y d)"`: "",

@@ -48,10 +48,7 @@ func (s *Script) Run(branch agent.Calls, clock Clock, stdout io.Writer) (exitCod
 		if _, err := stdout.Write(append(line, '\n')); err != nil || outcome.exitCode != 0 || !s.Repair {
 			return outcome.exitCode, err
 		}
-		if stale, err := repairer.Submit(); err != nil || len(stale) == 0 {
-			return 0, err
-		}
-		if err := repairer.Discard(); err != nil {
+		if restarted, err := repairer.SubmitOrRestart(); !restarted {
 			return 0, err
 		}
 	}

@@ -66,13 +66,11 @@ func (r *recorder) WriteFile(path string, _ []byte) error { return r.note("write
 func (r *recorder) Sleep(d time.Duration) error           { return r.note(d) }
 func (r *recorder) Burn(d time.Duration) error            { return r.note(d) }
 func (r *recorder) ExpectRepair() error                   { return r.note("expect") }
-func (r *recorder) Discard() error                        { return r.note("discard") }
+func (r *recorder) Submit() ([]agent.Stale, error)        { return nil, r.note("submit and keep") }
 
-func (r *recorder) Submit() (stale []agent.Stale, _ error) {
-	if !r.submitted {
-		r.submitted, stale = true, []agent.Stale{{Path: "a"}}
-	}
-	return stale, r.note("submit")
+func (r *recorder) SubmitOrRestart() (restarted bool, _ error) {
+	restarted, r.submitted = !r.submitted, true
+	return restarted, r.note("submit")
 }
 
 func wantCalls(t *testing.T, s Script, want ...any) {
@@ -90,5 +88,5 @@ func TestReadsShareATripOnlyWhereTheyCan(t *testing.T) {
 
 func TestRepairShortensOnlyThinking(t *testing.T) {
 	wantCalls(t, Script{Repair: true, RepairPerMillion: 100_000, Steps: []Step{{Op: Think, Number: 1000}, {Op: Burn, Number: 2}}},
-		"expect", time.Second, 2*time.Millisecond, "submit", "discard", 100*time.Millisecond, 2*time.Millisecond, "submit")
+		"expect", time.Second, 2*time.Millisecond, "submit", 100*time.Millisecond, 2*time.Millisecond, "submit")
 }

@@ -75,7 +75,6 @@ var verbs = map[string]struct {
 
 	"expect_repair": {0, func(b Branch, _ fields) (fields, error) { return nil, b.ExpectRepair() }},
 	"submit":        {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Submit()) }},
-	"discard":       {0, func(b Branch, _ fields) (fields, error) { return nil, b.Discard() }},
 	"stale":         {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Stale()) }},
 	"submit_or_restart": {0, func(b Branch, _ fields) (fields, error) {
 		restarted, err := b.SubmitOrRestart()
