@@ -31,7 +31,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
 		return conflict(stale)
 	}
-	mutations, stale, err := l.rebase(r, submit.Commit.Mutations)
+	mutations, stale, err := l.rebase(submit.Commit.Mutations)
 	if len(stale) > 0 {
 		return conflict(stale)
 	}
@@ -112,7 +112,7 @@ func appendChanged(changed []keys.Key, mutations []*pb.Mutation) []keys.Key {
 }
 
 // rebase returns the mutations with each edit moved past those committed since its base.
-func (l *Leader) rebase(r *run, submitted []*pb.Mutation) (mutations []*pb.Mutation, stale []*pb.Stale, err error) {
+func (l *Leader) rebase(submitted []*pb.Mutation) (mutations []*pb.Mutation, stale []*pb.Stale, err error) {
 	if !slices.ContainsFunc(submitted, func(m *pb.Mutation) bool { return m.Op == pb.Mutation_EDIT_FILE }) {
 		return submitted, nil, nil
 	}
@@ -120,11 +120,6 @@ func (l *Leader) rebase(r *run, submitted []*pb.Mutation) (mutations []*pb.Mutat
 	mutations = slices.Clone(submitted)
 	for i, m := range submitted {
 		if m.Op != pb.Mutation_EDIT_FILE {
-			continue
-		}
-		if r.fork < s.changed.forgotten {
-			// Its fork may have advanced since, but the edits after its base may be gone.
-			stale = append(stale, &pb.Stale{Key: keys.Base(m.Key)})
 			continue
 		}
 		var file editedFile

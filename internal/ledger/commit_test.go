@@ -193,9 +193,14 @@ func TestForgettingFailsSafe(t *testing.T) {
 		c.pass(5 * time.Second)
 	}
 	c := newCluster(t, Options{RememberedKeys: 100})
+	c.start("load").submit(nil, create("lock")).commits()
+	insert := &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: "lock", Edit: &pb.Edit{BaseVersion: 1, Splices: []*pb.Splice{{Insert: []byte("x")}}}}
 	old := c.start("old")
+	c.start("editor").submit(nil, insert).commits()
 	churn(c, 0)
 	same(t, old.submit(files("f0")).is(pb.Response_CONFLICT).Stale[0].Version, 0)
+	old.fork = c.follower.Head() // It advances, and keeps an edit whose successors are forgotten.
+	old.submit(nil, insert).is(pb.Response_CONFLICT)
 	same(t, len(c.follower.changed.sorted()) <= 100, true)
 
 	holder := c.start("holder").holding(files("mine"), nil)

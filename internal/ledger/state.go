@@ -202,9 +202,10 @@ func (s *State) applyEdit(m *pb.Mutation) {
 }
 
 func (s *State) applyMarks(marks *pb.Marks) {
-	if marks.ForgottenVersion > s.marks.ForgottenVersion {
+	if marks.ForgottenVersion > s.marks.ForgottenVersion || marks.OldestFork > s.marks.OldestFork {
 		for path, file := range s.edited {
-			if file.history.Version() <= marks.ForgottenVersion {
+			// Without a history, an edit's base is taken to be current. With an emptied one, an old base conflicts.
+			if file.history.Version() <= marks.OldestFork {
 				delete(s.edited, path)
 			} else {
 				file.history.ForgetBelow(marks.ForgottenVersion)

@@ -75,7 +75,7 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 		l.past = l.past[1:]
 	}
 	marks := s.marks.CloneVT()
-	marks.ForgottenVersion = max(marks.ForgottenVersion, oldest)
+	marks.OldestFork, marks.ForgottenVersion = oldest, max(marks.ForgottenVersion, oldest)
 	marks.ForgottenIndex = max(marks.ForgottenIndex, l.indexAgo(endedMemory))
 	if keep := s.config.KeepVersions; keep > 0 && keep < s.head {
 		marks.Horizon = max(marks.Horizon, min(s.head-keep, oldest))

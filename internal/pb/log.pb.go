@@ -693,8 +693,10 @@ type Marks struct {
 	// The ids of runs that ended up to this index are forgotten.
 	ForgottenIndex uint64 `protobuf:"varint,2,opt,name=forgotten_index,json=forgottenIndex,proto3" json:"forgotten_index,omitempty"`
 	// A quorum of every shard has made the log durable up to this index.
-	DurableIndex  uint64 `protobuf:"varint,3,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
-	Horizon       uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	DurableIndex uint64 `protobuf:"varint,3,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	Horizon      uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// No live attempt was served anything older. Only a full table makes forgotten_version pass it.
+	OldestFork    uint64 `protobuf:"varint,5,opt,name=oldest_fork,json=oldestFork,proto3" json:"oldest_fork,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -753,6 +755,13 @@ func (x *Marks) GetDurableIndex() uint64 {
 func (x *Marks) GetHorizon() uint64 {
 	if x != nil {
 		return x.Horizon
+	}
+	return 0
+}
+
+func (x *Marks) GetOldestFork() uint64 {
+	if x != nil {
+		return x.OldestFork
 	}
 	return 0
 }
@@ -1280,12 +1289,14 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\x9c\x01\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xbd\x01\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
 	"\rdurable_index\x18\x03 \x01(\x04R\fdurableIndex\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\x89\x02\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x1f\n" +
+	"\voldest_fork\x18\x05 \x01(\x04R\n" +
+	"oldestFork\"\x89\x02\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +

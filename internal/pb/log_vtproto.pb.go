@@ -284,6 +284,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.ForgottenIndex = m.ForgottenIndex
 	r.DurableIndex = m.DurableIndex
 	r.Horizon = m.Horizon
+	r.OldestFork = m.OldestFork
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -986,6 +987,9 @@ func (this *Marks) EqualVT(that *Marks) bool {
 		return false
 	}
 	if this.Horizon != that.Horizon {
+		return false
+	}
+	if this.OldestFork != that.OldestFork {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1992,6 +1996,11 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestFork != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestFork))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Horizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
 		i--
@@ -2821,6 +2830,9 @@ func (m *Marks) SizeVT() (n int) {
 	}
 	if m.Horizon != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Horizon))
+	}
+	if m.OldestFork != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestFork))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4581,6 +4593,25 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Horizon |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestFork", wireType)
+			}
+			m.OldestFork = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestFork |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
