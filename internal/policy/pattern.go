@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 )
@@ -100,10 +101,14 @@ func (p *Policy) lastMatch(file string) int {
 }
 
 // Literal returns the pattern that matches only one file, or everything under it if it ends in a slash.
+// TOML cannot hold a byte that is not UTF-8, so one of those becomes a class that matches any of them.
 func Literal(file string) string {
 	pattern := "/" + special.ReplaceAllString(file, `\$0`)
 	if strings.HasSuffix(pattern, "/") {
 		pattern += "**"
 	}
-	return pattern
+	if utf8.ValidString(pattern) {
+		return pattern
+	}
+	return strings.ReplaceAll(string([]rune(pattern)), "\ufffd", "[\ufffd]")
 }
