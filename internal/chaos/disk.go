@@ -14,6 +14,9 @@ import (
 // filesHarmed is how many files one fault damages or truncates.
 const filesHarmed = 3
 
+// setAsideMark is in the names of files that a node has already found damaged, and no longer reads.
+const setAsideMark = "damaged"
+
 // eachFile visits the regular files under dir, by their relative names in lexical order.
 func eachFile(dir string, visit func(name string, info fs.FileInfo) error) error {
 	return fs.WalkDir(os.DirFS(dir), ".", func(name string, entry fs.DirEntry, err error) error {
@@ -56,7 +59,7 @@ func harmFiles(dir string, random *rand.Rand, harm func(file *os.File, offset in
 	var names []string
 	sizes := map[string]int64{}
 	err := eachFile(dir, func(name string, info fs.FileInfo) error {
-		if sizes[name] = info.Size(); info.Size() > 0 {
+		if sizes[name] = info.Size(); info.Size() > 0 && !strings.Contains(name, setAsideMark) {
 			names = append(names, name)
 		}
 		return nil

@@ -13,7 +13,7 @@ const PulseLabel = "pulse"
 
 const pulseRate = 40
 
-// FaultLoad is tidewater, wide-commits and a pulse together, for as long as faults go on.
+// FaultLoad is tidewater, wide-commits, scramble and a pulse together, for as long as faults go on.
 // Think times, and the time limits of runs that hang, are multiplied by pace.
 func FaultLoad(seed int64, scale, pace float64) (*Generator, error) {
 	options := Options{Scenario: "tidewater", Seed: seed, Scale: scale, Duration: time.Duration(maxDurationMs) * time.Millisecond}
@@ -28,6 +28,8 @@ func FaultLoad(seed int64, scale, pace float64) (*Generator, error) {
 	// Wide commits are few for their weight in work, so they get a larger scale.
 	options.Scale = min(10*options.Scale, 1)
 	all := combine(combine(fleet, wideCommits(options)), pulse)
+	options.Rate = max(5, 2*scrambleRate*options.Scale)
+	all = combine(all, scramble(options))
 	return &Generator{header: all.header, rate: all.rate, build: func(random *rand.Rand, number int64, run *Run) {
 		all.build(random, number, run)
 		run.TimeoutMs = int64(math.Ceil(pace * float64(run.TimeoutMs)))
