@@ -90,7 +90,7 @@ func TestChaosFindsNoViolation(t *testing.T) {
 	clusters <- struct{}{}
 	defer func() { <-clusters }()
 	faults := []string{"kill:all", "kill:leader", "kill:gateway", "kill:worker", "mute:leader", "deafen:store", "old-disk:follower", "empty-disk:store", "damage:store"}
-	output := newCluster(t).ok("chaos", "--json", "--scale", "0.002", "--pace", "0.05", "--only", strings.Join(faults, ","))
+	output := newCluster(t).ok("chaos", "--json", "--agents", "inline", "--scale", "0.002", "--pace", "0.05", "--only", strings.Join(faults, ","))
 	if report := decode[benchReport](t, output); len(report.Faults) != len(faults) || report.Committed == 0 || len(report.Violations) > 0 {
 		t.Errorf("got %+v", report)
 	}
