@@ -66,6 +66,7 @@ type applier struct {
 	published uint64
 	located   map[pieceID]location
 	used      []pieceID
+	edited    []editedFile
 }
 
 func (r *Replica) newApplier(feed *Feed) *applier {
@@ -122,6 +123,9 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 		return false, nil, err
 	}
 	a.staged.remove(a.used)
+	for _, file := range a.edited {
+		a.merged.noteEdit(file)
+	}
 	return more, missing, nil
 }
 
@@ -279,7 +283,7 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 			case pb.Mutation_PUT_FILE:
 				row.Entry.BaseVersion = version
 			case pb.Mutation_EDIT_FILE:
-				a.merged.noteEdit(m.Key, row.Entry)
+				a.edited = append(a.edited, editedFile{m.Key, row.Entry})
 			}
 			a.written[n] = newCurrent(s.number, row.Entry, a.located[pieceID{m.Body.GetSerial(), s.number, m.Body.GetOrdinal(), 0}])
 			a.order[s.number] = append(a.order[s.number], n)

@@ -30,7 +30,7 @@ const (
 type merged struct {
 	mutex  sync.Mutex
 	recent *cache.Cache[string, *builds]
-	due    []dueCheckpoint
+	due    []editedFile
 }
 
 // builds holds the last versions of one file that were put together.
@@ -44,22 +44,22 @@ type build struct {
 	content rope.Rope
 }
 
-type dueCheckpoint struct {
+type editedFile struct {
 	path string
 	file *pb.Entry
 }
 
 func newMerged(capacity int64) merged { return merged{recent: cache.New[string, *builds](capacity)} }
 
-func (m *merged) noteEdit(path string, file *pb.Entry) {
-	gap := max(minCheckpointGap, uint64(1)<<bits.Len64(file.Size>>10))
-	if file.Edits%gap != 0 {
+func (m *merged) noteEdit(edited editedFile) {
+	gap := max(minCheckpointGap, uint64(1)<<bits.Len64(edited.file.Size>>10))
+	if edited.file.Edits%gap != 0 {
 		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(m.due) < maxDue {
-		m.due = append(m.due, dueCheckpoint{path, file})
+		m.due = append(m.due, edited)
 	}
 }
 

@@ -146,7 +146,11 @@ func (r *Replica) pebbleOptions(fs vfs.FS, memory int64, log *slog.Logger) *pebb
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 		Logger:                      pebbleLogger{log},
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(pebble.DataCorruptionInfo) { r.broken.Store(true) },
+			DataCorruption: func(damage pebble.DataCorruptionInfo) {
+				if !r.broken.Swap(true) {
+					log.Error("found damaged rows", "file", damage.Path, "error", damage.Details)
+				}
+			},
 			BackgroundError: func(err error) {
 				// Pebble tries again at once, for as long as the disk refuses.
 				if count := failures.Add(1); count&(count-1) == 0 {

@@ -66,8 +66,8 @@ func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], re
 				s.reads.Charge(tenant, cost-usualCost)
 			}
 			s.reads.Release()
-			// A store that is still catching up sends the caller elsewhere at once.
-			if !errors.Is(err, replica.ErrBehind) || !s.ready.Load() {
+			// A store that will not be there soon sends the caller elsewhere at once.
+			if !errors.Is(err, replica.ErrBehind) || !s.ready.Load() || s.diskState() == diskFull {
 				return reply, err
 			}
 			if doubt == nil {

@@ -1,0 +1,43 @@
+package slice_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/slice"
+)
+
+func TestEachShardGetsOnlyItsPart(t *testing.T) {
+	const shards = 5
+	end := &pb.End{Serial: 7, Head: 1, Receipt: &api.Receipt{Id: "run"}, Commit: &pb.Commit{Version: 1, Chunks: 2, Reads: []uint64{9}}}
+	for _, path := range []string{"a/1", "b/1", "c/1", "d/1", "e/1", "f/1"} {
+		end.Commit.Mutations = append(end.Commit.Mutations, &pb.Mutation{Key: path})
+	}
+	records := []*pb.Record{{Kind: &pb.Record_Began{Began: &pb.Began{}}}, {Kind: &pb.Record_End{End: end}}}
+	encoded, _ := (&pb.Batch{Head: 1, Horizon: 1, Records: records}).MarshalVT()
+	for shard := range shards {
+		set, _ := slice.NewSet(shards, []uint32{uint32(shard)})
+		cut, err := set.Cut(encoded)
+		var batch pb.Batch
+		if err != nil || batch.UnmarshalVT(cut) != nil || len(batch.Records) != 1 || batch.Horizon != 1 {
+			t.Fatalf("shard %d gets %v, and the error %v", shard, &batch, err)
+		}
+		want := end.CloneVT()
+		if shard != keys.ShardOfVersion(1, shards) {
+			want.Commit.Reads = nil
+			want.Commit.Mutations = slices.DeleteFunc(want.Commit.Mutations, func(m *pb.Mutation) bool { return keys.ShardOf(m, shards) != shard })
+			if shard != keys.ShardOfName("run", shards) {
+				want.Receipt = nil
+			}
+		}
+		if got := batch.Records[0].GetEnd(); !got.EqualVT(want) {
+			t.Errorf("shard %d gets %v, not %v", shard, got, want)
+		}
+	}
+	if _, err := slice.NewSet(shards, []uint32{shards}); err == nil {
+		t.Error("a shard that does not exist was accepted")
+	}
+}
