@@ -52,6 +52,14 @@ func (s *staged) remove(ids []pieceID) {
 	}
 }
 
+func (s *staged) removeShard(shard uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	inShard := func(id pieceID, _ location) bool { return id.shard == shard }
+	maps.DeleteFunc(s.young, inShard)
+	maps.DeleteFunc(s.old, inShard)
+}
+
 func (s *staged) end() location {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -63,7 +71,8 @@ func (r *Replica) indexStaged() error {
 	batch := r.db.NewBatch()
 	r.staged.mutex.Lock()
 	for _, id := range sortedIDs(r.staged.old) {
-		if at := r.shards[id.shard].at.Load(); at != nil && id.serial >= at.oldestLive {
+		// A crash can lose the fact that the store holds a shard, but must not lose what it acknowledged for it.
+		if at := r.shards[id.shard].at.Load(); at == nil || id.serial >= at.oldestLive {
 			_ = batch.Set(id.key(tableStaged), r.staged.old[id].encode(), nil)
 		}
 	}

@@ -239,11 +239,17 @@ func (r *Replica) Hold(number uint32) error {
 // Drop deletes a shard that has moved away. Its bodies go when their segments are next compacted.
 func (r *Replica) Drop(number uint32) error {
 	s := r.shards[number]
-	if s.at.Load() == nil {
-		return nil
-	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	r.staged.removeShard(number)
+	present := s.at.Load() != nil
+	err := r.scan(tableKey(number, 0), tableKey(number, 0xff), func(_, _ []byte) (bool, error) {
+		present = true
+		return false, nil
+	})
+	if err != nil || !present {
+		return err
+	}
 	// Readers look at the position again when they finish, so it must go before the rows do.
 	s.mutex.Lock()
 	s.at.Store(nil)

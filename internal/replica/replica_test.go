@@ -322,3 +322,27 @@ func TestCheckpointsServeTheSameContent(t *testing.T) {
 	d.losePower(rand.New(rand.NewPCG(0, 0)))
 	d.checkFiles(t, 600)
 }
+
+// Taking on a shard is not synced, so after power loss the store may not know of it until it hears from a leader.
+func TestStagedPiecesOutliveAForgottenShard(t *testing.T) {
+	log := storetest.NewLog(7)
+	d := newDisk(t, log)
+	pieces := log.AddFile("a", make([]byte, 1000)).Pieces()
+	ok(d.Stage(pieces))
+	d.fs = d.fs.CrashClone(vfs.CrashCloneCfg{})
+	ok(d.Close())
+	d.Replica = must(replica.Open(d.fs, "/store", replica.Options{Shards: storetest.Shards}))
+	ok(errors.Join(d.Sync(), d.Sync(), d.Sync()))
+	d.losePower(rand.New(rand.NewPCG(0, 0)))
+	d.apply()
+	d.checkFiles(t, 1)
+}
+
+func TestDropForgetsStagedPieces(t *testing.T) {
+	d := newDisk(t, nil)
+	pieces := []*pb.Piece{{Serial: 1, Data: []byte("indexed")}, {Serial: 2, Data: []byte("in memory")}}
+	ok(errors.Join(d.Stage(pieces[:1]), d.Sync(), d.Sync(), d.Stage(pieces[1:]), d.Drop(0), d.Sync(), d.Sync()))
+	if left := must(d.Fetch(&pb.Pieces{Pieces: pieces})).Pieces; len(left) > 0 {
+		t.Fatalf("the store still has %v", left)
+	}
+}
