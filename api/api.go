@@ -57,6 +57,6 @@ func UnquotePath(text string) (string, error) {
 
 // The quotas that a refusal names.
 const (
-	QuotaShare    = "share"     // the cluster is saturated, and the tenant asks for more than its share
-	QuotaLiveRuns = "live_runs" // the tenant has as many live runs as it may
+	QuotaShare     = "share"     // the cluster is saturated, and the tenant asks for more than its share
+	QuotaSandboxes = "sandboxes" // it has its share of sandboxes, and as many runs waiting for one as it may
 )

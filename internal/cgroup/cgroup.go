@@ -8,6 +8,7 @@
 package cgroup
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -205,6 +207,22 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	}
 	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
 	return kills > 0, err
+}
+
+// Runnable reports whether any thread in the group is running, or waiting for a CPU or a disk.
+func (s *Sandbox) Runnable() bool {
+	if !s.tenant.tree.Enabled() {
+		return false
+	}
+	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
+	for thread := range strings.FieldsSeq(string(threads)) {
+		// The state follows the thread's name, which is in parentheses and may hold any byte.
+		stat, _ := os.ReadFile("/proc/" + thread + "/task/" + thread + "/stat")
+		if rest := stat[bytes.LastIndexByte(stat, ')')+1:]; bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D")) {
+			return true
+		}
+	}
+	return false
 }
 
 // Remove removes the group, which must hold no processes.

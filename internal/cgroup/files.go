@@ -26,6 +26,7 @@ const subtreeControl = "cgroup.subtree_control"
 // version names the files of one version of cgroups.
 type version struct {
 	join          string
+	threads       string
 	weight        string
 	defaultWeight float64
 	usage         string
@@ -37,14 +38,14 @@ type version struct {
 }
 
 var version1 = version{
-	join:   "tasks",
+	join: "tasks", threads: "tasks",
 	weight: "cpu.shares", defaultWeight: 1024,
 	usage: "cpuacct.usage", usageUnit: time.Nanosecond,
 	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes", memoryEvents: "memory.oom_control",
 }
 
 var version2 = version{
-	join:   "cgroup.procs",
+	join: "cgroup.procs", threads: "cgroup.threads",
 	weight: "cpu.weight", defaultWeight: 100,
 	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
 	memoryLimit: "memory.max", swapLimit: "memory.swap.max", memoryEvents: "memory.events",

@@ -123,9 +123,13 @@ func (q *Queue[T]) Remove(tenant string, matches func(T) bool) bool {
 }
 
 // Charge adds cost that was not known when the tenant's work started.
-func (q *Queue[T]) Charge(tenant string, cost uint64) {
-	f := q.flow(tenant)
-	f.tag += float64(cost) / f.weight
+func (q *Queue[T]) Charge(tenant string, cost uint64) { q.adjust(q.flow(tenant), float64(cost)) }
+
+// Refund takes back cost that was charged in advance and did not arise.
+func (q *Queue[T]) Refund(tenant string, cost uint64) { q.adjust(q.flow(tenant), -float64(cost)) }
+
+func (q *Queue[T]) adjust(f *flow[T], cost float64) {
+	f.tag += cost / f.weight
 	if len(f.items) > 0 {
 		heap.Fix(&q.waiting, f.index)
 	}

@@ -112,7 +112,7 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 			}
 		case pb.Response_REFUSED:
 			refusal := refusalOf(executed.Refusal)
-			if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaLiveRuns {
+			if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes {
 				e.quotas.runs.tighten(time.Now(), refusal.Refusal)
 			}
 			return nil, refusal

@@ -45,7 +45,7 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
-	var lost conflicted
+	var unexpected []string
 	now := time.Now().UnixNano()
 	for n, file := range p.files {
 		old := present[n]
@@ -61,7 +61,7 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		case m == nil:
 			continue
 		case file.expect != nil && !bytes.Equal(file.expect, oldHash):
-			lost.conflicts = append(lost.conflicts, &api.Conflict{Path: api.QuotePath(file.path), Version: old.GetVersion(), Attempt: 1})
+			unexpected = append(unexpected, file.path)
 		case old.GetKind() == pb.Entry_DIRECTORY:
 			p.late = append(p.late, m)
 		default:
@@ -71,10 +71,29 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 			p.uploads = append(p.uploads, i.uploadOf(file, m.Body))
 		}
 	}
-	if len(lost.conflicts) > 0 {
-		return conflicted{lost.conflicts[:min(len(lost.conflicts), namedConflicts)]}
+	if len(unexpected) > 0 {
+		return i.nameLastWriters(ctx, unexpected[:min(len(unexpected), namedConflicts)])
 	}
 	return i.stage(ctx, p)
+}
+
+// nameLastWriters makes conflicts of paths that do not have the content that the client expects.
+func (i *importer) nameLastWriters(ctx context.Context, paths []string) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	var lost conflicted
+	for _, path := range paths {
+		page := &commitPage{limit: 1}
+		if err := unlessCollected(i.gateway.logFile(ctx, view{i.base, &caller{}}, path, page)); err != nil {
+			return err
+		}
+		conflict := &api.Conflict{Path: api.QuotePath(path), Attempt: 1}
+		for _, last := range page.Commits {
+			conflict.Version, conflict.Run = last.Version, last.Run
+		}
+		lost.conflicts = append(lost.conflicts, conflict)
+	}
+	return lost
 }
 
 // mutationOf returns nil if a file changes nothing.

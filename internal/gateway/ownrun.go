@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -49,7 +50,7 @@ func (g *gateway) execute(who *caller, tenant, id, summary, message string, work
 	verdict := &api.Receipt{Outcome: api.Aborted, Message: message}
 	if lost, ok := errors.AsType[conflicted](err); ok {
 		verdict.Reason, verdict.Conflicts, err = api.ReasonConflict, lost.conflicts, nil
-		verdict.Detail = "Another commit changed " + lost.conflicts[0].Path + " meanwhile. Look at it, and try again."
+		verdict.Detail = fmt.Sprintf("Another commit changed %q meanwhile. Look at it, and try again.", lost.conflicts[0].Path)
 	} else {
 		explain(verdict, err)
 	}

@@ -75,6 +75,9 @@ func New(lease context.Context, incarnation uint64, host *Host, machine Machine,
 // Kill ends the run as killed, unless it commits first. It may be called at any time, and does not wait.
 func (r *Run) Kill() { r.kill(errKilled) }
 
+// AddWait counts time that the run waited before it was accepted.
+func (r *Run) AddWait(d time.Duration) { r.tally.waited.Add(int64(d)) }
+
 // Execute has the run accepted, calls accepted, and carries the run to its receipt. nonce is random.
 func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)

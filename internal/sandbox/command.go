@@ -28,6 +28,10 @@ type Command struct {
 	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
 	Proxy func(context.Context, net.Conn)
 
+	// Started, if set, is called as the command is handed to its sandbox. Until the command ends, runnable
+	// reports whether any of its threads wants a CPU. Without cgroups it always says no.
+	Started func(runnable func() bool)
+
 	// Tenant names the CPU group and the build cache.
 	Tenant string
 	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.

@@ -110,6 +110,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 
+	if command.Started != nil {
+		command.Started(s.group.Runnable)
+	}
 	result, err := s.run(ctx, command)
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -14,11 +15,15 @@ import (
 // leasePatience is how long a new run waits for the worker to register, before it is sent elsewhere.
 const leasePatience = time.Second
 
+// After waiting this long to be admitted, a run looks its id up again, since the sequencer's memory of ids is short.
+const staleLookup = 15 * time.Second
+
 // A liveRun is a run that this worker is executing.
 type liveRun struct {
 	*lifecycle.Run
-	spec   *api.RunSpec
-	ticket *ticket
+	spec      *api.RunSpec
+	ticket    *ticket
+	admission *admit.Ticket
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed
@@ -36,22 +41,33 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
 		return
 	}
-	go func() {
-		defer w.live.Done()
-		answered := false
-		result := w.carry(request, func() {
-			if answered = request.Detach; answered {
-				reply(&pb.Executed{}, nil)
-			}
-		})
+	offered := time.Now()
+	end := func(result *pb.Executed, answered bool) {
 		w.metrics.ended(result)
 		if !answered {
 			reply(result, nil)
 		}
-	}()
+		w.live.Done()
+	}
+	w.admission.Offer(&admit.Offer{
+		Tenant: request.Spec.GetTenant(), Sandbox: len(request.Spec.GetCommand()) > 0, Bytes: request.SizeVT(),
+		Refuse: func(refusal *pb.Refusal) { end(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, false) },
+		Start: func(admission *admit.Ticket) {
+			go func() {
+				answered := false
+				result := w.carry(request, admission, time.Since(offered), func() {
+					if answered = request.Detach; answered {
+						reply(&pb.Executed{}, nil)
+					}
+				})
+				admission.Done()
+				end(result, answered)
+			}()
+		},
+	})
 }
 
-func (w *worker) carry(request *pb.Execute, accepted func()) *pb.Executed {
+func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, accepted func()) *pb.Executed {
 	spec := request.Spec
 	if err := w.check(spec); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
@@ -60,10 +76,16 @@ func (w *worker) carry(request *pb.Execute, accepted func()) *pb.Executed {
 	if err != nil {
 		return &pb.Executed{Status: pb.Response_FENCED, Error: "the worker is not registered"}
 	}
-	run := &liveRun{spec: spec}
-	if run.Run, err = lifecycle.New(lease, incarnation, &w.host, machine{w, run}, request); err != nil {
+	if waited > staleLookup {
+		if end, at, err := w.host.Stores.Receipt(lease, spec.Tenant, spec.Id, request.AbsentAtIndex); err == nil && end == nil {
+			request.AbsentAtIndex = at
+		}
+	}
+	run := &liveRun{spec: spec, admission: admission}
+	if run.Run, err = lifecycle.New(lease, incarnation, metered(w.host, admission), machine{w, run}, request); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
 	}
+	run.AddWait(waited)
 	pool := w.inline
 	if len(spec.Command) > 0 {
 		pool = w.sandboxes

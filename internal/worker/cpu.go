@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -60,8 +61,15 @@ func (c *cpuShares) use() (use []*pb.TenantUse) {
 // inlineClock is the clock of an inline script.
 type inlineClock struct {
 	script.RealClock
-	shares *cpuShares
-	tenant string
+	shares    *cpuShares
+	tenant    string
+	admission *admit.Ticket
+}
+
+func (c inlineClock) Sleep(d time.Duration) error {
+	c.admission.Idle()
+	defer c.admission.Busy()
+	return c.RealClock.Sleep(d)
 }
 
 func (c inlineClock) Burn(d time.Duration) error {
@@ -75,6 +83,7 @@ func (c inlineClock) Burn(d time.Duration) error {
 		if err != nil {
 			return err
 		}
+		c.admission.Charge(turn)
 		c.shares.mu.Lock()
 		c.shares.burned[c.tenant] += turn
 		c.shares.mu.Unlock()
@@ -123,6 +132,7 @@ func (w *worker) follow(ctx context.Context) {
 		changed := w.link.Changed()
 		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
 		for name, tenant := range settings.Tenants {
+			w.admission.SetWeight(name, tenant.Weight)
 			w.sandboxes.setWeight(name, tenant.Weight)
 			w.inline.setWeight(name, tenant.Weight)
 			weight := float64(max(1, tenant.Weight)) * cmp.Or(balance.corrections[name], 1)

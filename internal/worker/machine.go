@@ -37,7 +37,7 @@ func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
 	if m.run.NeedsSandbox() {
 		pool = m.sandboxes
 	}
-	return pool.enter(ctx, m.run.spec.Tenant, urgent)
+	return pool.enter(ctx, m.run.spec.Tenant, urgent, m.run.admission)
 }
 
 func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit, error) {
@@ -55,7 +55,11 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		}
 		command.Proxy = allowed.Serve
 	}
+	naps := &napWatch{admission: m.run.admission}
+	command.Started = naps.start
 	result, err := m.runner.Run(ctx, command)
+	naps.end()
+	m.run.admission.Charge(sandboxCost + result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}
 	}
@@ -68,7 +72,7 @@ type cannotStart struct{ error }
 func (cannotStart) Is(target error) bool { return target == lifecycle.ErrCannotStart }
 
 func (m machine) ScriptClock(ctx context.Context) script.Clock {
-	return inlineClock{script.RealClock{Context: ctx}, m.cpu, m.run.spec.Tenant}
+	return inlineClock{script.RealClock{Context: ctx}, m.cpu, m.run.spec.Tenant, m.run.admission}
 }
 
 // NewSpill removes the file's name at once, so that a crash leaves nothing behind.

@@ -23,6 +23,10 @@ func newMetrics(w *worker) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_waiting_attempts", Help: "Attempts that wait for a slot.", ConstLabels: labels},
 			func() float64 { _, waiting := pool.counts(); return float64(waiting) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_unadmitted_runs", Help: "New runs that wait for their turn to start."},
+		func() float64 { waiting, _ := w.admission.Load(); return float64(waiting) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_seats_taken_ratio", Help: "How busy the worker is. At 1 or more, new runs wait."},
+		func() float64 { _, seated := w.admission.Load(); return seated })
 	return &metrics{
 		runs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "branchyard_worker_runs_total", Help: "Runs that ended here."}, []string{"outcome", "reason"}),

@@ -146,8 +146,14 @@ func (s *slots) hasHeadroom(user *slotUser, urgent bool) bool {
 	return s.running < 2*s.capacity && (urgent || (!s.fifo && user.running < s.share(user)))
 }
 
+// An activity is told when a run waits.
+type activity interface {
+	Idle()
+	Busy()
+}
+
 // enter waits for a slot. An urgent attempt holds reservations, so it goes first.
-func (s *slots) enter(ctx context.Context, tenant string, urgent bool) (leave func(), err error) {
+func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity activity) (leave func(), err error) {
 	s.mu.Lock()
 	user := s.join(tenant)
 	leave = func() { s.leave(user) }
@@ -169,6 +175,8 @@ func (s *slots) enter(ctx context.Context, tenant string, urgent bool) (leave fu
 	s.dispatch(user)
 	s.mu.Unlock()
 
+	activity.Idle()
+	defer activity.Busy()
 	select {
 	case <-w.granted:
 		return leave, nil

@@ -8,8 +8,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
@@ -33,6 +36,7 @@ type worker struct {
 	host      lifecycle.Host
 	runner    *sandbox.Runner
 	spillDir  string
+	admission *admit.Controller
 	sandboxes *slots
 	inline    *slots
 	cpu       *cpuShares
@@ -56,7 +60,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return fmt.Errorf("preparing sandboxes: %w", err)
 	}
 	defer w.runner.Close()
-	w.sandboxes = newSlots("sandboxes", cmp.Or(n.Settings.Slots, defaultSandboxes()), n.Settings.FIFO)
+	w.admission = admit.New(runtime.GOMAXPROCS(0), n.Settings.FIFO)
+	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes()), n.Settings.FIFO)
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.metrics = newMetrics(w)
@@ -80,6 +85,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	close(serving)
 	w.link.Poke()
 	go w.follow(linked)
+	go w.tickAdmission(linked)
 
 	<-ctx.Done()
 	w.mu.Lock()

@@ -1,0 +1,224 @@
+// Package admit decides when a worker starts each new run.
+//
+// Below this point a run passes through many queues that cannot tell tenants apart: Go's scheduler, the
+// kernel's, sockets and disks. Rather than make each of them fair, the worker keeps all of them short. A run is
+// busy while it computes or waits for the cluster, and idle while its agent sleeps or waits for another run.
+// New runs start only while the busy ones leave a seat free. So whichever resource saturates, busy runs stay
+// busy for longer, starts slow to the pace of that resource, and the excess waits here: in fair order, not
+// yet accepted, and holding nothing that could go stale. No capacity has to be known or measured.
+//
+// A run that has started is never held back. It may be busy for minutes, so after half a second it gives up its
+// seat and counts only against a limit for its own tenant.
+//
+// The package has no clock or goroutine. Its caller calls Tick.
+package admit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// TickInterval is how often Tick must be called.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	seatsPerCore = 12
+	// A run takes a seat for each seatCost that its tenant's runs have lately cost. One run can use about one
+	// core, so even the costliest take no more than leaves two for each.
+	seatCost = 1500 * time.Microsecond
+	maxSeats = seatsPerCore / 2
+	// seatTicks is how long a busy run keeps its seats.
+	seatTicks = 10
+	// A tenant's busy runs, seated or not, may come to this many times all the seats.
+	tenantOverrun = 4
+
+	// The charge for one run is bounded, since a long one is paid for in CPU shares as it goes.
+	maxCharge = time.Second
+	// What a tenant's first runs are taken to cost.
+	inlineGuess, sandboxGuess = time.Millisecond, 10 * time.Millisecond
+
+	// A tenant is refused when this much waits, or when a run has waited this long while others started.
+	waitingPerCore = 512
+	maxWaitTicks   = 200
+	// A run's input counts as one more run for each of these.
+	bytesPerRun = 16 << 10
+	// When nothing has started for stallTicks, a backlog is the cluster's doing, and up to stallBacklog more may wait.
+	stallTicks   = 5
+	stallBacklog = 1 << 16
+
+	retryAfterMs = 250
+)
+
+// An Offer asks to start a run. Exactly one of its functions is called. They must not block, or call the Controller.
+type Offer struct {
+	Tenant  string
+	Sandbox bool
+	Bytes   int
+	Start   func(*Ticket)
+	Refuse  func(*pb.Refusal)
+
+	arrived int // on the controller's progress
+}
+
+func (o *Offer) size() int { return 1 + o.Bytes/bytesPerRun }
+
+// A Controller admits runs to one worker. It is safe for concurrent use.
+type Controller struct {
+	seats, maxWaiting int
+	fifo              bool
+
+	mutex sync.Mutex
+	lines map[string]*line
+	// turns holds each line that has a run to start, once.
+	turns   *fair.Queue[*line]
+	waiting int
+
+	ticks     int
+	lastStart int // in ticks
+	progress  int // ticks that were not part of a stall
+	seated    int
+	seatedAt  [seatTicks]int // by the tick at which they became busy
+}
+
+// A line is one tenant's waiting runs, and what it has going.
+type line struct {
+	tenant  string
+	offers  []*Offer
+	size    int // of the offers
+	slack   int // added to the limit by a stall
+	busy    int // seats, also those given up
+	hasTurn bool
+	// What its runs have lately cost, with and without a sandbox.
+	inlineCost, sandboxCost time.Duration
+	refusal                 *pb.Refusal
+}
+
+// New returns a controller for a worker with this many cores. With fifo, all tenants wait in one line.
+func New(cores int, fifo bool) *Controller {
+	return &Controller{
+		seats: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
+		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{}),
+	}
+}
+
+// SetWeight sets a tenant's weight.
+func (c *Controller) SetWeight(tenant string, weight uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.turns.SetWeight(tenant, weight)
+}
+
+// Offer starts a run now or in its turn, or refuses it.
+func (c *Controller) Offer(offer *Offer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	l := c.line(offer.Tenant)
+	if c.stalled() {
+		l.slack = min(l.slack+offer.size(), stallBacklog)
+	}
+	if l.size >= c.maxWaiting+l.slack {
+		offer.Refuse(l.refusal)
+		return
+	}
+	if c.waiting == 0 {
+		c.lastStart = c.ticks
+	}
+	offer.arrived = c.progress
+	l.offers, l.size, c.waiting = append(l.offers, offer), l.size+offer.size(), c.waiting+1
+	c.dispatch(l)
+}
+
+func (c *Controller) line(tenant string) *line {
+	if c.fifo {
+		tenant = "everyone"
+	}
+	l := c.lines[tenant]
+	if l == nil {
+		l = &line{tenant: tenant, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
+			Quota: api.QuotaShare, RetryAfterMs: retryAfterMs,
+			Detail: fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", tenant),
+		}}
+		c.lines[tenant] = l
+	}
+	return l
+}
+
+func (l *line) usualCost(sandbox bool) *time.Duration {
+	if sandbox {
+		return &l.sandboxCost
+	}
+	return &l.inlineCost
+}
+
+func (c *Controller) stalled() bool { return c.waiting > 0 && c.ticks-c.lastStart > stallTicks }
+
+func (c *Controller) take(l *line) *Offer {
+	offer := l.offers[0]
+	l.offers[0] = nil
+	l.offers, l.size, c.waiting = l.offers[1:], l.size-offer.size(), c.waiting-1
+	return offer
+}
+
+// dispatch starts runs while a seat is free. Since the last call, only this line can have become ready.
+func (c *Controller) dispatch(changed *line) {
+	c.requeue(changed)
+	for c.seated < c.seats {
+		_, l, ok := c.turns.Pop()
+		if !ok {
+			return
+		}
+		if l.hasTurn = false; len(l.offers) == 0 {
+			continue
+		}
+		// The usual cost is paid in advance, so that runs which end late do not start for nothing.
+		offer := c.take(l)
+		cost := *l.usualCost(offer.Sandbox)
+		c.turns.Charge(l.tenant, uint64(cost))
+		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, prepaid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
+		ticket.sit()
+		c.lastStart = c.ticks
+		c.requeue(l)
+		offer.Start(ticket)
+	}
+}
+
+func (c *Controller) requeue(l *line) {
+	if l != nil && !l.hasTurn && len(l.offers) > 0 && l.busy < tenantOverrun*c.seats {
+		l.hasTurn = c.turns.Push(l.tenant, 0, l) == nil
+	}
+}
+
+// Tick frees the seats of runs that have been busy for long, and refuses the runs that have waited too long.
+func (c *Controller) Tick() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.ticks++
+	c.seated -= c.seatedAt[c.ticks%seatTicks]
+	c.seatedAt[c.ticks%seatTicks] = 0
+	c.dispatch(nil)
+	if c.stalled() {
+		return
+	}
+	c.progress++
+	for _, tenant := range slices.Sorted(maps.Keys(c.lines)) {
+		l := c.lines[tenant]
+		l.slack = min(l.slack-l.slack/maxWaitTicks, l.size)
+		for len(l.offers) > 0 && c.progress-l.offers[0].arrived > maxWaitTicks {
+			c.take(l).Refuse(l.refusal)
+		}
+	}
+}
+
+// Load returns how many runs wait, and what part of the seats is taken. That can be more than all.
+func (c *Controller) Load() (waiting int, seated float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.waiting, float64(c.seated) / float64(c.seats)
+}

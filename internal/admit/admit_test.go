@@ -1,0 +1,145 @@
+package admit
+
+import (
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// A model is a worker whose only resource serves busy runs in order of arrival, and cannot tell tenants apart.
+type model struct {
+	*Controller
+	work          time.Duration // what the resource can still do in this tick
+	queue         []*modelRun
+	done, refused map[string]int
+	longestWait   map[string]int // in ticks
+	longestQueue  int
+}
+
+type modelRun struct {
+	tenant  string
+	cost    time.Duration
+	offered int
+	ticket  *Ticket
+}
+
+const modelCores = 2
+
+func newModel(fifo bool) *model {
+	return &model{Controller: New(modelCores, fifo), done: map[string]int{}, refused: map[string]int{}, longestWait: map[string]int{}}
+}
+
+func (m *model) offer(tenant string, count int, cost time.Duration) {
+	for range count {
+		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
+		m.Offer(&Offer{
+			Tenant: tenant,
+			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
+			Start: func(ticket *Ticket) {
+				run.ticket, m.queue = ticket, append(m.queue, run)
+				m.longestQueue = max(m.longestQueue, len(m.queue))
+			},
+		})
+	}
+}
+
+// step passes one tick, in which the resource does 100 ms of work.
+func (m *model) step() {
+	for m.work += modelCores * TickInterval; m.work > 0 && len(m.queue) > 0; {
+		run := m.queue[0]
+		m.queue, m.work = m.queue[1:], m.work-run.cost
+		m.done[run.tenant]++
+		m.longestWait[run.tenant] = max(m.longestWait[run.tenant], m.ticks-run.offered)
+		run.ticket.Charge(run.cost)
+		run.ticket.Done()
+	}
+	m.work = min(m.work, 0)
+	m.Tick()
+}
+
+func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
+	for _, floodCost := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
+		for _, fifo := range []bool{false, true} {
+			m := newModel(fifo)
+			m.SetWeight("quiet", 3)
+			const ticks = 600
+			for range ticks {
+				m.offer("noisy", 250, floodCost)
+				m.offer("quiet", 60, time.Millisecond)
+				m.step()
+			}
+			unharmed := m.refused["quiet"] == 0 && m.done["quiet"] > 59*ticks && m.longestWait["quiet"] <= 3
+			if unharmed == fifo {
+				t.Errorf("FIFO %v, flood of %v: done %v, refused %v, longest waits %v", fifo, floodCost, m.done, m.refused, m.longestWait)
+			}
+			used := time.Duration(m.done["quiet"])*time.Millisecond + time.Duration(m.done["noisy"])*floodCost
+			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > m.seats || m.waiting > m.maxWaiting+60 {
+				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.waiting)
+			}
+		}
+	}
+}
+
+func TestBusyTenantsShareByCostAndWeight(t *testing.T) {
+	m := newModel(false)
+	m.SetWeight("costly", 2)
+	for range 200 {
+		m.offer("cheap", 200, time.Millisecond)
+		m.offer("costly", 200, 8*time.Millisecond)
+		m.step()
+	}
+	if ratio := float64(8*m.done["costly"]) / float64(m.done["cheap"]); ratio < 1.9 || ratio > 2.1 {
+		t.Errorf("with twice the weight, a tenant got %.2f times the work", ratio)
+	}
+}
+
+func TestAStallGetsNobodyRefused(t *testing.T) {
+	m := newModel(false)
+	for tick := range 1000 {
+		m.offer("quiet", 60, time.Millisecond)
+		if tick < 100 {
+			m.Tick()
+		} else {
+			m.step()
+		}
+	}
+	if m.refused["quiet"] > 0 || m.done["quiet"] != 60_000 {
+		t.Errorf("after a stall of 5 s, %d runs were refused and %d done", m.refused["quiet"], m.done["quiet"])
+	}
+}
+
+func TestSleepingRunsHoldNoSeat(t *testing.T) {
+	m := newModel(false)
+	m.offer("sleepy", 1000, 0)
+	for i := 0; i < len(m.queue); i++ {
+		m.queue[i].ticket.Idle()
+	}
+	if waiting, seated := m.Load(); waiting != 0 || seated != 0 {
+		t.Fatalf("%d runs wait, with %v of the seats taken", waiting, seated)
+	}
+	for _, run := range m.queue {
+		run.ticket.Busy()
+	}
+	m.offer("late", 1, 0)
+	if waiting, _ := m.Load(); waiting != 1 {
+		t.Error("a run started while the woken ones had every seat")
+	}
+}
+
+func TestRunsThatStayBusyHoldBackOnlyTheirOwnTenant(t *testing.T) {
+	m := newModel(false)
+	m.offer("spinning", 1000, 0)
+	for range 2 * maxWaitTicks {
+		m.Tick()
+	}
+	spinning := len(m.queue)
+	m.offer("quiet", 1, 0)
+	if spinning != tenantOverrun*m.seats || len(m.queue) != spinning+1 || m.refused["spinning"] > 0 {
+		t.Fatalf("%d spinning runs started and %d others, and %v were refused", spinning, len(m.queue)-spinning, m.refused)
+	}
+	m.queue[0].ticket.Done()
+	if len(m.queue) != spinning+2 {
+		t.Error("a run that ended let no other in")
+	}
+}

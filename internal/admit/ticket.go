@@ -1,0 +1,82 @@
+package admit
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A Ticket follows one started run, which is busy at first. It is safe for concurrent use.
+type Ticket struct {
+	controller *Controller
+	line       *line
+	sandbox    bool
+	seats      int
+	prepaid    time.Duration
+	cost       atomic.Int64
+
+	// Guarded by the controller's mutex.
+	busy  int // reasons to be busy, less reasons to be idle
+	since int // the tick at which it became busy
+	done  bool
+}
+
+// Busy says that the run has something to do, until a matching Idle. The two nest in either order.
+func (t *Ticket) Busy() { t.change(1) }
+
+// Idle says that the run sleeps or waits for another, until a matching Busy.
+func (t *Ticket) Idle() { t.change(-1) }
+
+// Charge adds to what the run has cost, in CPU time of all nodes together.
+func (t *Ticket) Charge(cost time.Duration) { t.cost.Add(int64(cost)) }
+
+// Done ends the run and settles its cost. Later calls do nothing.
+func (t *Ticket) Done() {
+	c := t.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if t.done {
+		return
+	}
+	cost := min(time.Duration(t.cost.Load()), maxCharge)
+	if cost > t.prepaid {
+		c.turns.Charge(t.line.tenant, uint64(cost-t.prepaid))
+	} else {
+		c.turns.Refund(t.line.tenant, uint64(t.prepaid-cost))
+	}
+	usual := t.line.usualCost(t.sandbox)
+	*usual += (cost - *usual) / 16
+	if t.done = true; t.busy > 0 {
+		t.rise()
+	}
+}
+
+func (t *Ticket) change(by int) {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	was := t.busy > 0
+	switch t.busy += by; {
+	case t.done || was == (t.busy > 0):
+	case was:
+		t.rise()
+	default:
+		t.sit()
+	}
+}
+
+func (t *Ticket) sit() {
+	c := t.controller
+	t.since = c.ticks
+	t.line.busy += t.seats
+	c.seated += t.seats
+	c.seatedAt[t.since%seatTicks] += t.seats
+}
+
+func (t *Ticket) rise() {
+	c := t.controller
+	t.line.busy -= t.seats
+	if c.ticks-t.since < seatTicks {
+		c.seated -= t.seats
+		c.seatedAt[t.since%seatTicks] -= t.seats
+	}
+	c.dispatch(t.line)
+}

@@ -1,0 +1,154 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/ledger"
+	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// Rough costs of the work done on a run's behalf, in CPU time of all nodes. Only their ratios matter.
+const (
+	callCost    = 60 * time.Microsecond
+	nameCost    = 8 * time.Microsecond
+	commitCost  = 400 * time.Microsecond // for each unit of ledger.Cost
+	sandboxCost = 3 * time.Millisecond
+	bytesPerUs  = 500
+)
+
+// A sandbox is first looked at after firstLook, and then ever less often.
+const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
+
+// metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
+func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
+	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
+	return &host
+}
+
+type meteredSequencer struct {
+	lifecycle.Sequencer
+	admission *admit.Ticket
+}
+
+func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	s.admission.Charge(callCost)
+	switch call := request.Call.(type) {
+	case *pb.Request_Submit:
+		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
+	case *pb.Request_Retry, *pb.Request_Reserve:
+		s.admission.Idle()
+		defer s.admission.Busy()
+	}
+	response, err := s.Sequencer.Call(ctx, request)
+	if response.GetStatus() == pb.Response_WAITING && request.GetSubmit() != nil {
+		// The commit is parked, and waits for another run.
+		s.admission.Idle()
+		defer s.admission.Busy()
+		for response.GetStatus() == pb.Response_WAITING {
+			response, err = s.Sequencer.Call(ctx, request)
+		}
+	}
+	return response, err
+}
+
+type meteredStores struct {
+	lifecycle.Stores
+	admission *admit.Ticket
+}
+
+func (s meteredStores) At(tenant string, version uint64) branch.Snapshot {
+	return meteredSnapshot{s.Stores.At(tenant, version), s.admission}
+}
+
+type meteredSnapshot struct {
+	branch.Snapshot
+	admission *admit.Ticket
+}
+
+func (s meteredSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
+	s.admission.Busy()
+	defer s.admission.Idle()
+	return s.charged(s.Snapshot.Lookup(ctx, paths, content))
+}
+
+func (s meteredSnapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
+	s.admission.Busy()
+	defer s.admission.Idle()
+	return s.charged(s.Snapshot.List(ctx, dir, content))
+}
+
+func (s meteredSnapshot) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
+	s.admission.Busy()
+	defer s.admission.Idle()
+	return s.charged(s.Snapshot.ContextList(ctx, prefix, values))
+}
+
+func (s meteredSnapshot) ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
+	data, err := s.Snapshot.ReadRange(ctx, path, file, offset, length)
+	s.admission.Charge(time.Duration(len(data)/bytesPerUs) * time.Microsecond)
+	return data, err
+}
+
+func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, error) {
+	s.admission.Charge(callCost + nameCost*time.Duration(len(entries)))
+	return entries, err
+}
+
+// A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends.
+type napWatch struct {
+	admission *admit.Ticket
+
+	mutex       sync.Mutex
+	timer       *time.Timer
+	idle, ended bool
+}
+
+func (n *napWatch) start(runnable func() bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wait := firstLook
+	n.timer = time.AfterFunc(wait, func() {
+		asleep := !runnable()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		switch {
+		case n.ended:
+		case asleep:
+			n.idle = true
+			n.admission.Idle()
+		default:
+			wait = min(wait+wait/2, rarestLook)
+			n.timer.Reset(wait)
+		}
+	})
+}
+
+func (n *napWatch) end() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ended = true; n.timer != nil {
+		n.timer.Stop()
+	}
+	if n.idle {
+		n.admission.Busy()
+	}
+}
+
+// tickAdmission gives admission its time. A ticker drops the ticks of a pause, so no run is refused for waiting through one.
+func (w *worker) tickAdmission(ctx context.Context) {
+	ticker := time.NewTicker(admit.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			w.admission.Tick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
