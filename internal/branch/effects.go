@@ -27,8 +27,8 @@ type Effects struct {
 	Merged, Excused []string
 	// Ignored counts the new files that are scratch.
 	Ignored int
-	// LoggedBytes is the size of the paths, edits and values.
-	LoggedBytes int64
+	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
+	LoggedBytes, FileBytes int64
 
 	// The files for which Base stands in for File, unless something reads them strictly after all.
 	spared map[*entry]bool
@@ -72,7 +72,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	err := cmp.Or(
 		limits.Check("the number of changes in one commit", int64(len(effects.Mutations)), limits.CommitPaths),
 		limits.Check("the size of one commit's paths, edits and values", effects.LoggedBytes, limits.LoggedBytes),
-		limits.Check("the size of one commit's files", s.fileBytes, limits.CommitBytes))
+		limits.Check("the size of one commit's files", s.effects.FileBytes, limits.CommitBytes))
 	if err != nil {
 		return nil, err
 	}
@@ -82,11 +82,10 @@ func (b *Branch) Seal() (*Effects, error) {
 
 type sealer struct {
 	*Branch
-	effects   *Effects
-	removals  []*pb.Mutation
-	fileBytes int64
-	ignores   *gitignore.Matcher
-	created   []string
+	effects  *Effects
+	removals []*pb.Mutation
+	ignores  *gitignore.Matcher
+	created  []string
 }
 
 // settle adds the net effect at one path.
@@ -227,7 +226,7 @@ func (s *sealer) put(e *entry, creates bool) error {
 		content.Source = sealedFile{s.Branch, f}
 	}
 	s.effects.Mutations, s.effects.Contents = append(s.effects.Mutations, m), append(s.effects.Contents, content)
-	s.fileBytes += f.size()
+	s.effects.FileBytes += f.size()
 	return s.account(e.path, 0)
 }
 

@@ -87,11 +87,7 @@ func (r *Run) applyHint() string {
 
 // keeping adds the sealed branch's changes to an ending.
 func (s *session) keeping(e *ending) error {
-	size := s.effects.LoggedBytes
-	for _, content := range s.effects.Contents {
-		size += int64(content.Mutation.Body.Size)
-	}
-	if err := limits.Check("the size of the changes to keep", size, keptBytes); err != nil {
+	if err := limits.Check("the size of the changes to keep", s.effects.LoggedBytes+s.effects.FileBytes, keptBytes); err != nil {
 		return err
 	}
 	for _, content := range s.effects.Contents {

@@ -19,6 +19,8 @@ import (
 const (
 	// Output of up to this size always travels in the log, which spares most runs a shard to stage on.
 	inlineOutput = 256
+	// So do the files of a reserving attempt, up to this size in all: others wait for it, and staging costs a sync.
+	inlineReserved = 32 << 10
 	// namedPaths bounds each list of paths in a receipt.
 	namedPaths = 1000
 	// hashStep is how much of a large file is read at a time to hash it.
@@ -39,10 +41,13 @@ func (s *session) submit() error {
 	}
 
 	var uploads []snapshot.Upload
-	room := limits.LoggedBytes/2 - effects.LoggedBytes
+	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
+	if s.attempt.Load().Reserving && effects.FileBytes <= inlineReserved {
+		largest = inlineReserved
+	}
 	for _, content := range effects.Contents {
 		body := content.Mutation.Body
-		inline := body.Size == 0 || int64(body.Size) <= min(int64(s.host.InlineBytes), room)
+		inline := body.Size == 0 || int64(body.Size) <= min(largest, room)
 		if inline {
 			room -= int64(body.Size)
 		}
