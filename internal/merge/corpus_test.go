@@ -1,3 +1,7 @@
+// The corpus shares nothing between goroutines, and takes minutes under the race detector.
+
+//go:build !race
+
 package merge_test
 
 import (

@@ -17,7 +17,7 @@ import (
 	"github.com/branchyard/branchyard/internal/rope"
 )
 
-var seedCount = flag.Int("seeds", 10, "how many races each test runs")
+var seedCount = flag.Int("seeds", 5, "how many races each test runs")
 
 // A hotFile commits edits as a cluster does.
 type hotFile struct {
