@@ -18,7 +18,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -32,6 +31,8 @@ type Tree struct {
 	// tops holds the tree's top folder for each controller. Controllers may share one.
 	tops  map[string]string
 	locks []*os.File
+	// tenantTasks bounds the threads of all of one tenant's sandboxes.
+	tenantTasks uint64
 
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
@@ -59,18 +60,8 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 		return tenant, nil
 	}
 	tenant := &Tenant{tree: t, folder: FolderName(name), weight: 1}
-	for _, top := range t.tops {
-		if err := os.MkdirAll(filepath.Join(top, tenant.folder), 0o755); err != nil {
-			return nil, err
-		}
-	}
-	if t.version == &version2 {
-		if err := write(tenant.path(memory, subtreeControl), "+memory +pids"); err != nil {
-			return nil, err
-		}
-	}
-	if t.halvings > 0 {
-		if err := tenant.applyWeight(); err != nil {
+	if t.Enabled() {
+		if err := tenant.create(); err != nil {
 			return nil, err
 		}
 	}
@@ -79,6 +70,20 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 	}
 	t.tenants[name] = tenant
 	return tenant, nil
+}
+
+func (t *Tenant) create() error {
+	for _, controller := range controllers {
+		if err := os.MkdirAll(t.path(controller), 0o755); err != nil {
+			return err
+		}
+	}
+	if t.tree.version == &version2 {
+		if err := write(t.path(memory, subtreeControl), "+memory +pids"); err != nil {
+			return err
+		}
+	}
+	return errors.Join(writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks), t.applyWeight())
 }
 
 // SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter, and
@@ -112,7 +117,7 @@ func (t *Tree) divisor() float64 { return math.Ldexp(1, t.halvings) }
 func (t *Tenant) applyWeight() error {
 	version := t.tree.version
 	scaled := max(t.weight/t.tree.divisor(), minWeight) * version.defaultWeight
-	return write(t.path(cpu, version.weight), strconv.Itoa(int(scaled+0.5)))
+	return writeNumber(t.path(cpu, version.weight), uint64(scaled+0.5))
 }
 
 // Usage returns the CPU that each tenant has used since the tree was made, live commands included.
@@ -165,18 +170,18 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 	if !t.tree.Enabled() {
 		return s, nil
 	}
-	version, limit := t.tree.version, strconv.FormatUint(memoryBytes, 10)
+	version, limit := t.tree.version, memoryBytes
 	err := errors.Join(
 		os.MkdirAll(s.path(memory, ""), 0o755),
 		os.MkdirAll(s.path(pids, ""), 0o755),
-		write(s.path(memory, version.memoryLimit), limit),
-		write(s.path(pids, "pids.max"), strconv.FormatUint(tasks, 10)),
+		writeNumber(s.path(memory, version.memoryLimit), limit),
+		writeNumber(s.path(pids, pidsLimit), tasks),
 	)
 	if version == &version2 {
-		limit = "0" // its limit is on swap alone, where version 1's is on memory and swap together
+		limit = 0 // its limit is on swap alone, where version 1's is on memory and swap together
 	}
 	// The file is missing where the kernel does not account for swap.
-	if swapErr := write(s.path(memory, version.swapLimit), limit); !errors.Is(swapErr, os.ErrNotExist) {
+	if swapErr := writeNumber(s.path(memory, version.swapLimit), limit); !errors.Is(swapErr, os.ErrNotExist) {
 		err = errors.Join(err, swapErr)
 	}
 	if err != nil {

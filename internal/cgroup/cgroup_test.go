@@ -43,7 +43,7 @@ func TestLocate(t *testing.T) {
 func TestVersion2Files(t *testing.T) {
 	top := t.TempDir()
 	files := map[string]string{
-		subtreeControl: "", "cpu.weight": "", "cpu.stat": "usage_usec 1500\nuser_usec 7\n",
+		subtreeControl: "", pidsLimit: "", "cpu.weight": "", "cpu.stat": "usage_usec 1500\nuser_usec 7\n",
 		"sandbox-1/memory.max": "", "sandbox-1/memory.swap.max": "", "sandbox-1/pids.max": "",
 		"sandbox-1/memory.events": "low 0\noom 2\noom_kill 1\n",
 	}
@@ -103,6 +103,11 @@ func TestRealGroups(t *testing.T) {
 		if err != nil || float64(got) != want*tree.version.defaultWeight {
 			t.Errorf("%s has weight %d (%v)", name, got, err)
 		}
+	}
+	all, err := readNumber(filepath.Join(tree.tops[pids], pidsLimit), "")
+	must(t, err)
+	if one, err := readNumber(filepath.Join(tree.tops[pids], FolderName("c"), pidsLimit), ""); one != all/2 {
+		t.Errorf("one tenant may have %d of %d threads (%v)", one, all, err)
 	}
 	must(t, tree.Close())
 	if _, err := os.Stat(tree.tops[cpu]); !errors.Is(err, os.ErrNotExist) {

@@ -21,7 +21,10 @@ const (
 
 var controllers = []string{cpu, cpuacct, memory, pids}
 
-const subtreeControl = "cgroup.subtree_control"
+const (
+	subtreeControl = "cgroup.subtree_control"
+	pidsLimit      = "pids.max"
+)
 
 // version names the files of one version of cgroups.
 type version struct {
@@ -59,6 +62,8 @@ func write(path, value string) error {
 	_, err = file.WriteString(value)
 	return errors.Join(err, file.Close())
 }
+
+func writeNumber(path string, value uint64) error { return write(path, strconv.FormatUint(value, 10)) }
 
 // readNumber returns the number after key in a file, or the file's first if key is empty.
 func readNumber(path, key string) (uint64, error) {

@@ -57,9 +57,28 @@ func (t *Tree) open() error {
 		t.tops[controller] = made[parent]
 	}
 	if t.version == &version2 {
-		return write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids")
+		if err := write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids"); err != nil {
+			return err
+		}
 	}
-	return nil
+	return t.limitAll()
+}
+
+// limitAll keeps room for the worker, however many sandboxes there are: together they get seven eighths
+// of the machine's memory and half of its process ids, and one tenant gets half of those.
+func (t *Tree) limitAll() error {
+	var machine syscall.Sysinfo_t
+	ids, idsErr := readNumber("/proc/sys/kernel/pid_max", "")
+	threads, threadsErr := readNumber("/proc/sys/kernel/threads-max", "")
+	if err := errors.Join(idsErr, threadsErr, syscall.Sysinfo(&machine)); err != nil {
+		return err
+	}
+	tasks := min(ids, threads) / 2
+	t.tenantTasks = tasks / 2
+	return errors.Join(
+		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks),
+		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), machine.Totalram*uint64(machine.Unit)/8*7),
+	)
 }
 
 // locate finds the process's own group for each controller, given its cgroup and mountinfo files in /proc.

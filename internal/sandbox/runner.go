@@ -24,7 +24,7 @@ import (
 
 const (
 	maxIdle       = 128
-	idleLifetime  = time.Minute
+	idleLifetime  = 10 * time.Minute
 	sweepInterval = 250 * time.Millisecond
 )
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,9 +15,20 @@ import (
 const namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 	unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
 
+// Go's monitor thread polls every 20 µs while a process is busy, which would be a seventh of init's CPU.
+// Init has no use for it, so it inherits lazy timers, and gives programs the kernel's default again.
+const initTimerSlack, defaultTimerSlack = 5 * time.Millisecond, 50 * time.Microsecond
+
+func setTimerSlack(slack time.Duration) error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0))
+}
+
 // launch starts an init for each socket that the worker sends, until the worker is gone.
 func launch(worker Channel) error {
 	signal.Ignore(syscall.SIGCHLD) // the kernel reaps; the worker watches each init through its pidfd
+	if err := setTimerSlack(initTimerSlack); err != nil {
+		return err
+	}
 	for {
 		fds, err := worker.Receive(&struct{}{})
 		if errors.Is(err, io.EOF) {

@@ -52,7 +52,7 @@ func confineThread(joinFiles []string) error {
 	if err := installFilter(); err != nil {
 		return fmt.Errorf("install the seccomp filter (the kernel needs CONFIG_SECCOMP_FILTER): %w", err)
 	}
-	return nil
+	return setTimerSlack(defaultTimerSlack)
 }
 
 func dropHeritableCapabilities() error {
