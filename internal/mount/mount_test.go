@@ -255,3 +255,16 @@ func TestReadQuotaNamesTheProgram(t *testing.T) {
 		t.Errorf("the branch failed with %v", err)
 	}
 }
+
+func TestReadersRacingTypedWritesEndUpCurrent(t *testing.T) {
+	files := map[string]string{}
+	for i := range 300 {
+		files[fmt.Sprintf("d/f%03d", i)] = "old\n"
+	}
+	b := branchtest.New(t, files).Branch(branch.Options{})
+	got := run(t, b, `for i in 1 2 3; do (until [ -e /tmp/stop ]; do grep -r x . || true; done) & done
+		branchyard typed rewrite d; touch /tmp/stop; wait; cat d/* | uniq -c`)
+	if got != "300 new" {
+		t.Errorf("got %q", got)
+	}
+}
