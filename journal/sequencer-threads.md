@@ -21,6 +21,8 @@ Each was reasoned, not raced against its alternative.
 - **A snapshot becomes the base only when the stores are past it.** The first plan trimmed below the lesser of the two. But
   a follower that is sent the snapshot never has the entries before it, so one sequencer could hold the only copy of
   entries that stores still needed.
+- **Heartbeats are repeated from another thread during one long step.** The first design missed this: publishing an
+  import of 2 million files is one call of 0.3 to 1 s, which would cause an election, and then another at the next leader.
 
 ## Measured
 
@@ -30,3 +32,7 @@ EPYC it gave 48,100 commits/s, with the deciding thread saturated. The ledger to
 encoding and the loop the rest. One 32 KiB save took 0.45 ms.
 
 In simulation, commits resumed 441 ms after the leader's death at the median of 50 seeds, and 563 ms at worst.
+
+On real processes, `bench commit-path --concurrency 512` ran for 60 s while the leader was killed with SIGKILL 9 times. Other
+work held the machine's load average above 140. Clients saw commits again 0.39 to 0.53 s after each kill (median 0.44 s).
+There was no other election, and no other gap over 0.2 s.

@@ -91,6 +91,55 @@ func TestAnOldDiskStallsInsteadOfLosingEntries(t *testing.T) {
 	c.awaitCommits()
 }
 
+// One of five acknowledges an entry, and loses it. Its witnesses have not seen the entry, so it rejoins without it.
+// When one of them then acknowledges, the leader has three acknowledgements and only two copies.
+func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.awaitCommits()
+	c.writing = false
+	c.Run(time.Second)
+	leader, followers := c.leader(), c.followers()
+	restored, image := followers[0], followers[0].Disk.Copy()
+	cutOff := func(members ...*member) {
+		c.Network.Heal()
+		for _, m := range members {
+			c.Network.Cut(leader.Machine, m.Machine)
+			c.Network.Cut(m.Machine, leader.Machine)
+		}
+	}
+	cutOff(followers[1:]...)
+	leader.After(0, func() { leader.node.Propose([]byte("entry")) })
+	c.Run(20 * time.Millisecond)
+	cutOff(followers...)
+	restored.Kill()
+	restored.Disk.Restore(image)
+	restored.Start()
+	c.await("it to rejoin", 100*time.Millisecond, restored.node.caughtUp)
+	cutOff(followers[:3]...)
+	c.await("the late copy", 200*time.Millisecond, func() bool { return followers[3].node.Log.Last().Index == leader.node.Last() })
+	c.Run(100 * time.Millisecond)
+	if term, committed := leader.node.Leading(); term == 0 || committed == leader.node.Last() {
+		c.fatalf("it should still lead, and not have committed")
+	}
+}
+
+func TestADiskFromBeforeTheGroupGrewDoesNotLeadAlone(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.awaitCommits()
+	first, image := c.members[0], c.members[0].Disk.Copy()
+	c.grow()
+	c.grow()
+	first.Kill()
+	first.Disk.Restore(image)
+	c.isolate(first)
+	first.Start()
+	if c.Run(5 * time.Second); first.node.CanPropose() {
+		c.fatalf("it leads a cluster of its own")
+	}
+	c.Network.Heal()
+	c.await("it to catch up", 5*time.Second, func() bool { return len(voters(first.node.Membership())) == 3 })
+}
+
 func TestTheOperatorCanVouchForADisk(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.awaitCommits()
@@ -122,11 +171,7 @@ func TestEveryVoterIsReplacedWhileEntriesCommit(t *testing.T) {
 		c := newCluster(t, 1, size)
 		c.awaitCommits()
 		for _, old := range slices.Clone(c.members) {
-			fresh := c.add()
-			fresh.Start()
-			c.change("a new voter", func(leader *Node) (bool, error) {
-				return slices.Contains(voters(leader.Membership()), fresh.Name), leader.Add(fresh.identity())
-			})
+			c.grow()
 			c.change("a removal", func(leader *Node) (bool, error) {
 				return !slices.Contains(voters(leader.Membership()), old.Name), leader.Remove(old.Name)
 			})
@@ -135,6 +180,16 @@ func TestEveryVoterIsReplacedWhileEntriesCommit(t *testing.T) {
 			c.awaitCommits()
 		}
 	}
+}
+
+func (c *cluster) grow() {
+	c.t.Helper()
+	fresh := c.add()
+	fresh.Start()
+	c.change("a new voter", func(leader *Node) (bool, error) {
+		return slices.Contains(voters(leader.Membership()), fresh.Name), leader.Add(fresh.identity())
+	})
+	c.founders = c.leader().node.Membership().Members
 }
 
 func (c *cluster) change(what string, ask func(leader *Node) (bool, error)) {

@@ -125,6 +125,14 @@ func (n *Node) takeTestimony(from *peer, testimony *pb.Testimony) {
 func (n *Node) witnessesNeeded() (others []string, needed int) {
 	all := voters(n.newestMembership())
 	others = slices.DeleteFunc(slices.Clone(all), func(name string) bool { return name == n.Self.Name })
+	if len(others) == 0 {
+		// The disk may date from before the group grew.
+		for _, seed := range n.Seeds {
+			if seed.Name != n.Self.Name {
+				others = append(others, seed.Name)
+			}
+		}
+	}
 	return others, min(len(all)/2+1, len(others))
 }
 

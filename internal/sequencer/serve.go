@@ -25,7 +25,8 @@ const (
 	handOverWait  = 2 * time.Second
 	// maxWaitingCalls is reached only if the core is stuck. Its callers are then sent to look for another leader.
 	maxWaitingCalls = 1 << 20
-	lowDiskBytes    = 1 << 30
+	// A disk is low when under a tenth of it, and under this, is free.
+	lowDiskBytes = 2 << 30
 )
 
 // process runs a core on one goroutine. Decoding, sending, replying, replaying and syncing all happen on others.
@@ -240,7 +241,7 @@ func (p *process) report(beat *pb.Heartbeat) {
 		return health
 	})
 	usage, err := vfs.Default.GetDiskUsage(p.node.Dir)
-	beat.Ready, beat.Note, beat.DiskLow = health.Ready, health.Note, err == nil && usage.AvailBytes < lowDiskBytes
+	beat.Ready, beat.Note, beat.DiskLow = health.Ready, health.Note, err == nil && usage.AvailBytes < min(usage.TotalBytes/10, lowDiskBytes)
 }
 
 // handOver stops the process once another sequencer leads, or none can.
