@@ -11,8 +11,6 @@
 // The package imports only the standard library. docs/agents.md describes the protocol for other languages.
 package agent
 
-import "math/big"
-
 // The environment of every attempt.
 const (
 	SocketVariable  = "BRANCHYARD_SOCKET"  // the path of the branch's socket
@@ -58,8 +56,9 @@ type Calls interface {
 
 	// CounterAdd adds to a counter without reading it.
 	CounterAdd(key string, amount int64) error
-	// CounterGet reads a counter. Every counter starts at 0, and none overflows.
-	CounterGet(key string) (*big.Int, error)
+	// CounterGet returns a counter in decimal. Every counter starts at 0, and none overflows.
+	// (Importing math/big would add a third to the start-up of every scripted agent.)
+	CounterGet(key string) (string, error)
 
 	// ContextGet reads one key of the context store.
 	ContextGet(key string) (value []byte, found bool, err error)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/big"
 	"os"
 	"strconv"
 	"sync"
@@ -184,16 +183,9 @@ func (c *Client) CounterAdd(key string, amount int64) error {
 }
 
 // CounterGet implements Calls.
-func (c *Client) CounterGet(key string) (*big.Int, error) {
+func (c *Client) CounterGet(key string) (string, error) {
 	text, _, err := c.optional("counter_get", []byte(key))
-	if err != nil {
-		return nil, err
-	}
-	value, ok := new(big.Int).SetString(string(text), 10)
-	if !ok {
-		return nil, fmt.Errorf("counter_get: the reply is %w", ErrProtocol)
-	}
-	return value, nil
+	return string(text), err
 }
 
 // ContextGet implements Calls.

@@ -122,23 +122,23 @@ func (b *Branch) CounterAdd(key string, amount int64) error {
 }
 
 // CounterGet implements agent.Calls.
-func (b *Branch) CounterGet(key string) (*big.Int, error) {
-	return call(b, nil, "get counter", key, func() (*big.Int, error) {
+func (b *Branch) CounterGet(key string) (string, error) {
+	return call(b, nil, "get counter", key, func() (string, error) {
 		if err := checkKey(key); err != nil {
-			return nil, err
+			return "", err
 		}
 		if err := b.read(keys.Counter(key), counterKind+key); err != nil {
-			return nil, err
+			return "", err
 		}
 		committed, err := b.snapshot.Counter(b.ctx, key)
 		if err != nil {
-			return nil, b.fail(err)
+			return "", b.fail(err)
 		}
 		value := new(big.Int).Set(committed)
 		for _, m := range b.data.byName[counterKind+key] {
 			value.Add(value, big.NewInt(m.Amount))
 		}
-		return value, nil
+		return value.String(), nil
 	})
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -70,7 +71,7 @@ func newCounter() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return report(command, map[string]any{"key": args[0], "value": value}, func(out io.Writer) { row(out, value) })
+			return report(command, map[string]any{"key": args[0], "value": json.Number(value)}, func(out io.Writer) { row(out, value) })
 		})),
 	)
 }

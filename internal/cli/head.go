@@ -2,8 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
-	"math/big"
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
@@ -15,7 +13,7 @@ import (
 type target interface {
 	Append(path string, data []byte) error
 	CounterAdd(key string, amount int64) error
-	CounterGet(key string) (*big.Int, error)
+	CounterGet(key string) (string, error)
 	ContextGet(key string) ([]byte, bool, error)
 	ContextPut(key string, value []byte) error
 	ContextDelete(key string) error
@@ -80,16 +78,8 @@ func (h head) Receive(mailbox string) (message []byte, found bool, err error) {
 	return nil, false, conclude(h.call, result.Receipt)
 }
 
-func (h head) CounterGet(key string) (*big.Int, error) {
-	text, err := h.cluster.Counter(h.ctx, key, h.version("at"))
-	if err != nil {
-		return nil, err
-	}
-	value, valid := new(big.Int).SetString(text, 10)
-	if !valid {
-		return nil, fmt.Errorf("the gateway gave %q as a counter's value", text)
-	}
-	return value, nil
+func (h head) CounterGet(key string) (string, error) {
+	return h.cluster.Counter(h.ctx, key, h.version("at"))
 }
 
 func (h head) ContextGet(key string) ([]byte, bool, error) {

@@ -58,7 +58,7 @@ var verbs = map[string]struct {
 	})},
 	"counter_get": {1, func(b Branch, f fields) (fields, error) {
 		value, err := b.CounterGet(string(f[0]))
-		return fields{[]byte(value.String())}, err
+		return fields{[]byte(value)}, err
 	}},
 
 	"context_get":    {1, func(b Branch, f fields) (fields, error) { return optional(b.ContextGet(string(f[0]))) }},
