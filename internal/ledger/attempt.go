@@ -97,7 +97,8 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		began.Reserving = true
 	case !r.PlainRetry:
 		began.Reserving, began.Token = l.policy.Decide(reserve.Loser{
-			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving(), SamePath: lostSamePath(r),
+			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving(),
+			Hot: lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine),
 		})
 	}
 	if !began.Reserving {

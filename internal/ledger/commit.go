@@ -189,7 +189,6 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	for _, m := range commit.Mutations {
 		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + m.Edit.SizeVT()
 	}
-	r.tenant.recentCommits++
 	l.end(r, end)
 	return receipt
 }

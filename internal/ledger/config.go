@@ -18,11 +18,10 @@ type tenant struct {
 	commits, cost, bytes uint64
 
 	// Only a leader sets the rest.
-	refused       uint64
-	cpuUs         uint64
-	recentCommits float64       // decays, so that it counts about one fairness window
-	stalled       time.Duration // likewise, time for which most of its runs were parked
-	barredUntil   time.Duration // it may start no reserving attempt before this
+	refused     uint64
+	cpuUs       uint64
+	pace        pace
+	barredUntil time.Duration // it may start no reserving attempt before this
 }
 
 // nextConfig returns a copy of the configuration that shares its parts.

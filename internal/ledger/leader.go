@@ -98,6 +98,8 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	state.reservations.SetPolicy(l.policy)
 	for _, tenant := range state.config.Tenants {
 		l.queue.SetWeight(tenant.Name, tenant.Weight)
+		t := state.tenants[tenant.Name]
+		t.pace.counted = t.commits
 	}
 	for _, node := range state.config.Nodes {
 		l.members[node.Name] = &member{}

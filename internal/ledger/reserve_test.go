@@ -68,6 +68,11 @@ func TestTheLadder(t *testing.T) {
 	same(t, hot.began(hot.retry("path0", nil, nil)).start.Reserving, true)
 	same(t, c.start("large").retry("x", manyFiles("large"), nil).ok().Start.Reserving, true)
 
+	c.start("holder").holding(nil, files("n"))
+	same(t, c.start("alone").retry("n", nil, files("n")).ok().Start.Reserving, false)
+	c.start("waiter").retry("", nil, files("n")).waits()
+	c.start("joiner").retry("n", nil, files("n")).waits()
+
 	request := c.acceptance("", "plain")
 	request.GetAccept().PlainRetry = true
 	c.send(request).ok()
@@ -141,13 +146,13 @@ func TestSharesOutrankReservations(t *testing.T) {
 	setUp := func(t *testing.T, held keys.Key) *cluster {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})
-		for i := range 100 {
+		for i := range 300 {
 			c.start(fmt.Sprint("before", i)).submit(nil).commits()
 		}
 		c.startAs("hog", "hog").holding([]keys.Key{held}, nil)
 		return c
 	}
-	for name, agents := range map[string]int{"arrivals pile up": 30, "a few agents stop": 3} {
+	for name, agents := range map[string]int{"arrivals pile up": 40, "a few agents stop": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := setUp(t, keys.Tree(""))
 			var parked *answer
@@ -163,6 +168,17 @@ func TestSharesOutrankReservations(t *testing.T) {
 			again.holding(files("x"), nil)
 		})
 	}
+	t.Run("other runs go on", func(t *testing.T) {
+		c := setUp(t, keys.Names("d"))
+		for i := range 5 {
+			c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("d/", i))).waits()
+		}
+		for i := range 900 {
+			c.start(fmt.Sprint("meanwhile", i)).submit(nil).commits()
+			c.pass(time.Second / 30)
+		}
+		same(t, c.reason("hog"), "")
+	})
 	t.Run("a race for one file", func(t *testing.T) {
 		c := setUp(t, keys.File("n"))
 		for i := range 30 {

@@ -12,10 +12,9 @@ import (
 // Shares outrank reservations
 //
 // A tenant may lose a fifth of its commits in a window before its share is broken. The leader counts the
-// commits that each tenant has parked behind each other tenant's holders, and kills the worst holder well
-// before that. There are two signs. Runs that keep arriving pile up, until they are a tenth of the window's
-// commits, or for a slow tenant more than all of them.
-// A fixed set of agents just stops, so most of the tenant's runs are parked for a second.
+// commits that each tenant has parked behind each other tenant's holders, and kills the worst holder at about
+// half of that. There are two signs. Runs that keep arriving pile up. A fixed set of agents just stops: as many
+// runs as the tenant usually has are parked, and its commits fall short of their recent rate.
 //
 // Killing throws paid work away, so small numbers prove nothing, and commits that race each other for one
 // file count once: only one of them could have landed anyway.
@@ -24,11 +23,27 @@ const (
 	shareWindow = 10 * time.Second
 	guardPeriod = 200 * time.Millisecond
 
-	parkedShare  = 0.1
-	fewestParked = 20
-	longestStall = time.Second
-	fewestRecent = 50
+	lostShare     = 0.1
+	fewestLost    = 20
+	fewestStopped = 4
 )
+
+// A pace describes about the last window of a tenant's work. Its sums decay instead of sliding.
+type pace struct {
+	commits   float64
+	shortfall float64 // commits fewer than its rate predicted
+	live      float64 // mean
+	counted   uint64  // its total of commits at the last update
+}
+
+func (t *tenant) updatePace(elapsed time.Duration) {
+	p, share := &t.pace, min(1, float64(elapsed)/float64(shareWindow))
+	commits := float64(t.commits - p.counted)
+	p.shortfall = max(0, p.shortfall*(1-share)+p.commits*share-commits)
+	p.commits = p.commits*(1-share) + commits
+	p.live = p.live*(1-share) + float64(t.live)*share
+	p.counted = t.commits
+}
 
 // A grievance counts one tenant's commits that are parked behind another's holders.
 type grievance struct {
@@ -38,29 +53,27 @@ type grievance struct {
 	worst           *run
 }
 
+func (g *grievance) costsAShare() bool {
+	p, parked, recent := g.victim.pace, float64(g.parked), float64(g.recent)
+	piles := recent >= max(fewestLost, lostShare*(p.commits+recent)) || parked >= max(fewestLost, p.commits)
+	stopped := parked >= max(fewestStopped, p.live/2, float64(g.victim.live)/2)
+	return piles || stopped && p.shortfall >= max(fewestLost, lostShare*p.commits)
+}
+
 func (l *Leader) guardShares() {
 	elapsed := l.clock - l.guarded
 	if elapsed < guardPeriod {
 		return
 	}
 	l.guarded = l.clock
-	kept := max(0, 1-float64(elapsed)/float64(shareWindow))
 	for _, t := range l.state.tenants {
-		t.recentCommits *= kept
-		t.stalled = time.Duration(float64(t.stalled) * kept)
+		t.updatePace(elapsed)
 	}
 	for _, g := range l.grievances() {
-		victim := g.victim
-		stalls := 2*g.parked >= victim.live && victim.recentCommits >= fewestRecent
-		if stalls {
-			victim.stalled += elapsed
-		}
-		piles := g.recent >= fewestParked && float64(g.recent) > parkedShare*(victim.recentCommits+float64(g.recent)) ||
-			g.parked >= fewestParked && float64(g.parked) > victim.recentCommits
-		if (piles || stalls && victim.stalled >= longestStall || g.culprit.Paused) && g.worst.owner.Count() > 0 {
+		if (g.costsAShare() || g.culprit.Paused) && g.worst.owner.Count() > 0 {
 			g.culprit.barredUntil = l.clock + shareWindow
 			l.killRun(g.worst, api.ReasonFairness, fmt.Sprintf(
-				"Its reservation held back %d commits of tenant %s. Read less, or use --dry-run and then apply.", g.parked, victim.Name))
+				"Its reservation held back %d commits of tenant %s. Read less, or use --dry-run and then apply.", g.parked, g.victim.Name))
 		}
 	}
 }

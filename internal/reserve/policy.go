@@ -19,7 +19,7 @@ type Policy struct {
 	ReserveAfter uint32
 	// LargeFootprint is how many keys make a run reserve after its first abort. Zero turns that off.
 	LargeFootprint int
-	// HotKeys makes a run reserve once it has lost the same path twice running.
+	// HotKeys makes a run reserve once it has lost the same path twice running, or writes a key that has a line.
 	HotKeys bool
 	// Cohorts starts broad readers together.
 	Cohorts bool
@@ -39,14 +39,16 @@ type Loser struct {
 	Aborts uint32
 	// Keys is the size of its footprint so far.
 	Keys int
-	// Reserved says that its last attempt reserved, and SamePath that its last two lost the same path.
-	Reserved, SamePath bool
+	// Reserved says that its last attempt reserved.
+	Reserved bool
+	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
+	Hot bool
 }
 
 // Decide says whether a run's next attempt reserves, and whether it needs the token.
 func (p Policy) Decide(run Loser) (reserves, token bool) {
 	token = run.Aborts >= limits.Attempts-1
 	reserves = token || run.Reserved || run.Aborts >= p.ReserveAfter ||
-		p.HotKeys && run.SamePath || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
+		p.HotKeys && run.Hot || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
 	return reserves, token
 }

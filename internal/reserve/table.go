@@ -82,6 +82,13 @@ func (t *Table) Touches(changed []keys.Key) bool {
 	return slices.ContainsFunc(changed, func(key keys.Key) bool { return t.locks[key] != nil })
 }
 
+// HasLine reports whether writers are taking turns at a key: one holds it and another waits to.
+func (t *Table) HasLine(key keys.Key) bool {
+	l := t.locks[key]
+	return l != nil && slices.ContainsFunc(l.holders, func(c claim) bool { return c.exclusive }) &&
+		slices.ContainsFunc(l.fences, func(c claim) bool { return c.exclusive && c.owner.wait.purpose == Start })
+}
+
 // Holds reports whether the owner holds a key, in either way.
 func (t *Table) Holds(o *Owner, key keys.Key) bool {
 	l := t.locks[key]

@@ -55,7 +55,7 @@ func main() {
 	flag.BoolVar(&s.memory, "memory", false, "stop with the arrivals, and measure the leader's memory")
 	flag.UintVar(&reserveAfter, "reserve-after", reserveAfter, "aborts after which any run reserves")
 	flag.IntVar(&s.policy.LargeFootprint, "large", s.policy.LargeFootprint, "keys from which a run reserves after one abort; 0 is never")
-	flag.BoolVar(&s.policy.HotKeys, "hot-keys", s.policy.HotKeys, "reserve after losing one path twice")
+	flag.BoolVar(&s.policy.HotKeys, "hot-keys", s.policy.HotKeys, "reserve after losing one path twice, or one that has a line")
 	flag.BoolVar(&s.policy.Cohorts, "cohorts", s.policy.Cohorts, "start broad readers together")
 	flag.Float64Var(&s.policy.LongestGap, "gap", s.policy.LongestGap, "longest time between cohorts, as a multiple of the last one's")
 	flag.BoolVar(&s.policy.Backfill, "backfill", s.policy.Backfill, "small requests pass those that wait for a broad holder")
