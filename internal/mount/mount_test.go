@@ -74,10 +74,18 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 		err = b.Append(words[1], []byte(words[2]+"\n"))
 	case "remove":
 		err = b.Remove(words[1])
+	case "rewrite":
+		var entries []agent.DirEntry
+		entries, err = b.List(words[1])
+		for _, entry := range entries {
+			err = errors.Join(err, b.WriteFile(words[1]+"/"+entry.Name, []byte("new\n")))
+		}
 	case "restart":
 		b.Restart(b.Version(), branch.Guard{})
 	case "rename":
 		err = b.Rename(words[1], words[2])
+	default:
+		err = errors.ErrUnsupported
 	}
 	if err != nil {
 		content = []byte(err.Error())
