@@ -81,7 +81,7 @@ func (n *Node) newestMembership() *pb.Membership {
 
 func (n *Node) membershipAt(index uint64) *pb.Membership {
 	at := len(n.memberships) - 1
-	for n.memberships[at].Index > index {
+	for at > 0 && n.memberships[at].Index > index {
 		at--
 	}
 	return n.memberships[at]
@@ -118,12 +118,14 @@ func (n *Node) recordChange(entry *raftpb.Entry) *raftpb.ConfChange {
 
 func (n *Node) applyChange(entry *raftpb.Entry) {
 	n.raft.ApplyConfChange(n.recordChange(entry))
+	// Were the commit index not saved, a restart would bring back a removed member, and wait for its testimony.
+	n.disk.dirty = true
 	n.meetAll(n.Membership())
 	n.Logger.Info("the sequencers' group changed", "voters", voters(n.Membership()), "members", len(n.Membership().Members))
 }
 
 // Add proposes a new member, which copies the log as a learner and then becomes a voter.
-// The proposal may be lost: ask again until Membership shows it.
+// The proposal may be lost: ask again until Status shows it.
 func (n *Node) Add(member *pb.Member) error {
 	switch {
 	case member.Name == "" || member.Address == "":
@@ -138,7 +140,7 @@ func (n *Node) Add(member *pb.Member) error {
 	return n.proposeChange(raftpb.ConfChangeAddLearnerNode, &pb.Member{Name: member.Name, Address: member.Address, Learner: true})
 }
 
-// Remove proposes that a member leave. The proposal may be lost: ask again until Membership shows it.
+// Remove proposes that a member leave. The proposal may be lost: ask again until Status shows it.
 // A leader that is asked to remove itself hands over instead.
 func (n *Node) Remove(name string) error {
 	if !n.CanPropose() {

@@ -250,10 +250,10 @@ func (n *Node) LeaderAddress() string {
 	return ""
 }
 
-// Status describes the node for people.
+// Status describes the node for people. Its membership is the one that would survive a power loss.
 func (n *Node) Status() *pb.GroupStatus {
 	return &pb.GroupStatus{
-		Membership: n.Membership(), Leader: memberByID(n.Membership(), n.leader).GetName(), LeaderAddress: n.LeaderAddress(),
+		Membership: n.membershipAt(n.Log.State().Commit), Leader: memberByID(n.Membership(), n.leader).GetName(), LeaderAddress: n.LeaderAddress(),
 		Term: n.term(), CommittedIndex: n.applied, Stall: n.stall(),
 	}
 }

@@ -206,6 +206,21 @@ func (c *cluster) change(what string, ask func(leader *Node) (bool, error)) {
 	}
 }
 
+func TestARemovalSurvivesPowerLossOnAnIdleLog(t *testing.T) {
+	c := newCluster(t, 1, 4)
+	c.awaitCommits()
+	c.writing = false
+	gone := c.followers()[0]
+	c.change("a removal", func(leader *Node) (bool, error) { return len(leader.Status().Membership.Members) == 3, leader.Remove(gone.Name) })
+	for _, m := range c.members {
+		if m.LosePower(); m != gone {
+			m.Start()
+		}
+	}
+	c.writing = true
+	c.awaitCommits()
+}
+
 func TestRemovalKeepsAMajorityRunning(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	c.awaitCommits()

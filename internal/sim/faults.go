@@ -331,7 +331,7 @@ func (s *simulation) changeGroup(n *sequencerNode, add bool) {
 		if !leader.leads() {
 			continue
 		}
-		members := leader.core.Group().Membership().Members
+		members := leader.core.Group().Status().Membership.GetMembers()
 		at := slices.IndexFunc(members, func(m *pb.Member) bool { return m.Name == n.Name })
 		if add && at >= 0 && !members[at].Learner || !add && at < 0 {
 			s.Events[GroupChanged]++
