@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,8 +23,8 @@ const (
 	fetchPieces, fetchWrite = 2048, 4 << 20
 	// peerPatience is how long a peer may be silent before the next is asked, and peerTimeout bounds any call.
 	peerPatience, peerTimeout = 150 * time.Millisecond, 30 * time.Second
-	// parallelRebuilds is how many shards are copied at once.
-	parallelRebuilds = 4
+	// parallelShards is how many shards are copied, or fetched for, at once.
+	parallelShards = 4
 )
 
 // peers returns the other holders of a shard in random order, with the silent ones last.
@@ -63,44 +64,63 @@ func callPeer[Request, Reply any](ctx context.Context, method wire.Method[Reques
 
 // fetch gets pieces from peers and gives them to keep. It returns those that no peer gave.
 func (s *server) fetch(ctx context.Context, wanted []*pb.Piece, keep func([]*pb.Piece) error) (lacking []*pb.Piece, err error) {
-	byShard := map[uint32][]*pb.Piece{}
+	byShard := make([][]*pb.Piece, s.node.Settings.Shards)
 	for _, piece := range wanted {
 		byShard[piece.Shard] = append(byShard[piece.Shard], piece)
 	}
-	var got []*pb.Piece
-	size := 0
-	flush := func() error {
-		if len(got) == 0 {
+	var (
+		all   errgroup.Group
+		mutex sync.Mutex
+		got   []*pb.Piece
+		size  int
+	)
+	// collect gathers what the shards fetch at once into writes of at least enough bytes.
+	collect := func(reply *pb.Pieces, enough int) error {
+		var ready []*pb.Piece
+		mutex.Lock()
+		if got, size = append(got, reply.GetPieces()...), size+reply.SizeVT(); size >= enough {
+			ready, got, size = got, nil, 0
+		}
+		mutex.Unlock()
+		if len(ready) == 0 {
 			return nil
 		}
-		s.metrics.fetchedPieces.Add(float64(len(got)))
-		defer func() { got, size = nil, 0 }()
-		return keep(got)
+		s.metrics.fetchedPieces.Add(float64(len(ready)))
+		return keep(ready)
 	}
-	for shard, rest := range byShard {
-		peers := s.peers(shard)
-		for i, peer := range peers {
-			var refused []*pb.Piece
-			for len(rest) > 0 {
-				asked := rest[:min(len(rest), fetchPieces)]
-				reply, err := callPeer(ctx, storeapi.Fetch, peer, i == len(peers)-1, &pb.Pieces{Pieces: asked})
-				if err != nil {
-					break
-				}
-				var skipped []*pb.Piece
-				skipped, rest = settle(rest, len(asked), reply.Pieces)
-				refused, got, size = append(refused, skipped...), append(got, reply.Pieces...), size+reply.SizeVT()
-				if size >= fetchWrite {
-					if err := flush(); err != nil {
-						return nil, err
-					}
-				}
-			}
-			rest = append(refused, rest...)
+	all.SetLimit(parallelShards)
+	for shard, pieces := range byShard {
+		if len(pieces) > 0 {
+			all.Go(func() (err error) {
+				byShard[shard], err = s.fetchShard(ctx, pieces, func(reply *pb.Pieces) error { return collect(reply, fetchWrite) })
+				return err
+			})
 		}
-		lacking = append(lacking, rest...)
 	}
-	return lacking, cmp.Or(flush(), ctx.Err())
+	err = cmp.Or(all.Wait(), collect(nil, 0), ctx.Err())
+	return slices.Concat(byShard...), err
+}
+
+// fetchShard asks one peer after another for what is still wanted of one shard, and returns the rest.
+func (s *server) fetchShard(ctx context.Context, wanted []*pb.Piece, keep func(*pb.Pieces) error) ([]*pb.Piece, error) {
+	peers := s.peers(wanted[0].Shard)
+	for i, peer := range peers {
+		var lacked []*pb.Piece
+		for len(wanted) > 0 {
+			asked := wanted[:min(len(wanted), fetchPieces)]
+			reply, err := callPeer(ctx, storeapi.Fetch, peer, i == len(peers)-1, &pb.Pieces{Pieces: asked})
+			if err != nil {
+				break
+			} else if err := keep(reply); err != nil {
+				return nil, err
+			}
+			var skipped []*pb.Piece
+			skipped, wanted = settle(wanted, len(asked), reply.Pieces)
+			lacked = append(lacked, skipped...)
+		}
+		wanted = append(lacked, wanted...)
+	}
+	return wanted, nil
 }
 
 // settle compares a reply with the first pieces of wanted, which were asked for. Replies keep the order
@@ -122,12 +142,12 @@ func settle(wanted []*pb.Piece, asked int, got []*pb.Piece) (lacked, rest []*pb.
 // rebuildOldest rebuilds the shards that made a request start before the log does.
 func (s *server) rebuildOldest(ctx context.Context, r *replica.Replica, request *pb.FeedRequest) error {
 	var all errgroup.Group
-	all.SetLimit(parallelRebuilds)
+	all.SetLimit(parallelShards)
 	oldest := slices.DeleteFunc(r.Progress(), func(p *pb.ShardProgress) bool {
 		return p.AppliedIndex >= request.FromIndex || !slices.Contains(request.Shards, p.Shard)
 	})
 	// One wave at a time, so that finished shards rejoin the log before it is trimmed past them too.
-	for _, shard := range oldest[:min(len(oldest), parallelRebuilds)] {
+	for _, shard := range oldest[:min(len(oldest), parallelShards)] {
 		all.Go(func() error { return s.rebuild(ctx, r, shard.Shard) })
 	}
 	return all.Wait()
