@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,10 +14,11 @@ import (
 )
 
 const (
-	// syncInterval is about how much of the log a crash makes the store apply again.
-	syncInterval   = 2 * time.Second
-	repairInterval = 500 * time.Millisecond
-	warmInterval   = 100 * time.Millisecond
+	// Each flush adds to the work of compaction, so they are syncInterval apart. A shard that is moving
+	// waits for its replicas to sync, and then they come every movingSyncInterval.
+	syncInterval, movingSyncInterval = 5 * time.Second, time.Second
+	repairInterval                   = 500 * time.Millisecond
+	warmInterval                     = 100 * time.Millisecond
 	// tidyInterval is the pause between passes that collect garbage. Every checkInterval one also reads all data.
 	tidyInterval  = 15 * time.Second
 	checkInterval = 10 * time.Minute
@@ -56,10 +58,12 @@ func (s *server) measureDisk() {
 
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
-	for replaced := false; sleep(ctx, syncInterval); {
-		if s.diskState() == diskFull || s.complain("syncing", r.Sync()) {
+	for synced, replaced := time.Now(), false; sleep(ctx, movingSyncInterval); {
+		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
+		if time.Since(synced) < syncInterval && !moving || s.diskState() == diskFull || s.complain("syncing", r.Sync()) {
 			continue
 		}
+		synced = time.Now()
 		if !replaced && len(r.Progress()) > 0 && s.caughtUp(r, (*pb.ShardProgress).GetDurableIndex) {
 			replaced = !s.complain("deleting damaged data", s.deleteSetAside())
 		}
