@@ -97,7 +97,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		began.Reserving = true
 	case !r.PlainRetry:
 		began.Reserving, began.Token = l.policy.Decide(reserve.Loser{
-			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving(),
+			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving() || r.owner.Waits(),
 			Hot: lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine),
 		})
 	}

@@ -68,10 +68,14 @@ func TestTheLadder(t *testing.T) {
 	same(t, hot.began(hot.retry("path0", nil, nil)).start.Reserving, true)
 	same(t, c.start("large").retry("x", manyFiles("large"), nil).ok().Start.Reserving, true)
 
-	c.start("holder").holding(nil, files("n"))
+	holder := c.start("holder").holding(nil, files("n"))
 	same(t, c.start("alone").retry("n", nil, files("n")).ok().Start.Reserving, false)
-	c.start("waiter").retry("", nil, files("n")).waits()
-	c.start("joiner").retry("n", nil, files("n")).waits()
+	waiter := c.start("waiter")
+	turn := waiter.retry("", nil, files("n")).waits()
+	joined := c.start("joiner").retry("n", nil, files("n")).waits()
+	holder.submit(nil).commits()
+	waiter.began(turn).submit(nil).commits()
+	same(t, joined.ok().Start.Reserving, true)
 
 	request := c.acceptance("", "plain")
 	request.GetAccept().PlainRetry = true

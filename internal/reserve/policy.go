@@ -39,7 +39,7 @@ type Loser struct {
 	Aborts uint32
 	// Keys is the size of its footprint so far.
 	Keys int
-	// Reserved says that its last attempt reserved.
+	// Reserved says that its last attempt reserved, or that it is in line already.
 	Reserved bool
 	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
 	Hot bool
