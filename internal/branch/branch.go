@@ -85,6 +85,8 @@ type Branch struct {
 	paths   map[string]*entry
 	entries []*entry // in order of first use, so that effects do not depend on map order
 	spare   []entry  // allocated ahead
+	// How much content the entries hold, and how many of the first have let theirs go.
+	retained, released int
 	// Keys that belong to no entry, in order, and what to call each.
 	otherReads []keys.Key
 	otherNames map[keys.Key]string
@@ -115,7 +117,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 func (b *Branch) clear() {
 	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
-	b.data, b.owed = data{}, nil
+	b.data, b.owed, b.retained, b.released = data{}, nil, 0, 0
 }
 
 func (b *Branch) moveTo(version uint64) {

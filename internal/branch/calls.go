@@ -9,7 +9,7 @@ import (
 )
 
 // batchBytes bounds the content that one call to ReadFiles returns.
-const batchBytes = limits.FileSize
+const batchBytes = 256 << 20
 
 // findTyped is find for typed calls, to which a directory with no file under it does not exist.
 func (b *Branch) findTyped(path string, level reliance) (*entry, error) {

@@ -57,19 +57,19 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 		}
 		base = b.originOf(e)
 	}
+	start := int64(0)
+	if base.stored != nil && f.origin.stored == base.stored && (f.own.size == 0 || match.Rule.Kind == merge.Append) {
+		start = base.size()
+	}
+	size := base.size() + f.size() - start
+	if err := b.space.chargeDraft(size); err != nil {
+		return nil, err
+	}
 	content, err := b.originRope(base)
 	if err != nil {
 		return nil, err
 	}
 	draft := merge.NewDraft(match.Rule, content)
-
-	start := int64(0)
-	if base.stored != nil && f.origin.stored == base.stored && (f.own.size == 0 || match.Rule.Kind == merge.Append) {
-		start = base.size()
-	}
-	if err := b.space.chargeDraft(f.size() - start); err != nil {
-		return nil, err
-	}
 	own := make([]byte, f.size()-start)
 	if _, err := b.readAt(f, own, start); err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 		draft.Rewrite(own)
 	}
 	b.empty(f)
-	f.draft, f.draftFor, f.draftBytes = draft, f.entry, int64(len(own))
+	f.draft, f.draftFor, f.draftBytes = draft, f.entry, size
 	return draft, nil
 }
 

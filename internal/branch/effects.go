@@ -172,7 +172,7 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 			return edit.Append(e.base.Version, e.base.Size, text), f.own.read(&s.space, text, 0)
 		}
 	}
-	if (f.draft == nil || f.draftFor != e) && !s.space.fitsDraft(max(f.size(), int64(e.base.Size))) {
+	if (f.draft == nil || f.draftFor != e) && !s.space.fitsDraft(f.size()+int64(e.base.Size)) {
 		return nil, nil
 	}
 	draft, err := s.draftOf(f)

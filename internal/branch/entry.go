@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	maxEntries = 1 << 20 // paths that one branch may know, scratch included
-	entryBatch = 28      // entries allocated at a time: enough for a typical run
+	maxEntries    = 1 << 20  // paths that one branch may know, scratch included
+	retainedBytes = 16 << 20 // content of small files that a branch keeps at hand
+	entryBatch    = 28       // entries allocated at a time: enough for a typical run
 )
 
 // reliance is how far an attempt depends on File(path). It only rises.
@@ -116,6 +117,7 @@ func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 	e.base = found
 	if found.Kind == pb.Entry_FILE {
 		b.rely(e, level)
+		b.retain(e)
 		return
 	}
 	if found.Kind == pb.Entry_MISSING {
@@ -124,6 +126,24 @@ func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 	if !e.dirRead {
 		e.dirRead = true
 		b.readCount++
+	}
+}
+
+// retain accounts for the content that came with a lookup, and lets go of the oldest. A walk of the whole
+// tree reads each file soon after looking it up, and must not keep them all.
+func (b *Branch) retain(e *entry) {
+	b.retained += len(e.base.Content)
+	for ; b.retained > retainedBytes && b.released < len(b.entries); b.released++ {
+		old := b.entries[b.released]
+		if old.changed || old == e || len(old.base.GetContent()) == 0 {
+			continue
+		}
+		b.retained -= len(old.base.Content)
+		slim := old.base.CloneVT()
+		slim.Content, slim.HasContent = nil, false
+		if old.base = slim; old.file != nil && old.file.draft == nil {
+			old.file.origin.stored = slim
+		}
 	}
 }
 

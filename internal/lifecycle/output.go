@@ -30,7 +30,7 @@ type Output struct {
 	shown   int       // frames that someone has seen, and that so cannot grow
 	held    [2][]byte // for each stream, what might be the start of a secret
 	closed  bool
-	waiters []func()
+	wake    func()
 }
 
 func (o *Output) hide(hidden secrets) { o.secrets = hidden }
@@ -99,12 +99,12 @@ func (o *Output) append(stderr bool, p []byte) {
 }
 
 func (o *Output) wakeAndUnlock() {
-	var waiters []func()
+	var wake func()
 	if o.closed || o.shown < len(o.frames) {
-		waiters, o.waiters = o.waiters, nil
+		wake, o.wake = o.wake, nil
 	}
 	o.mu.Unlock()
-	for _, wake := range waiters {
+	if wake != nil {
 		wake()
 	}
 }
@@ -116,14 +116,13 @@ func (o *Output) close() {
 }
 
 // Frames returns the output from a frame onwards. If there is none yet, it returns nil, and
-// calls wake once there may be. wake must not block.
+// calls wake once there may be. wake replaces any earlier one, and must not block.
 func (o *Output) Frames(from int, wake func()) *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	from = min(from, len(o.frames))
 	if from == len(o.frames) && !o.closed {
-		o.shown = from
-		o.waiters = append(o.waiters, wake)
+		o.shown, o.wake = from, wake
 		return nil
 	}
 	end := from

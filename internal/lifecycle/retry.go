@@ -41,6 +41,10 @@ func (f *footprint) add(key keys.Key, hold branch.Hold, name string) {
 		f.order = append(f.order, key)
 	}
 	f.holds[key] |= hold
+	f.name(name)
+}
+
+func (f *footprint) name(name string) {
 	if name != "" && len(f.names) < namedKeys && !slices.Contains(f.names, name) {
 		f.names = append(f.names, name)
 	}
@@ -104,15 +108,13 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	if s.lastAttempt() {
 		return s.noteFork(s.outOfAttempts(conflicts))
 	}
-	// What was lost comes first, so that it is among the names shown.
 	for _, stale := range conflict.Stale {
-		hold := branch.Read
+		s.footprint.name(s.Output.secrets.mask(names[stale.Key])) // before the rest, which may not be shown
+		// An attempt that was stopped early has not shown its writes. If several runs held a file
+		// shared and then all wrote it, all but one would lose again.
 		if !s.finished && stale.Key == keys.File(names[stale.Key]) {
-			// An attempt that was stopped early has not shown its writes. If several runs held a file
-			// shared and then all wrote it, all but one would lose again.
-			hold = branch.Write
+			s.footprint.add(stale.Key, branch.Write, "")
 		}
-		s.footprint.add(stale.Key, hold, s.Output.secrets.mask(names[stale.Key]))
 	}
 	s.remember(s.branch)
 	s.Output.flush()

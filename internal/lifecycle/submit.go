@@ -127,7 +127,7 @@ func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proof
 func (r *Run) finish(why error) error {
 	ended, isOver := errors.AsType[*over](why)
 	if !isOver {
-		if errors.Is(why, errFenced) || r.lease.Err() != nil {
+		if r.lease.Err() != nil {
 			return errFenced
 		}
 		if r.ctx.Err() != nil {
@@ -155,7 +155,15 @@ func (r *Run) sendFinish(e *ending) error {
 	var uploads []snapshot.Upload
 	finish.Output, uploads = r.runBody(uploads, r.Output.encode())
 	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
-	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, &pb.Request{Call: &pb.Request_Finish{Finish: finish}})
+	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
+	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, request)
+	if _, ended := errors.AsType[*over](err); ended || len(uploads) == 0 {
+		return err
+	}
+	// Nobody else will end a run whose worker lives, so it gets its receipt even if the stores take nothing.
+	receipt.Detail += " Its output and changes could not be stored."
+	finish.Output, finish.KeptChanges, finish.Proofs = nil, nil, nil
+	_, err = r.call(r.lease, request)
 	return err
 }
 

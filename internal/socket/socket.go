@@ -31,7 +31,7 @@ type Branch interface {
 // Server serves one program's connections.
 type Server struct {
 	Branch Branch
-	// One large request is in memory at a time, however many connections there are.
+	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 }
 
@@ -48,11 +48,15 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		if err != nil {
 			return
 		}
+		meter.lock()
 		reply := s.answer(string(request[0]), request[1:])
-		meter.reset()
+		if size(reply) <= largeFrame {
+			meter.reset()
+		}
 		if agent.WriteFrame(writer, reply) != nil {
 			return
 		}
+		meter.reset()
 	}
 }
 
@@ -64,12 +68,25 @@ type meter struct {
 	holds bool
 }
 
-const largeRequest = 1 << 20
+const largeFrame = 1 << 20
 
-func (m *meter) Read(p []byte) (int, error) {
-	if m.read > largeRequest && !m.holds {
+func size(frame fields) (total int) {
+	for _, field := range frame {
+		total += len(field) + 1
+	}
+	return total
+}
+
+func (m *meter) lock() {
+	if !m.holds {
 		m.large.Lock()
 		m.holds = true
+	}
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	if m.read > largeFrame {
+		m.lock()
 	}
 	n, err := m.Reader.Read(p)
 	m.read += n

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -27,6 +28,7 @@ type liveRun struct {
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed
+	more     chan struct{} // closed when there is more output
 }
 
 // execute runs on the connection's reader, and leaves the work to a goroutine that outlives the caller.
@@ -144,9 +146,20 @@ func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error)
 	if run == nil {
 		return &pb.Output{Unknown: true}, nil
 	}
+	wake := func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if run.more != nil {
+			close(run.more)
+			run.more = nil
+		}
+	}
 	for {
-		more := make(chan struct{})
-		if output := run.Output.Frames(int(request.FromFrame), func() { close(more) }); output != nil {
+		w.mu.Lock()
+		run.more = cmp.Or(run.more, make(chan struct{}))
+		more := run.more
+		w.mu.Unlock()
+		if output := run.Output.Frames(int(request.FromFrame), wake); output != nil {
 			return output, nil
 		}
 		select {
