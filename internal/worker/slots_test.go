@@ -9,12 +9,17 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
+type unwatched struct{}
+
+func (unwatched) Idle() {}
+func (unwatched) Busy() {}
+
 // crowd asks for slots, and returns where each leave function arrives once it is granted.
 func crowd(ctx context.Context, s *slots, tenant string, count int, urgent bool) chan func() {
 	granted := make(chan func(), count)
 	for range count {
 		go func() {
-			if leave, err := s.enter(ctx, tenant, urgent); err == nil {
+			if leave, err := s.enter(ctx, tenant, urgent, unwatched{}); err == nil {
 				granted <- leave
 			}
 		}()
