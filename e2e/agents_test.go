@@ -146,6 +146,20 @@ func TestWaitingForAReservationUsesNoTimeLimit(t *testing.T) {
 	}
 }
 
+func TestRacingReceiversGetOneMessageEach(t *testing.T) {
+	c := up(t)
+	c.sh("for i in 0 1 2 3 4 5 6 7 8 9; do branchyard message send box $i; done")
+	got := make([]string, 10)
+	var group sync.WaitGroup
+	for i := range got {
+		group.Go(func() { got[i] = strings.TrimSpace(c.try("message", "receive", "box").stdout) })
+	}
+	group.Wait()
+	if slices.Sort(got); strings.Join(got, " ") != "0 1 2 3 4 5 6 7 8 9" {
+		t.Fatalf("they received %q", got)
+	}
+}
+
 func TestExploreThenApply(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("NEWS", "old\n", "src/a", "a\n", "src/gone", "", "doc/x", "x\n")

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/branchyard/branchyard/internal/limits"
@@ -133,14 +134,18 @@ func (o *Output) Frames(from int, wake func()) *pb.Output {
 	return &pb.Output{Frames: o.frames[from:end:end], Done: o.closed && end == len(o.frames)}
 }
 
-// encode returns the stored form of the output so far.
-func (o *Output) encode() []byte {
+// encode returns the stored form of the output so far, followed by more standard output.
+func (o *Output) encode(more []byte) []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if len(o.frames) == 0 {
+	frames := o.frames
+	if len(more) > 0 {
+		frames = append(slices.Clip(frames), &pb.Output_Frame{Attempt: o.attempt, Data: []byte(o.secrets.mask(string(more)))})
+	}
+	if len(frames) == 0 {
 		return nil
 	}
-	encoded, _ := (&pb.Output{Frames: o.frames}).MarshalVT() // it has no field that can fail
+	encoded, _ := (&pb.Output{Frames: frames}).MarshalVT() // it has no field that can fail
 	return encoded
 }
 

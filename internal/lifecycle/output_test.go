@@ -51,8 +51,8 @@ func TestOutputIsBounded(t *testing.T) {
 	for i := range limits.OutputSize / 16 {
 		_, _ = io.WriteString(o.stream(i%2 == 0), "x")
 	}
-	if text := drain(o); len(o.encode()) > limits.OutputSize || !strings.HasSuffix(text, "the rest is dropped\n") {
-		t.Fatalf("it stores %d bytes, and ends %q", len(o.encode()), text[len(text)-40:])
+	if text := drain(o); len(o.encode(nil)) > limits.OutputSize || !strings.HasSuffix(text, "the rest is dropped\n") {
+		t.Fatalf("it stores %d bytes, and ends %q", len(o.encode(nil)), text[len(text)-40:])
 	}
 }
 

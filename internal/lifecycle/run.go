@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -44,8 +45,10 @@ type Run struct {
 	repairs   uint32        // of the current branch
 	ordinal   uint32        // of the last body staged
 	fork      uint64        // what the last attempt saw
-	receipt   *api.Receipt
-	commitUs  uint64
+	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
+	result   bytes.Buffer
+	receipt  *api.Receipt
+	commitUs uint64
 }
 
 // tally adds up over all attempts.
@@ -93,6 +96,10 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	}
 	if err := r.finish(err); err != nil {
 		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+	}
+	if r.receipt.Outcome == api.Committed {
+		_, _ = r.result.WriteTo(r.Output.stream(false)) // it takes everything
+		r.Output.flush()
 	}
 	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
 }

@@ -176,9 +176,10 @@ func (s *session) runAgent() error {
 		}
 		return exited(code)
 	}
+	s.result.Reset()
 	job := &builtin.Job{
 		Branch: s.branch, History: s.host.Stores, Tenant: s.tenant, Operator: s.request.Operator,
-		Index: s.attempt.Load().index, Stdout: s.Output.stream(false),
+		Index: s.attempt.Load().index, Stdout: &s.result,
 		Fork: func(version uint64) *branch.Branch { return s.look(s.ctx, version) },
 	}
 	switch {

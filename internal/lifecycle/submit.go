@@ -59,7 +59,7 @@ func (s *session) submit() error {
 	receipt := s.newReceipt()
 	receipt.Ignored, receipt.Merged, receipt.Excused = uint32(effects.Ignored), s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
-	submit.Output, uploads = s.runBody(uploads, s.Output.encode())
+	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
 	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	if err != nil {
@@ -153,7 +153,7 @@ func (r *Run) sendFinish(e *ending) error {
 	receipt.Detail, receipt.Conflicts, receipt.Ignored = r.Output.secrets.mask(e.detail), e.conflicts, uint32(e.ignored)
 	finish := &pb.Finish{Receipt: receipt}
 	var uploads []snapshot.Upload
-	finish.Output, uploads = r.runBody(uploads, r.Output.encode())
+	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
 	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
 	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, request)
