@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	feedBytes = 1 << 20
+	feedBytes = 4 << 20
 	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
 	nearby = 256
 	// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked.
@@ -64,7 +64,9 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
 			f.failures, f.trimmed = 0, false
-			f.target.CompareAndSwap(0, reply.CommitIndex+1)
+			if !f.ready.Load() {
+				f.target.Store(max(f.target.Load(), reply.CommitIndex+1))
+			}
 			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
 				sleep(ctx, 10*retryDelay)
 			}

@@ -24,7 +24,7 @@ const (
 	// peerPatience is how long a peer may be silent before the next is asked, and peerTimeout bounds any call.
 	peerPatience, peerTimeout = 150 * time.Millisecond, 30 * time.Second
 	// parallelShards is how many shards are copied, or fetched for, at once.
-	parallelShards = 4
+	parallelShards = 6
 )
 
 // peers returns the other holders of a shard in random order, with the silent ones last.

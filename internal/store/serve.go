@@ -47,7 +47,7 @@ type server struct {
 
 	configured atomic.Bool   // the shards of some configuration have been taken on
 	ready      atomic.Bool   // the replica has caught up since it was opened
-	target     atomic.Uint64 // one more than a commit index that a sequencer reported since then
+	target     atomic.Uint64 // one more than the last commit index that was heard before that
 	starved    atomic.Bool   // a read has waited long for its version
 	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
 	disk       atomic.Int32  // a diskState
@@ -158,7 +158,7 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 	}
 }
 
-// caughtUp reports whether every shard has passed a commit index that was heard after the replica was opened.
+// caughtUp reports whether every shard has reached the target.
 func (s *server) caughtUp(r *replica.Replica, index func(*pb.ShardProgress) uint64) bool {
 	target := s.target.Load()
 	return s.configured.Load() && !slices.ContainsFunc(r.Progress(), func(p *pb.ShardProgress) bool { return target == 0 || index(p) < target-1 })
