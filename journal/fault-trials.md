@@ -1,0 +1,32 @@
+# Faults on real processes
+
+**Problem.** The simulator runs the pure cores. It cannot see a bug in the adapters around them: sockets, files, signals,
+sandboxes and the client. `chaos` has to cover those on any user's machine, with no privilege.
+
+**Cutting the network.** Packet filters and network namespaces need privileges. A hook in the RPC layer would put test
+code in every node. So each node is given a route to each other node through a loopback proxy in the `chaos` process. A
+cut holds bytes back and closes nothing, because a reset tells a node at once what a real partition hides. The price is
+that all traffic between nodes is copied through one process, so rates measured under `chaos` are lower bounds.
+
+**One fault at a time.** Overlapping faults would need a model of which combinations the promises cover. Instead each
+fault is healed, and the next waits until every replica has caught up. A fault is not healed before a run sent during it
+has committed, which checks that the majority goes on without timing anything.
+
+**A pulse.** `tidewater` runs think for seconds, so their acknowledgements cannot time a recovery. Forty one-step runs a
+second can, to about 25 ms.
+
+**First results**, on a machine that other work kept at a load average of 30 to 800:
+
+| Trial | Faults | Commits | Outcome |
+| --- | ---: | ---: | --- |
+| seed 1, process agents, scale 0.005, pace 0.1 | 48 | 29,896 | No violation |
+| seed 2, inline agents, scale 0.1, pace 0.1 | 10 | 108,738 | No wrong answer, and two failures |
+
+In the second, an emptied store had not caught up after 90 s, since it replayed the log barely faster than the log grew.
+And three long runs were killed for fairness when they had held back only one or two commits. Neither showed at the
+small scale.
+
+**Mistakes in the tool.** The first fault began before the load did, because "a run sent after now has committed" was
+true of the time before the start. Damage was often spent on files that a node had already set aside. And `bench` at
+first abandoned runs that outlasted its drain, so those that then committed showed as false differences of state; it now
+kills them and waits for their receipts.
