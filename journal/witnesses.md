@@ -25,7 +25,7 @@ agents for 4 s each. The table counts violations.
 | Files that are only read go unvalidated | `hot-files` | 136 | 0 | 0 |
 | the same | `scramble`, 100 runs/s | 33 | 17 | 3 |
 | Context reads go unvalidated | `scramble`, 100 runs/s | 7 | 6 | 1 |
-| Listings go unvalidated | `scramble`, 100 runs/s, three runs | 0, 10, 2 | 0, 8, 0 | 0, 0, 0 |
+| Listings go unvalidated | `scramble`, 100 runs/s, three runs, the last with plain retry | 0, 10, 2 | 0, 8, 0 | 0, 0, 0 |
 | the same | `scramble`, 300 runs/s | 12 | 0 | 0 |
 
 `verify` passed in the two cases where it was run (context reads and listings), since an unrecorded read is not in the
