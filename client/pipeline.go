@@ -35,7 +35,12 @@ type lane struct {
 	pending map[uint64]*pipelined // nil while there is no stream
 	unsent  []*api.RunRequest
 	wake    chan struct{}
+	// Until this Unix time in nanoseconds, the gateway gets runs only if no other takes them.
+	avoidUntil atomic.Int64
 }
+
+// avoidFor is how long a gateway that could not serve a run is avoided.
+const avoidFor = 2 * time.Second
 
 // NewPipeline returns once a gateway answers. The pipeline works until ctx ends or it is closed.
 func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
@@ -89,8 +94,9 @@ var errNoLane = &answerError{ErrUnavailable, "no gateway answers"}
 
 func (p *Pipeline) dispatch(run *pipelined) {
 	first := run.request.Tag + uint64(run.retrier.failures)
-	for i := range uint64(len(p.lanes)) {
-		if p.lanes[(first+i)%uint64(len(p.lanes))].add(run) {
+	count, now := uint64(len(p.lanes)), time.Now().UnixNano()
+	for i := range 2 * count {
+		if l := p.lanes[(first+i)%count]; (i >= count || l.avoidUntil.Load() < now) && l.add(run) {
 			return
 		}
 	}
@@ -121,6 +127,9 @@ func (p *Pipeline) carry(gateway service, l *lane) {
 		var batch *api.RunResults
 		batch, err = stream.Receive()
 		for _, result := range batch.GetResults() {
+			if connect.Code(result.ErrorCode) == connect.CodeUnavailable {
+				l.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
+			}
 			p.deliver(l.take(result.Tag), result)
 		}
 	}

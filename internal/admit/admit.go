@@ -47,6 +47,7 @@ const (
 	// A tenant is refused when this much waits, or when a run has waited this long while others started.
 	waitingPerCore = 512
 	maxWaitTicks   = 200
+	overShareTicks = 20
 	// A run's input counts as one more run for each of these.
 	bytesPerRun = 16 << 10
 	// When nothing has started for stallTicks, a backlog is the cluster's doing, and up to stallBacklog more may wait.

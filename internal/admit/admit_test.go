@@ -143,3 +143,18 @@ func TestRunsThatStayBusyHoldBackOnlyTheirOwnTenant(t *testing.T) {
 		t.Error("a run that ended let no other in")
 	}
 }
+
+func TestOnlyATenantWhoseRunsWaitIsOverItsShare(t *testing.T) {
+	m := newModel(false)
+	m.offer("quiet", 1, time.Millisecond)
+	m.offer("noisy", 1, time.Millisecond)
+	quiet, noisy := m.queue[0].ticket, m.queue[1].ticket
+	for range 2 * overShareTicks {
+		m.offer("noisy", 500, time.Millisecond)
+		m.offer("quiet", 10, time.Millisecond)
+		m.step()
+	}
+	if quiet.OverShare() || !noisy.OverShare() {
+		t.Errorf("over their shares: quiet %v, noisy %v", quiet.OverShare(), noisy.OverShare())
+	}
+}

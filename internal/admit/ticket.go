@@ -29,6 +29,14 @@ func (t *Ticket) Idle() { t.change(-1) }
 // Charge adds to what the run has cost, in CPU time of all nodes together.
 func (t *Ticket) Charge(cost time.Duration) { t.cost.Add(int64(cost)) }
 
+// OverShare reports whether the tenant's new runs have been waiting for some time while others start.
+func (t *Ticket) OverShare() bool {
+	c := t.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !c.fifo && len(t.line.offers) > 0 && c.progress-t.line.offers[0].arrived > overShareTicks
+}
+
 // Done ends the run and settles its cost. Later calls do nothing.
 func (t *Ticket) Done() {
 	c := t.controller

@@ -144,7 +144,7 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.request.Spec.Tenant
 	target := g.placer.place(tenant)
-	for soon := *g.soon.Load(); target == nil; target = g.placer.place(tenant) {
+	for soon := g.contact.soon(); target == nil; target = g.placer.place(tenant) {
 		if !sleep(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
@@ -176,7 +176,7 @@ func idTaken(id string) error {
 
 // storedEnd returns a run's end from a store that has applied index, or else an index at which it had none.
 func (g *gateway) storedEnd(tenant, id string, index uint64) (*pb.End, uint64, error) {
-	end, at, err := g.stores.Receipt(*g.soon.Load(), tenant, id, index)
+	end, at, err := g.stores.Receipt(g.contact.soon(), tenant, id, index)
 	if err != nil {
 		return nil, 0, unavailable("%s cannot reach the stores that hold run %s: %v", g.node.Name, id, err)
 	}

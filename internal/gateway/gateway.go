@@ -6,7 +6,6 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -20,8 +19,6 @@ import (
 )
 
 const (
-	// patience is how long a gateway waits for the rest of the cluster before it tells a client to try another.
-	patience   = 5 * time.Second
 	cacheBytes = 128 << 20
 	// batchBytes is the size at which a stream's message is sent without waiting for more.
 	batchBytes = 1 << 20
@@ -37,7 +34,7 @@ type gateway struct {
 	quotas  *quotas
 	metrics *metrics
 	roster  atomic.Pointer[roster]
-	soon    atomic.Pointer[context.Context]
+	contact *contact
 	ready   atomic.Bool
 }
 
@@ -50,7 +47,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
 	}}
 	g.roster.Store(newRoster(g.link.Config()))
-	g.renewSoon(ctx)
+	g.contact = keepContact(ctx, g.link)
 
 	link.Sequence.HandleAsync(n.Server, g.link.Relay)
 	prefix, handler := apiconnect.NewBranchyardHandler(g,
@@ -62,8 +59,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return err
 	}
 
-	ticker := time.NewTicker(time.Second)
-	defer ticker.Stop()
 	for {
 		changed, config := g.link.Changed(), g.link.Config()
 		g.placer.update(config)
@@ -72,8 +67,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 		}
 		select {
 		case <-changed:
-		case <-ticker.C:
-			g.renewSoon(ctx)
 		case <-ctx.Done():
 			return nil
 		}
@@ -84,17 +77,11 @@ func placed(config *pb.Config) bool {
 	return len(config.Shards) > 0 && !slices.ContainsFunc(config.Shards, func(shard *pb.Shard) bool { return len(shard.Replicas) == 0 })
 }
 
-// renewSoon replaces the context that ends about one patience from now, which spares each run a timer of its own.
-func (g *gateway) renewSoon(ctx context.Context) {
-	soon, cancel := context.WithCancel(ctx)
-	time.AfterFunc(patience+time.Second, cancel)
-	g.soon.Store(&soon)
-}
-
 // ask calls the leader, for a bounded time.
 func (g *gateway) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	bounded, cancel := context.WithTimeout(ctx, patience)
+	bounded, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer context.AfterFunc(g.contact.soon(), cancel)()
 	response, err := g.link.Call(bounded, request)
 	switch {
 	case err != nil:
@@ -117,7 +104,7 @@ func (g *gateway) head(ctx context.Context) (*pb.Response, error) {
 }
 
 func (g *gateway) awaitConfig(epoch uint64) error {
-	if _, err := g.link.ConfigAtLeast(*g.soon.Load(), epoch); err != nil {
+	if _, err := g.link.ConfigAtLeast(g.contact.soon(), epoch); err != nil {
 		return unavailable("%s cannot learn the cluster's configuration", g.node.Name)
 	}
 	return nil

@@ -81,7 +81,7 @@ func explain(verdict *api.Receipt, err error) {
 
 // accept returns a new run, or the receipt of an earlier one. It outlasts its client, so that no accepted run is left unattended.
 func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api.Receipt, error) {
-	incarnation, lease, err := g.link.Lease(*g.soon.Load())
+	incarnation, lease, err := g.link.Lease(g.contact.soon())
 	if err != nil {
 		return nil, nil, unavailable("%s has no lease", g.node.Name)
 	}

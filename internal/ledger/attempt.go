@@ -109,11 +109,12 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
-	if l.suspend(r, l.clock < r.tenant.barredUntil) || !s.reservations.Acquire(r.reserver(), request) {
+	if l.suspend(r, l.mustWaitToReserve(r.tenant, retry.OverShare)) || !s.reservations.Acquire(r.reserver(), request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 	l.hold(r, request, retry.Footprint.GetNames())
+	r.tenant.nextPaced = l.clock + shareWindow
 	return started(r)
 }
 

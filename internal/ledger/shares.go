@@ -22,6 +22,7 @@ import (
 const (
 	shareWindow = 10 * time.Second
 	guardPeriod = 200 * time.Millisecond
+	pacedFor    = time.Minute
 
 	lostShare     = 0.1
 	fewestLost    = 20
@@ -58,6 +59,20 @@ func (g *grievance) costsAShare() bool {
 	piles := recent >= max(fewestLost, lostShare*(p.commits+recent)) || parked >= max(fewestLost, p.commits)
 	stopped := parked >= max(fewestStopped, p.live/2, float64(g.victim.live)/2)
 	return piles || stopped && p.shortfall >= max(fewestLost, lostShare*p.commits)
+}
+
+// mustWaitToReserve keeps a flood from slowing other tenants' commits long before it could cost them a share.
+// A tenant that is over its own share, and has lately parked another's commit, starts one reserving attempt in each window.
+func (l *Leader) mustWaitToReserve(t *tenant, overShare bool) bool {
+	return l.clock < t.barredUntil || overShare && l.clock < min(t.pacedUntil, t.nextPaced)
+}
+
+func (l *Leader) noteParked(r *run) {
+	if blocker, _ := r.owner.Blocker(); blocker != nil {
+		if culprit := l.state.runs.logged(blocker.Serial).tenant; culprit != r.tenant {
+			culprit.pacedUntil = l.clock + pacedFor
+		}
+	}
 }
 
 func (l *Leader) guardShares() {

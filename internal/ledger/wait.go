@@ -51,6 +51,9 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		l.waiting = append(l.waiting, r)
 	}
 	r.wait.suspended = !r.owner.Waits()
+	if c.request.GetSubmit() != nil {
+		l.noteParked(r)
+	}
 	if previous := r.wait.call; previous != c {
 		if previous != nil {
 			l.answer(previous, &pb.Response{Status: pb.Response_WAITING})

@@ -1267,7 +1267,9 @@ type Retry struct {
 	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
 	Finished  bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
 	// The next attempt is a repair.
-	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	// The tenant asks for more than its share, so that its new runs wait on this worker.
+	OverShare     bool `protobuf:"varint,6,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1333,6 +1335,13 @@ func (x *Retry) GetFinished() bool {
 func (x *Retry) GetRepair() bool {
 	if x != nil {
 		return x.Repair
+	}
+	return false
+}
+
+func (x *Retry) GetOverShare() bool {
+	if x != nil {
+		return x.OverShare
 	}
 	return false
 }
@@ -2153,14 +2162,16 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xce\x01\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xed\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12\x1a\n" +
 	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\"\xe1\x01\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x1d\n" +
+	"\n" +
+	"over_share\x18\x06 \x01(\bR\toverShare\"\xe1\x01\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +

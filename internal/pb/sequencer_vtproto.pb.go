@@ -481,6 +481,7 @@ func (m *Retry) CloneVT() *Retry {
 	r.ElapsedMs = m.ElapsedMs
 	r.Finished = m.Finished
 	r.Repair = m.Repair
+	r.OverShare = m.OverShare
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*api.Conflict, len(rhs))
 		for k, v := range rhs {
@@ -1626,6 +1627,9 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
+		return false
+	}
+	if this.OverShare != that.OverShare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3219,6 +3223,16 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverShare {
+		i--
+		if m.OverShare {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Repair {
 		i--
 		if m.Repair {
@@ -4526,6 +4540,9 @@ func (m *Retry) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Repair {
+		n += 2
+	}
+	if m.OverShare {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7742,6 +7759,26 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverShare", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OverShare = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

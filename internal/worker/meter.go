@@ -40,7 +40,11 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 	switch call := request.Call.(type) {
 	case *pb.Request_Submit:
 		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
-	case *pb.Request_Retry, *pb.Request_Reserve:
+	case *pb.Request_Retry:
+		call.Retry.OverShare = s.admission.OverShare()
+		s.admission.Idle()
+		defer s.admission.Busy()
+	case *pb.Request_Reserve:
 		s.admission.Idle()
 		defer s.admission.Busy()
 	}

@@ -1,0 +1,28 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+func TestAFloodThatParksOthersReservesOnceInAWindow(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	reserve := func(a *agent, path string, overShare bool) *answer {
+		retry := &pb.Retry{Footprint: &pb.Footprint{Reads: files(path)}, OverShare: overShare}
+		return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}})
+	}
+	reserve(c.startAs("flood", "first"), "a", true).is(pb.Response_OK)
+	reserve(c.startAs("flood", "harmless"), "b", true).is(pb.Response_OK)
+
+	c.start("victim").submit(nil, create("a")).waits()
+	paced := c.startAs("flood", "paced")
+	reserve(paced, "c", true).waits()
+	reserve(c.startAs("flood", "within its share"), "d", false).is(pb.Response_OK)
+
+	c.pass(shareWindow)
+	reserve(paced, "c", true).is(pb.Response_OK)
+	reserve(c.startAs("flood", "next"), "e", true).waits()
+}
