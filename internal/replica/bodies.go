@@ -1,11 +1,15 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
@@ -241,23 +245,37 @@ func (r *Replica) readBody(shard uint32, body *pb.Body, offset, length uint64) (
 }
 
 // Fetch returns the sound copies that the store has of some pieces, up to a few pages of them.
-func (r *Replica) Fetch(request *pb.Pieces) (*pb.Pieces, error) {
-	reply, size := &pb.Pieces{}, 0
-	for _, piece := range request.Pieces {
-		id := idOf(piece)
-		at, found, err := r.locate(id)
-		if err != nil {
-			return nil, err
-		} else if !found {
-			continue
+func (r *Replica) Fetch(request *pb.Pieces) (reply *pb.Pieces, err error) {
+	rows, err := r.db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, rows.Close()) }()
+	reply = &pb.Pieces{}
+	for i, size := 0, 0; i < len(request.Pieces) && size < 4*storeapi.PageSize; i++ {
+		id := idOf(request.Pieces[i])
+		at, found := seekCommitted(rows, id)
+		if !found {
+			if at, found, err = r.locate(id); err != nil {
+				return nil, err
+			}
 		}
-		if data, ok := r.segments.read(id, at, nil); !ok {
+		if data, sound := r.segments.read(id, at, nil); sound {
+			reply.Pieces, size = append(reply.Pieces, id.piece(data)), size+len(data)
+		} else if found {
 			r.noteDamage(id)
-		} else if reply.Pieces, size = append(reply.Pieces, id.piece(data)), size+len(data); size >= 4*storeapi.PageSize {
-			break
 		}
 	}
 	return reply, nil
+}
+
+// seekCommitted finds a committed piece. For pieces in about their order it is much cheaper than locateIn.
+func seekCommitted(rows *pebble.Iterator, id pieceID) (location, bool) {
+	key := id.key(tablePieces)
+	if !rows.SeekGE(key) || !bytes.Equal(rows.Key(), key) {
+		return location{}, false
+	}
+	return parseLocation(rows.Value()), true
 }
 
 // piecesOf yields the id of each piece of a body, and nothing for one that is inline or nil.

@@ -43,8 +43,8 @@ func (r *Replica) warm(s *shard, from []byte, version, losses uint64) (next []by
 			return false
 		}
 		c := newCurrent(s.number, entry, location{})
-		if key := c.piece.key(tablePieces); c.small && c.piece.serial != 0 && pieces.SeekGE(key) && bytes.Equal(pieces.Key(), key) {
-			c.at = parseLocation(pieces.Value())
+		if c.small && c.piece.serial != 0 {
+			c.at, _ = seekCommitted(pieces, c.piece)
 		}
 		_, path := parseGroup(group)
 		s.offer(name{pb.Space_PATHS, path}, c, losses)
