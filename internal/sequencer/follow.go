@@ -42,6 +42,7 @@ func (c *Core) follow(now time.Time) {
 		c.startReplay()
 	} else if number, _ := c.group.Leading(); number != 0 && r.index == c.group.Last() {
 		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger)}
+		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
 	}
 }
