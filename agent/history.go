@@ -1,0 +1,69 @@
+package agent
+
+// History is what git shows inside a run. Its calls record no read, and leave out what the tenant may not read.
+//
+// The commits are those up to the version at which the attempt started. Version Uncommitted is the branch itself.
+type History interface {
+	// Log lists, newest first, at most limit commits up to version newest that changed a file at or under one
+	// of the paths, or any file if there are none. It looks through a bounded number of versions, so the list
+	// may be short: next is the version to continue from, and 0 at the end.
+	Log(newest uint64, limit int, paths []string) (commits []Commit, next uint64, err error)
+	// Changed lists the files that a version changed.
+	Changed(version uint64) ([]string, error)
+	// Sides returns one of those files before and after the change.
+	Sides(version uint64, path string) (before, after Side, err error)
+}
+
+// Uncommitted stands for the branch's own changes, which come after every version.
+const Uncommitted = 1<<63 - 1
+
+// MaxSideSize is the size above which a Side has no content.
+const MaxSideSize = 8 << 20
+
+// Commit is one step of the history.
+type Commit struct {
+	Version              uint64
+	UnixNs               int64
+	Run, Tenant, Message string
+}
+
+// Side is a file or link on one side of a change.
+type Side struct {
+	Mode uint32 // zero if there is no file
+	Size int64
+	Data []byte
+}
+
+var _ History = (*Client)(nil)
+
+// Log implements History.
+func (c *Client) Log(newest uint64, limit int, paths []string) ([]Commit, uint64, error) {
+	arguments := [][]byte{decimal(int64(newest)), decimal(int64(limit))}
+	for _, path := range paths {
+		arguments = append(arguments, []byte(path))
+	}
+	f, err := c.call(1, "log", arguments...)
+	if len(f) == 0 {
+		return nil, 0, err
+	}
+	next := uint64(number(f[0]))
+	var commits []Commit
+	for f = f[1:]; len(f) >= 5; f = f[5:] {
+		commits = append(commits, Commit{uint64(number(f[0])), number(f[1]), string(f[2]), string(f[3]), string(f[4])})
+	}
+	return commits, next, nil
+}
+
+// Changed implements History.
+func (c *Client) Changed(version uint64) ([]string, error) {
+	return records(c, 1, func(f [][]byte) string { return string(f[0]) }, "changed", decimal(int64(version)))
+}
+
+// Sides implements History.
+func (c *Client) Sides(version uint64, path string) (before, after Side, err error) {
+	f, err := c.call(6, "sides", decimal(int64(version)), []byte(path))
+	if len(f) == 0 {
+		return before, after, err
+	}
+	return Side{uint32(number(f[0])), number(f[1]), f[2]}, Side{uint32(number(f[3])), number(f[4]), f[5]}, nil
+}

@@ -1,0 +1,32 @@
+package lifecycle
+
+import (
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/lookback"
+)
+
+var _ agent.History = socket{}
+
+func (k socket) past() lookback.Past {
+	s := k.session
+	return lookback.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant, Operator: s.request.Operator}, Head: k.Origin()}
+}
+
+func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {
+	return k.past().Log(k.session.ctx, newest, limit, paths)
+}
+
+func (k socket) Changed(version uint64) ([]string, error) {
+	if version == agent.Uncommitted {
+		return k.ChangedFiles()
+	}
+	return k.past().Changed(k.session.ctx, version)
+}
+
+func (k socket) Sides(version uint64, path string) (before, after agent.Side, err error) {
+	if version == agent.Uncommitted {
+		return k.ChangedFile(path)
+	}
+	return k.past().Sides(k.session.ctx, version, path)
+}

@@ -1,0 +1,203 @@
+"""Typed calls on the branch of the run that this program is part of."""
+
+from __future__ import annotations
+
+import errno
+import os
+import socket
+import stat
+import threading
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple, Union
+
+Data = Union[str, bytes]
+Path = Union[str, "os.PathLike[str]"]
+
+
+class Info(NamedTuple):
+    """A file, link or directory."""
+
+    mode: int  # type and permission bits, as in stat(2)
+    size: int
+    mtime_ns: int
+
+    @property
+    def is_dir(self) -> bool:
+        return stat.S_ISDIR(self.mode)
+
+
+class Stale(NamedTuple):
+    """Something that the agent read and that another run has since changed."""
+
+    path: str  # a file, a listed directory with a final "/", or a key with its kind, such as "context:visits"
+    version: int  # the commit that changed it
+    run: str  # the run that made that commit
+    diff: str  # for a text file, a unified diff from what the agent saw to what is there now
+
+
+class Branch:
+    """A connection to the branch. It is safe to share between threads.
+
+    Paths are relative to the workspace, "" is its root, and links are not followed. A refused call raises the
+    OSError of its errno, such as FileNotFoundError. Text is UTF-8, and other bytes survive as they do in
+    os.fsdecode. The calls and the files in /workspace are one branch, which lands if the program exits 0.
+    """
+
+    def __init__(self, address: str | None = None) -> None:
+        address = address or os.environ.get("BRANCHYARD_SOCKET")
+        if not address:
+            raise RuntimeError("not inside a Branchyard run: BRANCHYARD_SOCKET is not set")
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(address)
+            self._stream = connection.makefile("rwb")  # it keeps the connection open
+        self._lock = threading.Lock()
+
+    def close(self) -> None:
+        """Close the connection. The branch keeps its changes."""
+        self._stream.close()
+
+    def __enter__(self) -> Branch:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def read(self, path: Path) -> bytes:
+        """Return a file's content, or a link's target."""
+        return self._call("read", path)[0]
+
+    def read_text(self, path: Path) -> str:
+        """Return a file's content, with its line endings as they are."""
+        return _text(self.read(path))
+
+    def read_many(self, paths: Iterable[Path]) -> list[bytes | None]:
+        """Read many files in one round trip. A missing file gives None."""
+        return [data if int(found) else None for found, data in _records(self._call("read_many", *paths), 2)]
+
+    def stat(self, path: Path) -> Info:
+        """Describe a file, link or directory."""
+        return Info(*map(int, self._call("stat", path)))
+
+    def listdir(self, path: Path = "") -> list[str]:
+        """Return a directory's names in order. Those of directories end with "/"."""
+        return [_text(name) + "/" * int(is_dir) for name, is_dir in _records(self._call("list", path), 2)]
+
+    def write(self, path: Path, data: Data) -> None:
+        """Replace or create a file, and the directories above it. It never merges."""
+        self._call("write", path, data)
+
+    def remove(self, path: Path) -> None:
+        """Remove a file or link."""
+        self._call("remove", path)
+
+    def rename(self, source: Path, target: Path) -> None:
+        """Move a file, link or directory, creating the directories above its new place."""
+        self._call("rename", source, target)
+
+    def append(self, path: Path, data: Data) -> None:
+        """Add to the end of a file, creating it if need be."""
+        self._call("append", path, data)
+
+    def line(self, path: Path, number: int) -> str | None:
+        """Return one line, counted from 0, without its newline. It is a step towards set_line."""
+        return next(map(_text, self._call("line", path, str(number))), None)
+
+    def set_line(self, path: Path, number: int, text: str) -> None:
+        """Replace one line with text and a newline."""
+        self._call("set_line", path, str(number), text)
+
+    def entry(self, path: Path, key: str) -> str | None:
+        """Return the value of one key in a file of key=value lines. It is a step towards set_entry."""
+        return next(map(_text, self._call("entry", path, key)), None)
+
+    def set_entry(self, path: Path, key: str, value: str) -> None:
+        """Insert or replace the line key=value, keeping the keys sorted."""
+        self._call("set_entry", path, key, value)
+
+    def edit(self, path: Path, data: Data) -> None:
+        """Rewrite a file, and merge the difference under the file's rule."""
+        self._call("edit", path, data)
+
+    def counter_add(self, key: str, amount: int = 1) -> None:
+        """Add to a counter without reading it."""
+        self._call("counter_add", key, str(amount))
+
+    def counter_get(self, key: str) -> int:
+        """Read a counter. Every counter starts at 0."""
+        return int(self._call("counter_get", key)[0])
+
+    def context_get(self, key: str) -> bytes | None:
+        """Read one key of the context store."""
+        return next(iter(self._call("context_get", key)), None)
+
+    def context_put(self, key: str, value: Data) -> None:
+        """Set a key without reading it."""
+        self._call("context_put", key, value)
+
+    def context_delete(self, key: str) -> None:
+        """Remove a key without reading it."""
+        self._call("context_delete", key)
+
+    def context_list(self, prefix: str = "") -> dict[str, bytes]:
+        """Return every key with the prefix, in order, and its value."""
+        return {_text(key): value for key, value in _records(self._call("context_list", prefix), 2)}
+
+    def send(self, mailbox: str, message: Data) -> None:
+        """Add a message to a mailbox when the run commits."""
+        self._call("send", mailbox, message)
+
+    def receive(self, mailbox: str) -> bytes | None:
+        """Take the oldest message. It leaves the mailbox when the run commits."""
+        return next(iter(self._call("receive", mailbox)), None)
+
+    def messages(self, mailbox: str) -> list[bytes]:
+        """List a mailbox, oldest first, and take nothing."""
+        return self._call("messages", mailbox)
+
+    def expect_repair(self) -> None:
+        """Say that the agent will call submit, so that it is not stopped early and run again. Call it first."""
+        self._call("expect_repair")
+
+    def submit(self) -> list[Stale]:
+        """Declare the work done, as exiting 0 does, and wait for the verdict.
+
+        If the run has ended, the program is stopped or this returns nothing. Otherwise the branch has moved to
+        a newer version and lost its writes to the stale paths: read those again, redo them and submit again.
+        """
+        return self._stale("submit")
+
+    def submit_or_restart(self) -> bool:
+        """Submit. After a conflict, return True with a fresh branch at a newer version."""
+        return bool(self._call("submit_or_restart"))
+
+    def stale(self) -> list[Stale]:
+        """Return what the current repair has to fix. It is how a repair command learns its task."""
+        return self._stale("stale")
+
+    def _stale(self, verb: str) -> list[Stale]:
+        return [Stale(_text(path), int(version), _text(run), _text(diff))
+                for path, version, run, diff in _records(self._call(verb), 4)]
+
+    def _call(self, *request: Data | Path) -> list[bytes]:
+        """Exchange one frame: a line with the lengths of some fields, and then the fields."""
+        fields = [field if isinstance(field, bytes) else os.fspath(field).encode("utf-8", "surrogateescape")
+                  for field in request]
+        with self._lock:
+            self._stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
+            self._stream.flush()
+            header = self._stream.readline()
+            lengths = [int(length) for length in header.split()]
+            reply = [self._stream.read(length) for length in lengths]
+        if not header.endswith(b"\n") or lengths != [len(field) for field in reply]:
+            raise ConnectionResetError(errno.ECONNRESET, "the branch closed the connection")
+        if reply[0] != b"ok":
+            raise OSError(getattr(errno, _text(reply[0]), errno.EIO), _text(reply[1]))
+        return reply[1:]
+
+
+def _text(field: bytes) -> str:
+    return field.decode("utf-8", "surrogateescape")
+
+
+def _records(fields: list[bytes], width: int) -> Iterator[list[bytes]]:
+    return (fields[start:start + width] for start in range(0, len(fields), width))
