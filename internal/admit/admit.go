@@ -15,8 +15,6 @@ package admit
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -77,6 +75,7 @@ type Controller struct {
 
 	mutex sync.Mutex
 	lines map[string]*line
+	order []*line // the same, in a fixed order
 	// turns holds each line that has a run to start, once.
 	turns   *fair.Queue[*line]
 	waiting int
@@ -86,16 +85,20 @@ type Controller struct {
 	progress  int // ticks that were not part of a stall
 	seated    int
 	seatedAt  [seatTicks]int // by the tick at which they became busy
+	restraint restraint
 }
 
 // A line is one tenant's waiting runs, and what it has going.
 type line struct {
-	tenant  string
-	offers  []*Offer
-	size    int // of the offers
-	slack   int // added to the limit by a stall
-	busy    int // seats, also those given up
-	hasTurn bool
+	tenant    string
+	weight    float64
+	lastStart int // in ticks
+	offers    []*Offer
+	size      int // of the offers
+	slack     int // added to the limit by a stall
+	busy      int // seats, also those given up
+	limit     int // on busy
+	hasTurn   bool
 	// What its runs have lately cost, with and without a sandbox.
 	inlineCost, sandboxCost time.Duration
 	refusal                 *pb.Refusal
@@ -105,7 +108,7 @@ type line struct {
 func New(cores int, fifo bool) *Controller {
 	return &Controller{
 		seats: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
-		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{}),
+		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{}), restraint: restraint{allowance: 1},
 	}
 }
 
@@ -114,6 +117,7 @@ func (c *Controller) SetWeight(tenant string, weight uint32) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.turns.SetWeight(tenant, weight)
+	c.line(tenant).weight = float64(max(weight, 1))
 }
 
 // Offer starts a run now or in its turn, or refuses it.
@@ -142,11 +146,11 @@ func (c *Controller) line(tenant string) *line {
 	}
 	l := c.lines[tenant]
 	if l == nil {
-		l = &line{tenant: tenant, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
+		l = &line{tenant: tenant, weight: 1, lastStart: -presentTicks, limit: tenantOverrun * c.seats, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
 			Quota: api.QuotaShare, RetryAfterMs: retryAfterMs,
 			Detail: fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", tenant),
 		}}
-		c.lines[tenant] = l
+		c.lines[tenant], c.order = l, append(c.order, l)
 	}
 	return l
 }
@@ -159,6 +163,14 @@ func (l *line) usualCost(sandbox bool) *time.Duration {
 }
 
 func (c *Controller) stalled() bool { return c.waiting > 0 && c.ticks-c.lastStart > stallTicks }
+
+// waited returns for how many ticks a line's first run has waited, stalls left out.
+func (c *Controller) waited(l *line) int {
+	if len(l.offers) == 0 {
+		return 0
+	}
+	return c.progress - l.offers[0].arrived
+}
 
 func (c *Controller) take(l *line) *Offer {
 	offer := l.offers[0]
@@ -184,14 +196,14 @@ func (c *Controller) dispatch(changed *line) {
 		c.turns.Charge(l.tenant, uint64(cost))
 		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, prepaid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
 		ticket.sit()
-		c.lastStart = c.ticks
+		c.lastStart, l.lastStart = c.ticks, c.ticks
 		c.requeue(l)
 		offer.Start(ticket)
 	}
 }
 
 func (c *Controller) requeue(l *line) {
-	if l != nil && !l.hasTurn && len(l.offers) > 0 && l.busy < tenantOverrun*c.seats {
+	if l != nil && !l.hasTurn && len(l.offers) > 0 && l.busy < l.limit {
 		l.hasTurn = c.turns.Push(l.tenant, 0, l) == nil
 	}
 }
@@ -203,15 +215,15 @@ func (c *Controller) Tick() {
 	c.ticks++
 	c.seated -= c.seatedAt[c.ticks%seatTicks]
 	c.seatedAt[c.ticks%seatTicks] = 0
+	c.restrain()
 	c.dispatch(nil)
 	if c.stalled() {
 		return
 	}
 	c.progress++
-	for _, tenant := range slices.Sorted(maps.Keys(c.lines)) {
-		l := c.lines[tenant]
+	for _, l := range c.order {
 		l.slack = min(l.slack-l.slack/maxWaitTicks, l.size)
-		for len(l.offers) > 0 && c.progress-l.offers[0].arrived > maxWaitTicks {
+		for c.waited(l) > maxWaitTicks {
 			c.take(l).Refuse(l.refusal)
 		}
 	}

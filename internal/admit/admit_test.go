@@ -158,3 +158,24 @@ func TestOnlyATenantWhoseRunsWaitIsOverItsShare(t *testing.T) {
 		t.Errorf("over their shares: quiet %v, noisy %v", quiet.OverShare(), noisy.OverShare())
 	}
 }
+
+func TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly(t *testing.T) {
+	m := newModel(false)
+	flood := m.line("noisy")
+	m.offer("quiet", 1, time.Millisecond)
+	quiet := m.queue[0].ticket
+	pass := func(latency time.Duration) {
+		for range 200 {
+			m.offer("noisy", 500, time.Millisecond)
+			m.offer("quiet", 1, time.Millisecond)
+			m.step()
+			quiet.Committed(latency)
+		}
+	}
+	if pass(2 * slowCommit); flood.limit != m.seats/2 || flood.busy > flood.limit {
+		t.Errorf("one of two equal tenants has %d seats and may have %d, of %d", flood.busy, flood.limit, m.seats)
+	}
+	if pass(slowCommit / 2); flood.limit < m.seats {
+		t.Errorf("with commits fast again, the flood may have %d of %d seats", flood.limit, m.seats)
+	}
+}

@@ -34,7 +34,7 @@ func (t *Ticket) OverShare() bool {
 	c := t.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.fifo && len(t.line.offers) > 0 && c.progress-t.line.offers[0].arrived > overShareTicks
+	return !c.fifo && c.waited(t.line) > overShareTicks
 }
 
 // Done ends the run and settles its cost. Later calls do nothing.

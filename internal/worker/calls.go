@@ -62,7 +62,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 						reply(&pb.Executed{}, nil)
 					}
 				})
-				admission.Done()
+				settle(admission, result)
 				end(result, answered)
 			}()
 		},

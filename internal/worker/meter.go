@@ -103,6 +103,14 @@ func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, e
 	return entries, err
 }
 
+// settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
+func settle(admission *admit.Ticket, result *pb.Executed) {
+	if receipt := result.Receipt; receipt.GetCost() == 1 && result.CommitUs > receipt.ParkedUs {
+		admission.Committed(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
+	}
+	admission.Done()
+}
+
 // A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends.
 type napWatch struct {
 	admission *admit.Ticket

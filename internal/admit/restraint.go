@@ -1,0 +1,67 @@
+package admit
+
+import "time"
+
+// Restraint
+//
+// Seats keep queues short enough for shares, but a flood of heavy runs can fill them with enough work to
+// slow everyone's commits. So the worker watches the commits of tenants that have no backlog. While those are
+// slow, the tenants that do have one may use fewer and fewer of the seats, though never fewer than their weights
+// entitle them to. A tenant that is alone, or whose neighbours are not suffering, is not restrained.
+
+const (
+	// A tenant has a backlog once a run has waited this long.
+	backlogTicks = 4
+	// A tenant counts as present for this long after it started a run.
+	presentTicks = 40
+	// A commit is slow above slowCommit, and also half as much again as commits take when nothing waits.
+	slowCommit = 40 * time.Millisecond
+	// A tick with a slow commit multiplies the allowance by tighten, and any other adds relax.
+	tighten, relax = 0.8, 0.01
+)
+
+type restraint struct {
+	// allowance is the part of the seats that tenants with a backlog may use. At 1 they have no limit.
+	allowance float64
+	calm      time.Duration // the usual latency of a commit when nothing waits
+	slow      bool          // in this tick
+}
+
+// Committed reports how long an ordinary commit took, not counting time spent parked.
+func (t *Ticket) Committed(latency time.Duration) {
+	c := t.controller
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	r := &c.restraint
+	if c.waiting == 0 {
+		r.calm += (latency - r.calm) / 64
+	} else if c.waited(t.line) <= backlogTicks && latency > max(slowCommit, r.calm*3/2) {
+		r.slow = true
+	}
+}
+
+// restrain sets each line's limit for the next tick.
+func (c *Controller) restrain() {
+	r := &c.restraint
+	if r.slow {
+		r.allowance, r.slow = r.allowance*tighten, false
+	} else {
+		r.allowance = min(r.allowance+relax, 1)
+	}
+	var present, backlogged float64
+	for _, l := range c.order {
+		if c.waited(l) > backlogTicks {
+			backlogged += l.weight
+		}
+		if len(l.offers) > 0 || c.ticks-l.lastStart < presentTicks {
+			present += l.weight
+		}
+	}
+	for _, l := range c.order {
+		l.limit = tenantOverrun * c.seats
+		if r.allowance < 1 && c.waited(l) > backlogTicks {
+			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/present)))
+		}
+		c.requeue(l)
+	}
+}
