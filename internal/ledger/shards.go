@@ -72,24 +72,31 @@ func (l *Leader) durableIndex(store string, shard int) uint64 {
 	return 0
 }
 
-// durable returns how far a majority of every shard's replicas has made the log durable, and how far all have.
-func (l *Leader) durable() (byQuorum, byAll uint64) {
-	byQuorum, byAll = l.state.index, l.state.index
-	for i, shard := range l.state.config.Shards {
-		var indexes []uint64
-		for _, name := range shard.Replicas {
-			indexes = append(indexes, l.durableIndex(name, i))
-		}
-		if len(indexes) == 0 {
-			return 0, 0
-		}
-		slices.Sort(indexes)
-		byQuorum, byAll = min(byQuorum, indexes[(len(indexes)-1)/2]), min(byAll, indexes[0])
-		for _, name := range shard.Joining {
-			byAll = min(byAll, l.durableIndex(name, i))
+// trimmable returns how far a majority of every shard's replicas has made the log durable,
+// or less while another replica has grace.
+func (l *Leader) trimmable() uint64 {
+	index, forLost, forLaggard := l.state.index, l.indexAgo(lostGrace), l.indexAgo(laggardGrace)
+	for _, node := range l.state.config.Nodes {
+		if node.Role == roleSequencer && l.members[node.Name].heartbeat.GetDiskLow() {
+			forLaggard = forLost
 		}
 	}
-	return byQuorum, byAll
+	for i, shard := range l.state.config.Shards {
+		var indexes []uint64
+		for _, name := range slices.Concat(shard.Replicas, shard.Joining) {
+			durable, grace := l.durableIndex(name, i), forLaggard
+			if l.state.nodes[name].Lost {
+				grace = forLost
+			}
+			index, indexes = min(index, max(durable, grace)), append(indexes, durable)
+		}
+		if indexes = indexes[:len(shard.Replicas)]; len(indexes) == 0 {
+			return 0
+		}
+		slices.Sort(indexes)
+		index = min(index, indexes[(len(indexes)-1)/2])
+	}
+	return index
 }
 
 // A placement plans one round of moves.

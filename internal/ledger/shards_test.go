@@ -95,6 +95,21 @@ func TestTrimmingFollowsAQuorumOfEveryShard(t *testing.T) {
 	committed := c.index
 	c.follow(2*time.Minute, "s1", "s2")
 	same(t, c.follower.TrimBelow(), 0)
-	c.follow(3*time.Second, "s1")
-	same(t, c.follower.TrimBelow(), committed)
+	c.follow(10*time.Minute, "s1")
+	same(t, c.follower.TrimBelow(), 0)
+	c.follow(4*time.Minute, "s1")
+	same(t, c.follower.TrimBelow() >= committed, true)
+
+	c.start("b").submit(nil).commits()
+	committed = c.index
+	c.stop("s1")
+	c.follow(50 * time.Second)
+	same(t, c.follower.TrimBelow() >= committed, false)
+	c.follow(20 * time.Second)
+	same(t, c.follower.TrimBelow() >= committed, true)
+
+	c.start("c").submit(nil).commits()
+	committed = c.index
+	c.follow(20*time.Minute, "s2")
+	same(t, c.follower.TrimBelow() >= committed, false)
 }

@@ -18,8 +18,10 @@ const (
 	holderSlack   = 2 * time.Minute
 	// endedMemory is how old an Accept's look at the stores may be.
 	endedMemory = 30 * time.Second
-	// laggardGrace is how long the log is kept for a replica that is behind its quorum.
-	laggardGrace = time.Minute
+	// The log is kept a little for a lost replica, which may be restarting, and longer for one that is up and
+	// behind its quorum: after copying a shard, it needs the log from where the copy began.
+	lostGrace    = time.Minute
+	laggardGrace = 15 * time.Minute
 )
 
 // A moment records how far the log's data had got.
@@ -82,8 +84,7 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 	}
 	// Marks make log entries too. They follow only those with data, or an idle log would never stop growing.
 	if marks.DurableIndex < s.dataIndex {
-		byQuorum, byAll := l.durable()
-		marks.DurableIndex = max(marks.DurableIndex, min(byQuorum, max(byAll, l.indexAgo(laggardGrace))))
+		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
 	}
 	if s.changed.used > l.options.RememberedKeys {
 		s.changed.compact()
