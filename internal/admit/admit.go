@@ -45,7 +45,9 @@ const (
 	// A tenant is refused when this much waits, or when a run has waited this long while others started.
 	waitingPerCore = 512
 	maxWaitTicks   = 200
-	overShareTicks = 20
+	// A tenant is over its share for this long after it has had a backlog, which spans the lulls in which
+	// gateways turn its flood away.
+	overShareMemory = 400
 	// A run's input counts as one more run for each of these.
 	bytesPerRun = 16 << 10
 	// When nothing has started for stallTicks, a backlog is the cluster's doing, and up to stallBacklog more may wait.
@@ -90,15 +92,16 @@ type Controller struct {
 
 // A line is one tenant's waiting runs, and what it has going.
 type line struct {
-	tenant    string
-	weight    float64
-	lastStart int // in ticks
-	offers    []*Offer
-	size      int // of the offers
-	slack     int // added to the limit by a stall
-	busy      int // seats, also those given up
-	limit     int // on busy
-	hasTurn   bool
+	tenant         string
+	weight         float64
+	lastStart      int // in ticks
+	offers         []*Offer
+	size           int // of the offers
+	slack          int // added to the limit by a stall
+	busy           int // seats, also those given up
+	limit          int // on busy
+	overShareUntil int // in ticks
+	hasTurn        bool
 	// What its runs have lately cost, with and without a sandbox.
 	inlineCost, sandboxCost time.Duration
 	refusal                 *pb.Refusal
@@ -223,6 +226,9 @@ func (c *Controller) Tick() {
 	c.progress++
 	for _, l := range c.order {
 		l.slack = min(l.slack-l.slack/maxWaitTicks, l.size)
+		if c.waited(l) > backlogTicks {
+			l.overShareUntil = c.ticks + overShareMemory
+		}
 		for c.waited(l) > maxWaitTicks {
 			c.take(l).Refuse(l.refusal)
 		}

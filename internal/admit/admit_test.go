@@ -149,7 +149,7 @@ func TestOnlyATenantWhoseRunsWaitIsOverItsShare(t *testing.T) {
 	m.offer("quiet", 1, time.Millisecond)
 	m.offer("noisy", 1, time.Millisecond)
 	quiet, noisy := m.queue[0].ticket, m.queue[1].ticket
-	for range 2 * overShareTicks {
+	for range 2 * backlogTicks {
 		m.offer("noisy", 500, time.Millisecond)
 		m.offer("quiet", 10, time.Millisecond)
 		m.step()

@@ -29,12 +29,12 @@ func (t *Ticket) Idle() { t.change(-1) }
 // Charge adds to what the run has cost, in CPU time of all nodes together.
 func (t *Ticket) Charge(cost time.Duration) { t.cost.Add(int64(cost)) }
 
-// OverShare reports whether the tenant's new runs have been waiting for some time while others start.
+// OverShare reports whether the tenant has lately had a backlog.
 func (t *Ticket) OverShare() bool {
 	c := t.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.fifo && c.waited(t.line) > overShareTicks
+	return !c.fifo && c.ticks < t.line.overShareUntil
 }
 
 // Done ends the run and settles its cost. Later calls do nothing.

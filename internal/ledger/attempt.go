@@ -109,7 +109,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
-	if l.suspend(r, l.mustWaitToReserve(r.tenant, retry.OverShare)) || !s.reservations.Acquire(r.reserver(), request) {
+	if l.suspend(r, l.mustWaitToReserve(r.tenant, retry)) || !s.reservations.Acquire(r.reserver(), request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})

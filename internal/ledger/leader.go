@@ -59,11 +59,12 @@ type Leader struct {
 	options Options
 	policy  reserve.Policy
 
-	now       time.Time
-	clock     time.Duration // since the term began
-	timersDue time.Duration
-	swept     time.Duration
-	guarded   time.Duration
+	now        time.Time
+	clock      time.Duration // since the term began
+	timersDue  time.Duration
+	swept      time.Duration
+	guarded    time.Duration
+	allCommits float64 // the sum of the tenants' paces
 
 	queue   *fair.Queue[*call]
 	held    []*call // calls that wait, soonest due first

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -25,4 +26,23 @@ func TestAFloodThatParksOthersReservesOnceInAWindow(t *testing.T) {
 	c.pass(shareWindow)
 	reserve(paced, "c", true).is(pb.Response_OK)
 	reserve(c.startAs("flood", "next"), "e", true).waits()
+}
+
+func TestAFloodOfWideReservationsIsPacedOnlyAmongOthers(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	wide := &pb.Footprint{}
+	for i := range wideFootprint + 1 {
+		wide.Reads = append(wide.Reads, files(fmt.Sprint(i))...)
+	}
+	reserve := func(id string) *answer {
+		return c.startAs("flood", id).call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Footprint: wide, OverShare: true}}})
+	}
+	reserve("first").is(pb.Response_OK)
+	reserve("alone").is(pb.Response_OK)
+	for i := range 2 * fewestLost {
+		c.start(fmt.Sprint("other", i)).submit(nil).commits()
+	}
+	c.pass(guardPeriod)
+	reserve("among others").waits()
 }

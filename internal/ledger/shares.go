@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/pb"
 )
 
 // Shares outrank reservations
@@ -24,6 +25,7 @@ const (
 	guardPeriod = 200 * time.Millisecond
 	pacedFor    = time.Minute
 
+	wideFootprint = 64
 	lostShare     = 0.1
 	fewestLost    = 20
 	fewestStopped = 4
@@ -62,9 +64,11 @@ func (g *grievance) costsAShare() bool {
 }
 
 // mustWaitToReserve keeps a flood from slowing other tenants' commits long before it could cost them a share.
-// A tenant that is over its own share, and has lately parked another's commit, starts one reserving attempt in each window.
-func (l *Leader) mustWaitToReserve(t *tenant, overShare bool) bool {
-	return l.clock < t.barredUntil || overShare && l.clock < min(t.pacedUntil, t.nextPaced)
+// A tenant that is over its own share starts one reserving attempt in each window, if it has lately parked
+// another's commit, or if it wants so many keys that it soon would.
+func (l *Leader) mustWaitToReserve(t *tenant, retry *pb.Retry) bool {
+	wide := footprintSize(retry.Footprint) > wideFootprint && l.allCommits-t.pace.commits >= fewestLost
+	return l.clock < t.barredUntil || retry.OverShare && l.clock < t.nextPaced && (wide || l.clock < t.pacedUntil)
 }
 
 func (l *Leader) noteParked(r *run) {
@@ -81,8 +85,11 @@ func (l *Leader) guardShares() {
 		return
 	}
 	l.guarded = l.clock
-	for _, t := range l.state.tenants {
+	l.allCommits = 0
+	for _, settings := range l.state.config.Tenants {
+		t := l.state.tenants[settings.Name]
 		t.updatePace(elapsed)
+		l.allCommits += t.pace.commits
 	}
 	for _, g := range l.grievances() {
 		if (g.costsAShare() || g.culprit.Paused) && g.worst.owner.Count() > 0 {
