@@ -205,16 +205,16 @@ func TestRevert(t *testing.T) {
 	c.ok("revert", "bad")
 	contains(t, c.sh("cat NEWS a d/file; branchyard counter get n; ! branchyard context get k"), "old\ngood\n1\nx\n0\n")
 
-	c.ok("tenant", "set", "red")
-	red := c.as("red")
-	since := fmt.Sprint(red.run("echo 2 > a").Version - 1)
-	red.sh("echo 3 > a; echo new > b", "--id", "second")
+	c.ok("tenant", "set", "blue")
+	blue := c.as("blue")
+	since := fmt.Sprint(blue.run("echo 2 > a").Version - 1)
+	blue.sh("echo 3 > a; echo new > b", "--id", "second")
 	c.sh("echo mine > b", "--id", "other")
-	if conflict := c.aborts(api.ReasonConflict, "revert", "--all-of", "red", "--since", since).Conflicts[0]; conflict.Path != "b" || conflict.Run != "other" {
+	if conflict := c.aborts(api.ReasonConflict, "revert", "--all-of", "blue", "--since", since).Conflicts[0]; conflict.Path != "b" || conflict.Run != "other" {
 		t.Fatalf("the conflict is %v", conflict)
 	}
 	c.ok("revert", "other")
-	c.ok("revert", "--all-of", "red", "--since", since)
+	c.ok("revert", "--all-of", "blue", "--since", since)
 	c.prints("1\n", "cat", "a")
 	c.exits(1, "cat", "b")
 	c.ok("verify")
@@ -253,8 +253,8 @@ func TestARunGetsItsEnvironmentAndInput(t *testing.T) {
 
 func TestAStoppingWorkerFinishesItsRuns(t *testing.T) {
 	c := up(t, "--workers", "1")
-	c.ok("run", "--detach", "--id", "slow", "--", "sh", "-c", "echo ready; sleep 2; echo done > out")
-	c.awaitOutput("slow", "ready")
+	c.ok("run", "--detach", "--id", "slow", "--", "sh", "-c", "echo started; sleep 2; echo done > out")
+	c.awaitOutput("slow", "started")
 	c.ok("node", "stop", "worker-1")
 	ended(t, c.receipt("slow"), api.Committed, "")
 }

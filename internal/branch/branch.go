@@ -23,6 +23,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/rope"
@@ -71,6 +72,7 @@ type Branch struct {
 	ctx     context.Context
 	world   World
 	options Options
+	rules   access.Rules
 	started int64 // the modification time of directories, until the branch changes them
 
 	mu       sync.Locker
@@ -106,6 +108,7 @@ var _ agent.Calls = (*Branch)(nil)
 func New(ctx context.Context, world World, options Options) *Branch {
 	now := world.Now()
 	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
+	b.rules = access.Rules{Tenant: options.Tenant, Operator: options.Operator}
 	b.space = space{world: world, limit: spaceLimit(options.Tenant)}
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)

@@ -32,7 +32,7 @@ func (b *Branch) ChangedFiles() ([]string, error) {
 			if err != nil {
 				return nil, err
 			}
-			if !unchanged && b.mayRead(e.path) {
+			if !unchanged && b.rules.CanRead(e.path) {
 				paths = append(paths, e.path)
 			}
 		}
@@ -60,7 +60,7 @@ func (b *Branch) peekIgnoreFile(path string) ([]byte, error) {
 func (b *Branch) ChangedFile(path string) (before, after agent.Side, err error) {
 	err = b.do(nil, "compare", path, func() (err error) {
 		e := b.paths[path]
-		if e == nil || !e.changed || !b.mayRead(path) {
+		if e == nil || !e.changed || !b.rules.CanRead(path) {
 			return syscall.ENOENT
 		}
 		if e.base.GetKind() == pb.Entry_FILE {

@@ -143,7 +143,7 @@ func (b *Branch) CounterGet(key string) (string, error) {
 }
 
 func (b *Branch) checkContextKey(key string) error {
-	if !b.owns(ContextOwner(key)) {
+	if !b.rules.CanUseContext(key) {
 		return b.forbid("use the context key", key)
 	}
 	return checkKey(key)
@@ -208,7 +208,7 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 			return nil, b.fail(err)
 		}
 		for _, stored := range committed {
-			if b.owns(ContextOwner(stored.Name)) && len(b.data.byName[contextKind+stored.Name]) == 0 {
+			if b.rules.CanUseContext(stored.Name) && len(b.data.byName[contextKind+stored.Name]) == 0 {
 				pairs = append(pairs, agent.Pair{Key: stored.Name, Value: stored.Content})
 			}
 		}
@@ -224,9 +224,8 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 
 // openMailbox returns a mailbox's full name. Anyone may send, and only the owner may read.
 func (b *Branch) openMailbox(name string, reading bool) (string, error) {
-	tenants := b.world.Settings().Tenants
-	fullName, owner := mailbox(b.options.Tenant.GetName(), name, func(owner string) bool { return tenants[owner] != nil })
-	if reading && !b.owns(owner) {
+	fullName, readable := b.rules.Mailbox(b.world.Settings().Tenants, name)
+	if reading && !readable {
 		return "", b.forbid("read the mailbox", name)
 	}
 	return fullName, cmp.Or(checkKey(name), checkKey(fullName))

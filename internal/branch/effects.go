@@ -105,7 +105,7 @@ func (s *sealer) settle(e *entry) error {
 }
 
 func (s *sealer) account(path string, logged int) error {
-	if !s.mayWrite(path) {
+	if !s.rules.CanWrite(path) {
 		return s.forbid("change", path)
 	}
 	s.effects.LoggedBytes += int64(len(path) + logged)

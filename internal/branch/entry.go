@@ -237,7 +237,7 @@ func (b *Branch) find(path string, level reliance) (*entry, error) {
 		return nil, err
 	}
 	e, err := b.resolve(path, level)
-	if err == nil && e.isFile() && !b.mayRead(path) {
+	if err == nil && e.isFile() && !b.rules.CanRead(path) {
 		return nil, b.forbid("read", path)
 	}
 	return e, err
@@ -342,8 +342,8 @@ func (b *Branch) list(dir string) ([]Entry, error) {
 			return nil, syscall.ENOENT
 		}
 	}
-	if !b.mayRead(dir) {
-		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.maySee(join(dir, name.Name)) })
+	if !b.rules.CanRead(dir) {
+		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.rules.CanSee(join(dir, name.Name)) })
 	}
 	return names, nil
 }

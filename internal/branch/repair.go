@@ -238,7 +238,7 @@ func (r *repair) diff(before, after origin) (string, error) {
 		if side.stored.GetKind() != pb.Entry_FILE {
 			continue
 		}
-		if side.size() > diffFileSize || !r.mayRead(side.path) {
+		if side.size() > diffFileSize || !r.rules.CanRead(side.path) {
 			return "", nil
 		}
 		text, err := r.readOrigin(side, 0, int(side.size()))

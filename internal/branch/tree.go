@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -107,7 +108,7 @@ func (b *Branch) checkEmpty(e *entry) error {
 	if e.path == "" {
 		return syscall.EINVAL
 	}
-	if !b.mayRead(e.path) {
+	if !b.rules.CanRead(e.path) {
 		return b.forbid("remove", e.path)
 	}
 	names, err := b.names(e.path)
@@ -119,7 +120,7 @@ func (b *Branch) checkEmpty(e *entry) error {
 
 // walk returns the entry of a directory and of everything under it, parents first.
 func (b *Branch) walk(top *entry) ([]*entry, error) {
-	if !b.mayRead(top.path) {
+	if !b.rules.CanRead(top.path) {
 		return nil, b.forbid("read all of", top.path)
 	}
 	all := []*entry{top}
@@ -163,7 +164,7 @@ func (b *Branch) rename(source, target *entry) error {
 		return nil
 	case target.isFile():
 		return syscall.ENOTDIR
-	case under(target.path, source.path):
+	case access.Within(target.path, source.path):
 		return syscall.EINVAL
 	case target.isDir():
 		if err := b.checkEmpty(target); err != nil {
