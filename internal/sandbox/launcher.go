@@ -57,9 +57,8 @@ func (l *launcher) start() error {
 	process := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{confine.LauncherName}, Env: confine.Environment, Dir: "/",
 		Stderr: os.Stderr, ExtraFiles: []*os.File{inherited},
-		// A terminal's signals are for the worker. The parent-death signal ends the sandboxes even if one of
-		// a killed worker's threads is waiting on a mount, and so keeps the control socket open.
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL},
+		// A terminal's signals are for the worker.
+		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: confine.WorkerDeathSignal},
 	}
 	started, ended := make(chan error), make(chan struct{})
 	go func() {

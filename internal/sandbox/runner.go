@@ -40,15 +40,12 @@ type Options struct {
 	CacheBytes int64
 	// NoCgroups leaves CPU unweighted, and memory and processes bounded only by rlimits.
 	NoCgroups bool
-	// Fresh gives every command a new sandbox.
-	Fresh bool
 	Log   *slog.Logger
 }
 
 // Runner runs commands in sandboxes. It is safe for concurrent use.
 type Runner struct {
 	log      *slog.Logger
-	fresh    bool
 	binary   string
 	groups   *cgroup.Tree
 	caches   *caches
@@ -68,7 +65,7 @@ type Runner struct {
 // NewRunner prepares to run commands. If the kernel gives no sandboxes, each Run says what is missing.
 // If it gives no cgroups, NewRunner logs a warning and carries on as with NoCgroups.
 func NewRunner(options Options) (*Runner, error) {
-	r := &Runner{log: cmp.Or(options.Log, slog.Default()), fresh: options.Fresh, groups: &cgroup.Tree{}}
+	r := &Runner{log: cmp.Or(options.Log, slog.Default()), groups: &cgroup.Tree{}}
 	var err error
 	if r.binary, err = os.Executable(); err != nil {
 		return nil, err
@@ -117,7 +114,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)
 	}
-	go r.release(s, !r.fresh && err == nil && !result.OutOfMemory)
+	go r.release(s, err == nil && !result.OutOfMemory)
 	return result, err
 }
 

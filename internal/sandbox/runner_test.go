@@ -203,12 +203,8 @@ func TestCacheIsKeptPerTenantAndBounded(t *testing.T) {
 }
 
 func BenchmarkTrue(b *testing.B) {
-	for name, options := range map[string]Options{"pooled": {}, "fresh": {Fresh: true}} {
-		b.Run(name, func(b *testing.B) {
-			runner := newRunner(b, options)
-			for b.Loop() {
-				run(b, runner, &Command{Argv: []string{"true"}})
-			}
-		})
+	runner := newRunner(b, Options{})
+	for b.Loop() {
+		run(b, runner, &Command{Argv: []string{"true"}})
 	}
 }

@@ -14,7 +14,7 @@
 //	                                    <-   Exited, once every process is gone
 //	                                    <-   Ready again, or the end of the stream
 //
-// Nothing outlives the worker: the launcher exits when its socket closes, the kernel then kills each init,
+// Nothing outlives the worker: the launcher exits when the worker dies, the kernel then kills each init,
 // and the end of process 1 kills its namespace. Mounts exist only in those namespaces.
 //
 // Keep the imports few and early in the alphabet (path/filepath is too late): see package early.
@@ -74,6 +74,10 @@ func Main() {
 	if err == nil {
 		err = job(channelAt(controlFD))
 	}
+	exit(err)
+}
+
+func exit(err error) {
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", os.Args[0], err)
 		os.Exit(1)

@@ -16,6 +16,8 @@ const (
 	sharedMemory = scratch + "/shm"
 )
 
+const workspaceType = "fuse.branchyard"
+
 // furnish makes what belongs to a single command. It returns the socket's listener, then the proxy's
 // listener and the FUSE device if the sandbox has them. After an error init exits, which frees everything.
 func (s *sandbox) furnish() ([]int, error) {
@@ -82,7 +84,7 @@ func (s *sandbox) mountWorkspace() (int, error) {
 		return 0, err
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%[2]d,allow_other,default_permissions", device, AgentID)
-	return device, unix.Mount("branch", Workspace, "fuse.branchyard", inert|unix.MS_NOATIME, options)
+	return device, unix.Mount("branch", Workspace, workspaceType, inert|unix.MS_NOATIME, options)
 }
 
 func explainFUSE(err error) error {

@@ -23,9 +23,18 @@ func setTimerSlack(slack time.Duration) error {
 	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0))
 }
 
+// WorkerDeathSignal must be the launcher's parent-death signal. It comes even if the worker's socket stays open.
+const WorkerDeathSignal = syscall.SIGTERM
+
 // launch starts an init for each socket that the worker sends, until the worker is gone.
 func launch(worker Channel) error {
 	signal.Ignore(syscall.SIGCHLD) // the kernel reaps; the worker watches each init through its pidfd
+	workerDied := make(chan os.Signal, 1)
+	signal.Notify(workerDied, WorkerDeathSignal)
+	go func() {
+		<-workerDied
+		exit(abortMounts())
+	}()
 	if err := setTimerSlack(initTimerSlack); err != nil {
 		return err
 	}
