@@ -143,7 +143,7 @@ m = mmap.mmap(os.open('a', os.O_RDWR), 0); m[:5] = b'ALPHA'; m.flush()"; branchy
 import m, sqlite3
 with sqlite3.connect('db') as db: db.execute('create table t(x)')
 print(m.x)"; ls`, "42 a d db m.py"},
-		{"git", "git", `git init -q; git add .; git -c user.name=a -c user.email=a@a commit -qm first; echo omega >a
+		{"git", "/usr/bin/git", `PATH=/usr/bin:/bin; git init -q; git add .; git -c user.name=a -c user.email=a@a commit -qm first; echo omega >a
 			git status -s; git gc -q; git fsck; git stash -q 2>/dev/null || git checkout -q a; cat a`, "M a alpha"},
 		{"go build", "go", `echo 'module m' >go.mod; echo 'package main; func main() { println(1) }' >m.go
 			go build; ./m 2>&1; sed -i s/1/2/ m.go; go build; ./m 2>&1`, "1 2"},

@@ -124,6 +124,7 @@ var defaultEnvironment = []string{
 	"XDG_CACHE_HOME=" + confine.Cache,
 	"GOCACHE=" + confine.Cache + "/go-build",
 	"GOMODCACHE=" + confine.Cache + "/go-mod",
+	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.
 	"PYTHONPYCACHEPREFIX=/tmp/pycache",
 }

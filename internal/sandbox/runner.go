@@ -40,7 +40,7 @@ type Options struct {
 	CacheBytes int64
 	// NoCgroups leaves CPU unweighted, and memory and processes bounded only by rlimits.
 	NoCgroups bool
-	Log   *slog.Logger
+	Log       *slog.Logger
 }
 
 // Runner runs commands in sandboxes. It is safe for concurrent use.

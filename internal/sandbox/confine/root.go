@@ -67,6 +67,9 @@ func buildRoot(setup *Setup) error {
 		err = addOwn(setup)
 	}
 	if err == nil {
+		err = addTools()
+	}
+	if err == nil {
 		err = hide()
 	}
 	if err != nil {
