@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Builds dist/branchyard-VERSION-linux-ARCH.tar.gz: a static binary, shell completions, systemd units and the docs.
+# Builds dist/branchyard-VERSION-linux-ARCH.tar.gz: a static binary, shell completions, systemd units,
+# the Python package, the examples and the docs.
 #
 #   [GOARCH=arm64] packaging/release.sh [VERSION]
 set -euo pipefail
@@ -16,8 +17,9 @@ CGO_ENABLED=0 go build -trimpath -o "$stage/$name/bin/" \
 for shell in bash zsh fish; do
 	GOARCH='' CGO_ENABLED=0 go run ./cmd/branchyard completion "$shell" >"$stage/$name/completions/branchyard.$shell"
 done
-cp -r README.md LICENSE docs packaging/systemd "$stage/$name"
+git ls-files -z README.md LICENSE docs examples python ':!python/*.go' | xargs -0 cp --parents -t "$stage/$name"
+cp -r packaging/systemd "$stage/$name"
 
-tar -C "$stage" --owner 0 --group 0 --sort name -czf "dist/$name.tar.gz" "$name"
+tar -C "$stage" --owner 0 --group 0 --sort name --mode go=rX -czf "dist/$name.tar.gz" "$name"
 (cd dist && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
 echo "dist/$name.tar.gz"

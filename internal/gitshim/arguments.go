@@ -83,7 +83,9 @@ func (s *shim) workspacePath(path string) (string, error) {
 	return relative(full), nil
 }
 
-func isPattern(path string) bool { return strings.HasPrefix(path, ":") || strings.ContainsAny(path, `*?[\`) }
+func isPattern(path string) bool {
+	return strings.HasPrefix(path, ":") || strings.ContainsAny(path, `*?[\`)
+}
 
 // pathspecs returns the paths as git takes them in any folder.
 func (a arguments) pathspecs() []string {

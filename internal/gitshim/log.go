@@ -37,6 +37,7 @@ func (s *shim) commits(after, newest uint64, paths []string) iter.Seq2[agent.Com
 // logOptions say which commits to print, and how.
 type logOptions struct {
 	count, skip  int
+	single       bool // a revision stands for itself, and not for its ancestors too
 	reverse      bool
 	grep, author *regexp.Regexp
 	style        style
@@ -59,6 +60,7 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 		switch name, value, _ := strings.Cut(word, "="); {
 		case countPattern.MatchString(word):
 			o.count, err = strconv.Atoi(countPattern.FindStringSubmatch(word)[1])
+			o.single = false
 		case name == "--skip":
 			o.skip, err = strconv.Atoi(value)
 		case name == "--grep":
@@ -68,7 +70,7 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 		case word == "--reverse":
 			o.reverse = true
 		case word == "--oneline":
-			o.style.format = "%h %s"
+			o.style.format, o.style.oneline = "%h %s", true
 		case name == "--format" || name == "--pretty":
 			err = o.style.setFormat(value)
 		case name == "--date":
@@ -103,7 +105,7 @@ func (s *shim) show(args []string) error {
 	}); i >= 0 {
 		return unsupported("git show " + args[i])
 	}
-	return s.printLog(args, logOptions{count: 1, diff: []string{"--patch"}})
+	return s.printLog(args, logOptions{count: math.MaxInt, single: true, diff: []string{"--patch"}})
 }
 
 // showOriginal prints a file as it was before the branch changed it. An unchanged file is read as cat would.
@@ -140,57 +142,59 @@ func (s *shim) printLog(args []string, defaults logOptions) error {
 	if err != nil {
 		return err
 	}
-	commits, err := s.choose(a, o, defaults.count == 1)
-	if err != nil {
-		return err
-	}
-	for i, commit := range commits {
-		if err := o.style.print(commit, i == 0, o.diff != nil); err != nil {
+	printed := 0
+	printCommit := func(commit agent.Commit) error {
+		printed++
+		if err := o.style.print(commit, printed == 1, o.diff != nil); err != nil || o.diff == nil {
 			return err
 		}
-		if o.diff != nil {
-			if err := s.compare("diff", []uint64{commit.Version}, arguments{options: o.diff, paths: a.paths}); err != nil {
-				return err
-			}
-		}
+		return s.compare("diff", []uint64{commit.Version}, arguments{options: o.diff, paths: a.paths})
 	}
-	return nil
+	if !o.reverse {
+		return s.choose(a, o, printCommit)
+	}
+	var chosen []agent.Commit
+	err = s.choose(a, o, func(commit agent.Commit) error {
+		chosen = append(chosen, commit)
+		return nil
+	})
+	for i := len(chosen) - 1; i >= 0 && err == nil; i-- {
+		err = printCommit(chosen[i])
+	}
+	return err
 }
 
-// choose returns the commits to print, in order. With only set, it looks no further than the one that is named.
-func (s *shim) choose(a arguments, o logOptions, only bool) (chosen []agent.Commit, err error) {
+// choose visits the commits that the arguments ask for, newest first.
+func (s *shim) choose(a arguments, o logOptions, visit func(agent.Commit) error) error {
 	if i := slices.IndexFunc(a.paths, isPattern); i >= 0 {
-		return nil, fmt.Errorf("git log takes files and directories in a Branchyard run, and not patterns such as %q", a.paths[i])
+		return fmt.Errorf("git log takes files and directories in a Branchyard run, and not patterns such as %q", a.paths[i])
 	}
 	if len(a.revisions) > 1 {
-		return nil, unsupported("A log of several revisions")
+		return unsupported("A log of several revisions")
 	}
 	ends, err := s.versions([]string{cmp.Or(append(a.revisions, "HEAD")...)})
 	if err != nil || o.count == 0 {
-		return nil, err
+		return err
 	}
 	after, newest := uint64(0), ends[len(ends)-1]
 	if len(ends) == 2 {
 		after = ends[0]
-	} else if only {
+	} else if o.single {
 		after = max(newest, 1) - 1
 	}
 	for commit, err := range s.commits(after, newest, a.paths) {
 		switch {
 		case err != nil:
-			return nil, err
+			return err
 		case o.grep != nil && !o.grep.MatchString(commit.Message), o.author != nil && !o.author.MatchString(commit.Tenant):
 		case o.skip > 0:
 			o.skip--
 		default:
-			chosen = append(chosen, commit)
-		}
-		if len(chosen) == o.count {
-			break
+			o.count--
+			if err := visit(commit); err != nil || o.count == 0 {
+				return err
+			}
 		}
 	}
-	if o.reverse {
-		slices.Reverse(chosen)
-	}
-	return chosen, nil
+	return nil
 }

@@ -13,6 +13,18 @@ import (
 	"github.com/branchyard/branchyard/agent"
 )
 
+// Git's hints would name commands that do not work here.
+const scratchConfig = `[advice]
+statusHints = false
+[core]
+compression = 0
+[maintenance]
+auto = false
+[user]
+name = agent
+email = agent@branchyard.invalid
+`
+
 // A scratch is a throwaway repository.
 type scratch struct {
 	*shim
@@ -32,8 +44,7 @@ func (s *shim) withScratch(use func(scratch) error) error {
 		writeFile(root+"/repository/HEAD", []byte("ref: refs/heads/"+branchName+"\n"), 0o666),
 		// A workspace keeps bytes as they are.
 		writeFile(root+"/repository/info/attributes", []byte("* -text -filter -ident -working-tree-encoding\n"), 0o666),
-		// Git's hints would name commands that do not work here.
-		writeFile(root+"/repository/config", []byte("[advice]\nstatusHints=false\n[user]\nname=agent\nemail=agent@branchyard.invalid\n"), 0o666))
+		writeFile(root+"/repository/config", []byte(scratchConfig), 0o666))
 	if err != nil {
 		return err
 	}
@@ -112,13 +123,17 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		}
 		err := r.prepare(old, "add", "--all", "--force")
 		if err == nil {
-			err = r.prepare(old, "-c", "maintenance.auto=false", "commit", "--quiet", "--allow-empty", "--message=before")
+			err = r.prepare(old, "commit", "--quiet", "--allow-empty", "--message=before")
 		}
 		if err == nil {
 			err = r.prepare(current, "add", "--intent-to-add", "--ignore-removal", "--force", ".")
 		}
 		if err != nil {
 			return err
+		}
+		if name == "diff" {
+			// A file that gave way to a directory has left the index, so only the commit has it.
+			a.options = append(slices.Clone(a.options), "HEAD")
 		}
 		return r.print(current, slices.Concat([]string{name}, a.options, a.pathspecs()))
 	})

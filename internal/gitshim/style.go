@@ -16,6 +16,7 @@ import (
 type style struct {
 	format    string
 	separated bool // a newline comes between commits, and not after each
+	oneline   bool // no empty line comes before a diff
 	date      byte // the letter that follows %a in the placeholder for dates of this kind
 }
 
@@ -31,7 +32,7 @@ var (
 func (s *style) setFormat(format string) error {
 	switch custom, separated := strings.CutPrefix(format, "format:"); {
 	case format == "oneline":
-		s.format = "%H %s"
+		s.format, s.oneline = "%H %s", true
 	case format == "" || format == "medium" || format == "short" || format == "full" || format == "fuller":
 		s.format = ""
 	case separated || strings.Contains(format, "%"):
@@ -58,7 +59,10 @@ func (s style) print(commit agent.Commit, first, diffFollows bool) error {
 	if !first && (s.format == "" || s.separated) {
 		text = "\n" + text
 	}
-	if diffFollows || s.format != "" && !s.separated {
+	if s.format != "" && !s.separated {
+		text += "\n"
+	}
+	if diffFollows && !s.oneline {
 		text += "\n"
 	}
 	_, err := fmt.Print(text)

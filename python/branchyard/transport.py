@@ -47,6 +47,8 @@ class Transport:
                 connection = self._connect(host, port, secure)
                 sent = True
                 return self._exchange(connection, method, body, SILENCE_SECONDS)
+            except ssl.SSLCertVerificationError as error:
+                raise ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}") from error
             except Refused as refusal:
                 failure: ClusterError = refusal
                 delay = refusal.retry_after * random.uniform(1, 1.25)

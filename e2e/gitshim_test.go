@@ -1,0 +1,89 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// The same edits and questions go to a run and to a real repository, and must print the same.
+func TestGitInARunAnswersAsGitDoes(t *testing.T) {
+	c := up(t)
+	repo := writeFiles(t, ".gitignore", "*.log\n", "a", "1\n", "same", "1\n", "gone", "gone\n", "moved", "moved\n", "crlf", "a\r\nb",
+		"dir/b", "1\n", "dir/.gitignore", "build/\n", "dir/run", "run\n", "swap", "file\n", "binary", "\x00\x01")
+	shell(t, repo, "git init -q -b main; git add .; git commit -qm First")
+	c.ok("import", repo, "-m", "First")
+	for i, edit := range []string{"echo 2 >> a", "echo 2 >> dir/b; echo c > dir/c"} {
+		message := fmt.Sprintf("Edit %d\n\nIts reason.", i)
+		c.sh(edit, "-m", message)
+		shell(t, repo, edit+"; git add .; git commit -qm '"+message+"'")
+		c.ok("counter", "add", "no-file", "1")
+	}
+
+	const edits = `echo 3 >> a; echo 1 > same; rm gone; mv moved dir/; chmod +x dir/run; ln -s a link; printf c >> crlf; printf x >> binary
+		mkdir -p new/deep dir/build; echo new | tee new/deep/f 'sp ace é' x.log dir/build/out > /dev/null
+		`
+	const questions = `
+		git status --short; git status --porcelain -b; git status --porcelain=v2 dir; git -c advice.statusHints=false status
+		git diff; git diff HEAD --stat; git diff --name-only -- dir; git diff --name-status; git diff -U0 a same; git diff --numstat '*/f'
+		git diff --cached; git diff --quiet || echo changed $?; git diff --exit-code same; git --no-pager diff HEAD~2 --stat
+		git diff HEAD~2..HEAD^; git diff HEAD HEAD~1 --numstat; git show HEAD:a; git show HEAD:same; git branch --show-current
+		git log --format=%s; git log -n 1 --format=%B; git log -2 --pretty=format:%s%x09%b; git log --format=%s -- a
+		git log --format=%s --stat -2; git log --format=%s --name-only dir; git show --format=%s HEAD~1; git log --format=%s --reverse HEAD~2..
+		git log --oneline --grep 'Edit 1' | cut -d' ' -f2-; git log -1 | grep -v -e ^commit -e ^Author -e ^Date
+		git -C dir status -s; cd dir; git diff --stat .; git diff ../a; git rev-parse --show-prefix --is-inside-work-tree --abbrev-ref HEAD
+		cd ..; rm swap; mkdir swap; echo f > swap/f; $ADD; git diff HEAD --name-status; git log -1 --stat --pretty=format:%s`
+	got := c.sh(edits+questions, "--dry-run", "-e", "ADD=true")
+	if want := shell(t, repo, edits+"ADD='git add -N --ignore-removal .'; $ADD"+questions); got != want {
+		dir := writeFiles(t, "git", want, "run", got)
+		t.Errorf("git and the run differ:\n%s", shell(t, dir, "diff -u git run || true"))
+	}
+}
+
+func TestGitInARunReadsNothing(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put(".gitignore", "*.log\n", "a", "1\n", "b", "1\n", "dir/c", "1\n")
+	c.ok("tenant", "set", "frugal", "--max-reads", "2")
+	const looks = "git status; git diff --stat b dir; git log --stat; git log b; git rev-parse --show-toplevel; "
+	c.sh("echo 2 > a; "+looks, "--tenant", "frugal")
+	if receipt := c.run("git grep 1", "--tenant", "frugal"); receipt.Outcome != api.Aborted {
+		t.Fatalf("a search, which does read, got %v", receipt)
+	}
+	receipt := c.race("looker", "echo 3 > a; "+looks+awaitRival, "echo 2 > b; echo 2 > dir/c; echo new > new; echo x >> .gitignore")
+	if receipt.Outcome != api.Committed || receipt.Attempts != 1 {
+		t.Fatalf("got %v", receipt)
+	}
+}
+
+func TestGitInARunKeepsToReadPrefixes(t *testing.T) {
+	c := up(t)
+	c.sh("mkdir open closed; echo shown > open/f; echo secret > closed/f", "-m", "Both")
+	c.sh("echo secret > closed/g", "-m", "A secret")
+	c.ok("tenant", "set", "red", "--read-prefix", "open")
+	red := c.as("red")
+	got := red.sh(`exec 2>&1; git log -p; git log --stat -- closed closed/f; git diff HEAD; git show 0000002 || git show HEAD:closed/f || true
+		python3 -c 'import branchyard; b = branchyard.Branch(); print(b._call("changed", "2")); b._call("sides", "1", "closed/f")' || true`)
+	if contains(t, got, "Both", "+shown", "bad revision", "[]", "PermissionError"); strings.Contains(got, "secret") || strings.Contains(got, "closed/g") {
+		t.Errorf("the tenant saw:\n%s", got)
+	}
+}
+
+func TestGitInARunLeavesTheRestToGit(t *testing.T) {
+	c := up(t)
+	c.put("a", "1\n", "go.mod", "module example.com/m\n\ngo 1.21\n", "main.go", "package main\n\nfunc main() { println(`built`) }\n")
+	for _, command := range []string{"git commit -am x", "git add .", "git checkout -b x", "git init", "cd /tmp; git -C /workspace stash"} {
+		contains(t, c.exits(1, "run", "--", "sh", "-c", command).stderr, "not a git repository", "lands when the agent exits 0")
+	}
+	contains(t, c.exits(1, "run", "--", "git", "diff", "v1.0").stderr, "bad revision")
+	contains(t, c.exits(1, "run", "--", "git", "log", "--since=today").stderr, "--since is not among")
+	contains(t, c.sh(`git --version; git init -q /tmp/r; cd /tmp/r; git -c user.name=a -c user.email=a@b commit -q --allow-empty -m elsewhere
+		cd /workspace; git clone -q /tmp/r nested; git -C nested log --format='%s and nested'
+		echo 2 > a; git diff --binary -- a | git apply -R; test -z "$(git status -s)"; git ls-files '*.go'`),
+		"git version", "elsewhere and nested\nmain.go\n")
+	if !strings.HasPrefix(strings.TrimSpace(shell(t, ".", "go env GOROOT")), "/usr/") {
+		t.Skip("a sandbox does not see this Go toolchain")
+	}
+	contains(t, c.sh("go build -o /tmp/m . && /tmp/m 2>&1"), "built")
+}
