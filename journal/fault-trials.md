@@ -21,10 +21,14 @@ second can, to about 25 ms.
 | --- | ---: | ---: | --- |
 | seed 1, process agents, scale 0.005, pace 0.1 | 48 | 29,896 | No violation |
 | seed 2, inline agents, scale 0.1, pace 0.1 | 10 | 108,738 | No wrong answer, and two failures |
+| seed 3, inline agents, scale 0.02, pace 0.3 | 48 | 72,906 | No violation |
+| seed 4, ten kills of the leader, inline agents, scale 0.02 | 10 | 7,684 | No violation; commits resumed in 421 ms at the median and 657 ms at worst |
+| seed 2 again at c4b731f, after fixes to the stores and the ledger | 23 | 244,308 | No wrong answer, and two failures |
 
 In the second, an emptied store had not caught up after 90 s, since it replayed the log barely faster than the log grew.
 And three long runs were killed for fairness when they had held back only one or two commits. Neither showed at the
-small scale.
+small scale. After the fixes that store caught up in 46 s, but a later rebuild at 185,000 commits still passed 90 s, and
+three short runs were killed for fairness in the backlog that followed the death of every node.
 
 **Mistakes in the tool.** The first fault began before the load did, because "a run sent after now has committed" was
 true of the time before the start. Damage was often spent on files that a node had already set aside. And `bench` at
