@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -31,7 +32,11 @@ func connected(run func(call) error) func(*cobra.Command, []string) error {
 			return err
 		}
 		defer cluster.Close()
-		return run(call{command, command.Context(), cluster, args})
+		err = run(call{command, command.Context(), cluster, args})
+		if errors.Is(err, client.ErrUnavailable) && command.Name() != "status" {
+			err = fmt.Errorf("%w\n`branchyard status` shows what is down, and `branchyard up` starts a local cluster", err)
+		}
+		return err
 	}
 }
 

@@ -84,14 +84,11 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	if receipt.Repairs > 0 {
 		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", count(receipt.Repairs, "repair"))
 	}
-	if receipt.AppliedFrom != "" {
+	if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
 		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", inert(receipt.AppliedFrom))
 	}
 	if waited := time.Duration(receipt.WaitedUs+receipt.ParkedUs) * time.Microsecond; waited >= 100*time.Millisecond {
 		fmt.Fprintf(out, "  waited %v for its turn\n", waited.Round(time.Millisecond))
-	}
-	if receipt.ChangesKept {
-		fmt.Fprintln(out, "  its changes are kept: `branchyard diff` shows them, and `branchyard apply` lands them")
 	}
 }
 

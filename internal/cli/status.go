@@ -95,12 +95,16 @@ func reportStatus(c call, status *api.Status, nodes []nodeStatus) error {
 		listed[i]["pid"], listed[i]["dir"] = node.pid, node.dir
 	}
 	object["nodes"] = listed
+	if status.Note != "" {
+		object["head"] = nil // only a leader knows it
+	}
 	return report(c.Command, object, func(out io.Writer) {
-		fmt.Fprintf(out, "head: version %d\n", status.Head)
 		if status.Note != "" {
-			fmt.Fprintln(out, status.Note)
+			fmt.Fprintf(out, "head: unknown, since %s\n", status.Note)
+		} else {
+			fmt.Fprintf(out, "head: version %d\n", status.Head)
+			printShards(out, status.Shards)
 		}
-		printShards(out, status.Shards)
 		if len(nodes) > 0 {
 			fmt.Fprintln(out)
 			row(out, "NODE", "STATE", "ADDRESS", "HTTP", "NOTE")
