@@ -72,7 +72,7 @@ func TestGitInARunKeepsToReadPrefixes(t *testing.T) {
 
 func TestGitInARunLeavesTheRestToGit(t *testing.T) {
 	c := up(t)
-	c.put("a", "1\n", "go.mod", "module example.com/m\n\ngo 1.21\n", "main.go", "package main\n\nfunc main() { println(`built`) }\n")
+	c.put("dir/a", "1\n", "go.mod", "module example.com/m\n\ngo 1.21\n", "main.go", "package main\n\nfunc main() { println(`built`) }\n")
 	for _, command := range []string{"git commit -am x", "git add .", "git checkout -b x", "git init", "cd /tmp; git -C /workspace stash"} {
 		contains(t, c.exits(1, "run", "--", "sh", "-c", command).stderr, "not a git repository", "lands when the agent exits 0")
 	}
@@ -80,7 +80,7 @@ func TestGitInARunLeavesTheRestToGit(t *testing.T) {
 	contains(t, c.exits(1, "run", "--", "git", "log", "--since=today").stderr, "--since is not among")
 	contains(t, c.sh(`git --version; git init -q /tmp/r; cd /tmp/r; git -c user.name=a -c user.email=a@b commit -q --allow-empty -m elsewhere
 		cd /workspace; git clone -q /tmp/r nested; git -C nested log --format='%s and nested'
-		echo 2 > a; git diff --binary -- a | git apply -R; test -z "$(git status -s)"; git ls-files '*.go'`),
+		cd dir; echo 2 > a; git diff --binary -- a | git apply -R; cd ..; rm -r nested; test -z "$(git status -s)"; git ls-files '*.go'`),
 		"git version", "elsewhere and nested\nmain.go\n")
 	if !strings.HasPrefix(strings.TrimSpace(shell(t, ".", "go env GOROOT")), "/usr/") {
 		t.Skip("a sandbox does not see this Go toolchain")

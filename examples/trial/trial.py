@@ -109,7 +109,7 @@ def main() -> int:
             for commit in $(git rev-list --reverse HEAD); do git checkout -q "$commit"; go build ./...; done
             echo "every exported commit builds"
             """, exported, str(len(landed)))
-    return len(landed) != options.agents
+    return 0 if len(landed) == options.agents else 1
 
 
 if __name__ == "__main__":

@@ -71,6 +71,11 @@ func (s *shim) listFiles(args []string) error {
 	})
 }
 
+// apply needs a repository only so that a patch's paths start at the root, wherever the command runs.
+func (s *shim) apply(args []string) error {
+	return s.withScratch(func(r scratch) error { return r.print(confine.Workspace, append([]string{"apply"}, args...)) })
+}
+
 func (s *shim) branch(args []string) error {
 	switch strings.Join(args, " ") {
 	case "--show-current":

@@ -82,6 +82,7 @@ var commands = map[string]func(*shim, []string) error{
 	"diff":      (*shim).diff,
 	"log":       (*shim).log,
 	"show":      (*shim).show,
+	"apply":     (*shim).apply,
 	"ls-files":  (*shim).listFiles,
 	"rev-parse": (*shim).revParse,
 	"branch":    (*shim).branch,
@@ -162,7 +163,7 @@ func namesRepository(options []string) bool {
 
 func needsNoRepository(dir, name string, args []string) bool {
 	switch name {
-	case "apply", "clone", "config", "help", "version", "ls-remote", "hash-object", "merge-file", "check-ref-format":
+	case "clone", "config", "help", "version", "ls-remote", "hash-object", "merge-file", "check-ref-format":
 		return true
 	case "init":
 		if len(args) > 0 && !strings.HasPrefix(args[len(args)-1], "-") && (len(args) == 1 || args[len(args)-2] != "-b") {

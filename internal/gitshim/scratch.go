@@ -78,7 +78,8 @@ func (r scratch) prepare(tree string, args ...string) error {
 // print runs the agent's command, in the folder of tree that corresponds to its own.
 func (r scratch) print(tree string, args []string) error {
 	command := r.command(tree, slices.Concat([]string{"--no-pager"}, r.options, args)...)
-	command.Dir, command.Stdout, command.Stderr = filepath.Join(tree, r.dir), os.Stdout, os.Stderr
+	command.Dir = filepath.Join(tree, r.dir)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
 	if err := os.MkdirAll(command.Dir, 0o777); err != nil {
 		return err
 	}
