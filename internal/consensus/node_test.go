@@ -211,7 +211,9 @@ func TestARemovalSurvivesPowerLossOnAnIdleLog(t *testing.T) {
 	c.awaitCommits()
 	c.writing = false
 	gone := c.followers()[0]
-	c.change("a removal", func(leader *Node) (bool, error) { return len(leader.Status().Membership.Members) == 3, leader.Remove(gone.Name) })
+	c.change("a removal", func(leader *Node) (bool, error) {
+		return len(leader.Status().Membership.Members) == 3, leader.Remove(gone.Name)
+	})
 	for _, m := range c.members {
 		if m.LosePower(); m != gone {
 			m.Start()

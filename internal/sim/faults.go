@@ -279,7 +279,12 @@ func (s *simulation) restoreWitness() {
 // setTrap starts an 800-file commit, and has a crash wait for one of its steps.
 func (s *simulation) setTrap() {
 	if s.faults.trap == "" && s.Events[wideCrash] <= 3 {
-		s.faults.trap = world.Pick(s.World, commitSteps...)
+		// Only some seeds stage the bodies, so those aim at staging more often.
+		steps := slices.Concat(commitSteps[:2], commitSteps)
+		if s.shape.inlineBytes > 0 {
+			steps = commitSteps[2:]
+		}
+		s.faults.trap = world.Pick(s.World, steps...)
 		s.offer(s.wideRun())
 	}
 }
