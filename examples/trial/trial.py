@@ -93,7 +93,8 @@ def main() -> int:
     summarize("passed their tests", started, explored, passed)
 
     background.phase, started = "landing", time.monotonic()
-    runs = [cluster.apply(receipt.id, tenant="coders", depends=["go.mod"], check="go build ./...",
+    # Each check reads all the code that the others change. Reserving it makes them take turns instead of losing.
+    runs = [cluster.apply(receipt.id, tenant="coders", depends=["go.mod"], check="go build ./...", reserve=["*.go"],
                           message=f"Land {receipt.id}") for receipt in passed]
     applied = [run.wait() for run in runs]
     landed = [receipt for receipt in applied if receipt.committed]

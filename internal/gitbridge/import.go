@@ -114,7 +114,7 @@ func findBase(repo repository, cluster *client.Client, marker, revision string, 
 	switch {
 	case imported == "":
 		return exported, nil
-	case exported != "" && !(repo.isAncestor(exported, imported) && repo.isAncestor(imported, revision)):
+	case exported != "" && (!repo.isAncestor(exported, imported) || !repo.isAncestor(imported, revision)):
 		return exported, nil
 	}
 	return imported, nil

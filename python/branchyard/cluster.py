@@ -81,9 +81,9 @@ class Cluster:
         })
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
-              depends: Sequence[str] = (), check: Command = ()) -> Run:
+              depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = ()) -> Run:
         """Start a run that lands the changes that an ended run kept."""
-        return self._start({"id": id, "tenant": tenant, "message": message,
+        return self._start({"id": id, "tenant": tenant, "message": message, "reserve": _patterns(reserve),
                             "apply": {"run": run, "depends": _patterns(depends), "check": _argv(check)}})
 
     def revert(self, run: str, *, id: str = "", message: str = "") -> Run:
