@@ -1,0 +1,58 @@
+# Pooled sandboxes, not a fresh one for each run
+
+## The problem
+A worker may spend 10 ms of CPU on a scripted run and 3 MB on an idle agent, and nothing may pass between runs. [The research](research.md) favoured a fresh sandbox, at 16 ms with a tiny init. Ours is the whole `branchyard` binary, so that figure could only get worse.
+
+## How it was measured
+A local cluster with one worker, which was started inside a `cpuacct` and a `memory` group, so the figures cover the worker, the launcher, the inits and the agents. Scripted runs are `bench commit-path --agents process`. Idle agents are `bench hot-files --think 12s`.
+
+The machine (32 virtual cores, Linux 7.3, cgroup v1) was never idle: its load average was 100 to 140. The cluster had CPU priority, but a minimal Go program still took 2.9 to 3.9 ms to start, against 1.8 ms in the research. Trust the ratios more than the times. Nothing here was repeated on a quiet machine.
+
+## Fresh or pooled
+Both are in d2ee40d, where `Options.Fresh` selects the loser.
+
+| | fresh | pooled |
+| --- | ---: | ---: |
+| `true`, through the package alone (`BenchmarkTrue`, load average under 10) | 16.8 ms | 2.9 ms |
+| `run -- true`, p50 of 100, of which 14 ms is starting the command line | 54.0 ms | 34.7 ms |
+| the worker's CPU for that | 25.9 ms | 8.8 ms |
+| the worker's CPU for a scripted run, 4 at a time | 36.3 ms | 16.8 ms |
+
+Pooling halves the cost, so it won. Its risk is leakage, which is met in four ways:
+
+- A sandbox serves one tenant only.
+- Every command gets a new tmpfs, IPC namespace, socket and FUSE mount. Init makes them after the last command has been answered.
+- Sockets in `TIME_WAIT` outlive their processes. Instead of cleaning a network namespace, init exits if its loopback ever carried a byte.
+- Init exits after 64 commands, and is killed after any error or out-of-memory kill.
+
+A tenant that uses the proxy therefore pays for a fresh sandbox on each run, which is little beside a call to a model.
+
+## The binary's start-up
+Starting the binary as a scripted agent, with `GOMAXPROCS=1`, mean of 200:
+
+| dispatched from | CPU | private memory |
+| --- | ---: | ---: |
+| the first line of `main` | 12.7 ms | 2.90 MB |
+| the `init` of a package with few imports | 7.1 to 8.0 ms | 1.33 MB |
+| the same, with `math/big` gone from package `agent` | 6.1 to 6.6 ms | 0.95 MB |
+| the floor: exit from the earliest possible `init` | 5.2 ms | 0.72 MB |
+| a separate small binary | 2.9 to 3.9 ms | 0.50 MB |
+
+Go initialises ready packages in order of import path, so one late name such as `math/big` lets all of protobuf go first. A second binary would be cheaper, but the product is one file.
+
+## Where it stands
+
+| | with cgo | `CGO_ENABLED=0` | target |
+| --- | ---: | ---: | ---: |
+| CPU for a scripted run, 24 at a time | 14.8 ms | 12.8 ms | 10 ms |
+| of which the worker's own process | 3.6 ms | 3.4 ms | |
+| an idle agent, of 593: private and kernel memory | 3.26 MB | 2.88 MB | 3 MB |
+
+About half of the CPU is the agent itself, mostly its start.
+
+## What went wrong
+- The first version let programs inherit descriptors that the worker had itself inherited from its shell. A test that lists `/proc/self/fd` found it.
+- Signal 0 succeeds on a zombie, so a dead init looked alive. The pool now polls the pidfd.
+- Planted bugs: allowing every system call, sharing the IPC namespace and keeping a used network each fail a test.
+
+The tests of the sandbox, the mount and the cgroups also pass on Debian's Linux 6.1 with cgroup v2, under QEMU. The `go build` case was skipped there, and arm64 was never run.
