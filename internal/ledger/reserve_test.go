@@ -183,6 +183,15 @@ func TestSharesOutrankReservations(t *testing.T) {
 		}
 		same(t, c.reason("hog"), "")
 	})
+	t.Run("a scramble for a few files", func(t *testing.T) {
+		c := setUp(t, keys.Tree(""))
+		c.pass(time.Minute)
+		for i := range 300 {
+			c.start(fmt.Sprint("r", i)).submit(files(fmt.Sprint(i%30), fmt.Sprint((i+1)%30)), put(fmt.Sprint(i%30)), put(fmt.Sprint((i+1)%30))).waits()
+		}
+		c.pass(time.Minute)
+		same(t, c.reason("hog"), "")
+	})
 	t.Run("a race for one file", func(t *testing.T) {
 		c := setUp(t, keys.File("n"))
 		for i := range 30 {

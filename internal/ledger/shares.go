@@ -17,8 +17,8 @@ import (
 // half of that. There are two signs. Runs that keep arriving pile up. A fixed set of agents just stops: as many
 // runs as the tenant usually has are parked, and its commits fall short of their recent rate.
 //
-// Killing throws paid work away, so small numbers prove nothing, and commits that race each other for one
-// file count once: only one of them could have landed anyway.
+// Killing throws paid work away, so small numbers prove nothing, and commits that race each other
+// count once: only one of them could have landed anyway.
 
 const (
 	shareWindow = 10 * time.Second
@@ -101,22 +101,15 @@ func (l *Leader) guardShares() {
 }
 
 func (l *Leader) grievances() (all []*grievance) {
-	type race struct {
-		tenant *tenant
-		key    keys.Key
-	}
-	races, byPair := map[race]bool{}, map[[2]*tenant]*grievance{}
+	counted, byPair := races{}, map[[2]*tenant]*grievance{}
 	for _, r := range l.waiting {
 		blocker, key := r.owner.Blocker()
 		if !r.wait.parked() || blocker == nil || l.clock-r.wait.since < guardPeriod {
 			continue
 		}
 		holder := l.state.runs.logged(blocker.Serial)
-		if holder.tenant == r.tenant || races[race{r.tenant, key}] {
+		if holder.tenant == r.tenant || !counted.add(r.tenant, r.wait.call.request.GetSubmit().Commit, key) {
 			continue
-		}
-		if slices.Contains(r.wait.call.request.GetSubmit().Commit.Reads, key) {
-			races[race{r.tenant, key}] = true
 		}
 		pair := [2]*tenant{r.tenant, holder.tenant}
 		g := byPair[pair]
@@ -133,4 +126,27 @@ func (l *Leader) grievances() (all []*grievance) {
 		}
 	}
 	return all
+}
+
+// races holds keys that would be changed by the parked commits counted so far.
+type races map[race]bool
+
+type race struct {
+	tenant *tenant
+	key    keys.Key
+}
+
+// add reports whether a commit could land after its tenant's others, judging by the start of a large one.
+func (counted races) add(t *tenant, commit *pb.Commit, contested keys.Key) bool {
+	const looked = 64
+	if slices.ContainsFunc(commit.Reads[:min(len(commit.Reads), looked)], func(key keys.Key) bool { return counted[race{t, key}] }) {
+		return false
+	}
+	counted[race{t, contested}] = true
+	for _, m := range commit.Mutations[:min(len(commit.Mutations), looked)] {
+		if m.Op == pb.Mutation_PUT_FILE {
+			counted[race{t, keys.File(m.Key)}] = true
+		}
+	}
+	return true
 }
