@@ -33,6 +33,7 @@ var codes = map[syscall.Errno]string{
 	syscall.EACCES:       "EACCES",
 	syscall.EDQUOT:       "EDQUOT",
 	syscall.EFBIG:        "EFBIG",
+	syscall.ENOMEM:       "ENOMEM",
 	syscall.ENOSPC:       "ENOSPC",
 	syscall.ENAMETOOLONG: "ENAMETOOLONG",
 	syscall.ESTALE:       "ESTALE",

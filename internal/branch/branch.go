@@ -25,6 +25,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/memory"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/rope"
 )
@@ -65,6 +66,10 @@ type Options struct {
 	// MaxReads is how many keys the attempt may read. Zero means no quota.
 	MaxReads int
 	Guard    Guard
+	// Memory bounds what all the tenant's branches hold together.
+	Memory memory.Share
+	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
+	Charge func(time.Duration)
 }
 
 // Branch is one attempt's private view of the workspace. It is safe for concurrent use.
@@ -87,8 +92,8 @@ type Branch struct {
 	paths   map[string]*entry
 	entries []*entry // in order of first use, so that effects do not depend on map order
 	spare   []entry  // allocated ahead
-	// How much content the entries hold, and how many of the first have let theirs go.
-	retained, released int
+	// How many of the first entries have let their content go.
+	released int
 	// Keys that belong to no entry, in order, and what to call each.
 	otherReads []keys.Key
 	otherNames map[keys.Key]string
@@ -109,7 +114,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 	now := world.Now()
 	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
 	b.rules = access.Rules{Tenant: options.Tenant, Operator: options.Operator}
-	b.space = space{world: world, limit: spaceLimit(options.Tenant)}
+	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory}
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)
 	b.clear()
@@ -120,7 +125,8 @@ func New(ctx context.Context, world World, options Options) *Branch {
 func (b *Branch) clear() {
 	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
-	b.data, b.owed, b.retained, b.released = data{}, nil, 0, 0
+	b.data, b.owed, b.released = data{space: &b.space}, nil, 0
+	b.space.retained, b.space.values = 0, 0
 }
 
 func (b *Branch) moveTo(version uint64) {
@@ -134,7 +140,7 @@ func (b *Branch) Version() uint64 {
 	return b.version
 }
 
-// Close frees the branch's temporary file. Every later call fails.
+// Close frees the branch's memory and temporary file. Every later call fails.
 func (b *Branch) Close() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -182,6 +188,7 @@ func (b *Branch) enter(program func() string) error {
 func (b *Branch) leave() {
 	notices, onChange := b.notices, b.onChange
 	b.notices, b.program = nil, nil
+	b.space.repay()
 	b.mu.Unlock()
 	for _, path := range notices {
 		onChange(path)

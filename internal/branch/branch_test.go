@@ -24,6 +24,9 @@ const rules = `
 path = "NEWS"
 rule = "append"
 [[merge]]
+path = "CHANGELOG.md"
+rule = "changelog"
+[[merge]]
 path = "text"
 rule = "lines"
 [[merge]]
@@ -41,6 +44,7 @@ func workspace(t *testing.T) *branchtest.Workspace {
 	w := branchtest.New(t, map[string]string{
 		"n": "5\n", "dir/one": "1", "dir/two": "2", ".gitignore": "*.o\nbuild/\n", "kept.o": "tracked",
 		"NEWS": "first\n", "text": "a\nb\nc\nd\ne\n", "deps.lock": "a=1\nm=1\n", "easy.lock": "a=1\n",
+		"CHANGELOG.md": "# Changes\n\n- old\n",
 	})
 	w.Configure(&pb.Config{Policy: rules, Tenants: []*api.Tenant{{Name: "red"}, {Name: "blue"}}})
 	return w
@@ -67,6 +71,13 @@ func add(path, text string) doing {
 }
 
 func remove(path string) doing { return func(b *branch.Branch) error { return b.Remove(path) } }
+
+func link(path string) doing {
+	return func(b *branch.Branch) error {
+		_, err := branch.FS{Branch: b}.Symlink(path, "elsewhere")
+		return err
+	}
+}
 
 func setEntry(path, key, value string) doing {
 	return func(b *branch.Branch) error { return b.SetEntry(path, key, value) }
@@ -125,6 +136,7 @@ func TestWhatConflicts(t *testing.T) {
 		{name: "and changes nothing", ours: look("Read", "n"), rival: write("n", "5\n")},
 		{name: "a new file in a listed directory", ours: look("ls", "dir/*"), rival: write("dir/new", ""), loses: "dir/"},
 		{name: "a rewrite in a listed directory", ours: look("ls", "dir/*"), rival: write("dir/one", "!")},
+		{name: "a link in a listed file's place", ours: look("ls", "dir/*"), rival: all(remove("dir/one"), link("dir/one")), loses: "dir/"},
 		{name: "a file where there was none", ours: look("stat", "new"), rival: write("new", ""), loses: "new"},
 		{name: "a file over a new directory", ours: write("new/x", ""), rival: write("new", ""), loses: "new"},
 		{name: "two files in one new directory", ours: write("new/x", ""), rival: write("new/y", "")},
@@ -132,6 +144,8 @@ func TestWhatConflicts(t *testing.T) {
 		{name: "a temporary file", ours: look("ls", "dir/*"), rival: all(write("dir/tmp", ""), remove("dir/tmp"))},
 
 		{name: "appends", ours: add("NEWS", "ours\n"), rival: add("NEWS", "rival\n"), path: "NEWS", content: "first\nrival\nours\n"},
+		{name: "appends to a changelog", ours: add("CHANGELOG.md", "- ours\n"), rival: add("CHANGELOG.md", "- rival\n"),
+			path: "CHANGELOG.md", content: "# Changes\n\n- old\n- rival\n- ours\n"},
 		{name: "an append after a replacement", ours: add("NEWS", "ours\n"), rival: write("NEWS", "new\n"), loses: "NEWS"},
 		{name: "an append after a typed read", ours: all(look("Read", "NEWS"), add("NEWS", "x")), rival: add("NEWS", "y"), loses: "NEWS"},
 		{name: "an append with no rule", ours: add("n", "x"), rival: add("n", "y"), loses: "n"},
@@ -330,6 +344,50 @@ func TestARepairKeepsWhatIsNotStale(t *testing.T) {
 	maps.Copy(want, map[string]string{"n": "8\n", "dir/one": "ours", "NEWS": "first\nrival\nours\n", "text": "A\nb\nc\nd\nE\n"})
 	if conflicts := w.Commit(b); conflicts != nil || !maps.Equal(w.Files(), want) {
 		t.Fatalf("lost %q, or left %q", conflicts, w.Files())
+	}
+}
+
+// Comparing bytes would carry each of these edits over, and commit something that the agent did not ask for.
+func TestARepairDoesNotCarryATypedEditPastWhatItRestsOn(t *testing.T) {
+	setLine := func(number int) doing {
+		return func(b *branch.Branch) error { return b.SetLine("text", number, "set") }
+	}
+	for _, c := range []struct {
+		ours, rival doing
+		owed        []string
+	}{
+		{setEntry("deps.lock", "a", "1"), setEntry("deps.lock", "a", "2"), []string{"deps.lock"}},
+		{setLine(4), sed("text", "a\n", "new\na\n"), []string{"text"}},
+		{all(setLine(4), look("Read", "n")), all(setLine(0), write("n", "")), []string{"n"}},
+	} {
+		w := workspace(t)
+		b := w.Branch(branch.Options{})
+		must(t, c.ours(b))
+		land(t, w, c.rival)
+		w.Commit(b)
+		if _, err := b.Repair(branch.Guard{Judge: w}); err != nil || !slices.Equal(b.Owed(), c.owed) {
+			t.Errorf("the repair gave %v and owes %q, want %q", err, b.Owed(), c.owed)
+		}
+	}
+}
+
+func TestAnEditListsTheEntriesThatItRead(t *testing.T) {
+	b := workspace(t).Branch(branch.Options{})
+	must(t, setEntry("deps.lock", "a", "2")(b))
+	effects, err := b.Seal()
+	if must(t, err); !slices.Contains(effects.Reads, keys.Entry("deps.lock", "a")) {
+		t.Fatalf("the reads are %x", effects.Reads)
+	}
+}
+
+func TestSeeingOnesOwnChangeIsAnExcusedRead(t *testing.T) {
+	b := workspace(t).Branch(branch.Options{})
+	must(t, add("NEWS", "ours\n")(b))
+	_, _, err := b.ChangedFile("NEWS")
+	must(t, err)
+	effects, err := b.Seal()
+	if must(t, err); !slices.Equal(effects.Excused, []string{"NEWS"}) {
+		t.Fatalf("it excuses %q", effects.Excused)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/memory"
 )
 
 const (
@@ -27,10 +28,13 @@ type Spill interface {
 
 // space holds the bytes that a branch has written: small files in memory, the rest in blocks of one spill file.
 type space struct {
-	world  World
-	limit  int64
-	memory int64
-	drafts int64
+	world World
+	limit int64
+	share memory.Share
+	// Bytes in memory: of written files, of drafts, of fetched content, and of messages and context values.
+	memory, drafts, retained, values int64
+	borrowed                         int64 // from the share
+
 	spill  Spill
 	blocks int64   // how many the spill file has
 	free   []int64 // offsets of unused blocks
@@ -47,12 +51,15 @@ func (s *space) check(more int64) error {
 }
 
 func (s *space) fitsDraft(size int64) bool {
-	return s.used()+size <= s.limit && s.drafts+size <= draftMemory
+	return s.used()+size <= s.limit && s.drafts+size <= draftMemory && s.afford(size) == nil
 }
 
 // chargeDraft accounts for bytes that a draft is about to hold.
 func (s *space) chargeDraft(more int64) error {
 	err := cmp.Or(s.check(more), withErrno(limits.Check("the size of typed edits", s.drafts+more, draftMemory), syscall.ENOSPC))
+	if err == nil {
+		err = s.afford(more)
+	}
 	if err == nil {
 		s.drafts += more
 	}
@@ -75,6 +82,8 @@ func (s *space) allocate() (offset int64, err error) {
 }
 
 func (s *space) close() {
+	s.share.Give(s.borrowed)
+	s.share, s.borrowed = memory.Share{}, 0
 	if s.spill != nil {
 		s.spill.Close()
 	}
@@ -142,7 +151,7 @@ func (b *buffer) reserve(s *space, size int64) error {
 	if err := s.check(more); err != nil {
 		return err
 	}
-	if len(b.blocks) == 0 && size <= fileMemory && s.memory+more <= branchMemory {
+	if len(b.blocks) == 0 && size <= fileMemory && s.memory+more <= branchMemory && s.afford(more) == nil {
 		b.memory = slices.Grow(b.memory, int(more))[:size]
 		s.memory += more
 		return nil

@@ -8,8 +8,16 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 )
 
-// batchBytes bounds the content that one call to ReadFiles returns.
+// batchBytes bounds what one call returns, if that is more than one file.
 const batchBytes = 256 << 20
+
+// checkReply accepts the size of what the current call has gathered.
+func (b *Branch) checkReply(what string, size int64) error {
+	if err := limits.Check(what, size, batchBytes); err != nil {
+		return withErrno(err, syscall.EFBIG)
+	}
+	return b.space.afford(size)
+}
 
 // findTyped is find for typed calls, to which a directory with no file under it does not exist.
 func (b *Branch) findTyped(path string, level reliance) (*entry, error) {
@@ -57,10 +65,14 @@ func (b *Branch) content(e *entry) ([]byte, error) {
 		return nil, syscall.EISDIR
 	case !e.isFile():
 		return nil, syscall.ENOENT
-	case e.file == nil:
+	case e.file == nil && e.base.HasContent:
 		return b.readOrigin(b.originOf(e), 0, int(e.base.Size))
 	}
-	return b.readAll(e.file)
+	f := b.fileOf(e)
+	if err := b.space.afford(f.size()); err != nil {
+		return nil, err
+	}
+	return b.readAll(f)
 }
 
 // ReadFile implements agent.Calls.
@@ -102,8 +114,8 @@ func (b *Branch) ReadFiles(paths []string) ([]agent.File, error) {
 				return nil, err
 			}
 			total += int64(len(files[i].Data))
-			if err := limits.Check("the size of the files read at once", total, batchBytes); err != nil {
-				return nil, withErrno(err, syscall.EFBIG)
+			if err := b.checkReply("the size of the files read at once", total); err != nil {
+				return nil, err
 			}
 		}
 		return files, nil

@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// The calls in this file show the branch its own changes, and record nothing. They need not: a change has
+// The calls in this file show the branch its own changes, and record no new key. They need not: a change has
 // read the file that it replaces, and Seal reads the .gitignore files that decide on a new one.
 
 // Origin returns the version at which the branch started.
@@ -64,6 +64,7 @@ func (b *Branch) ChangedFile(path string) (before, after agent.Side, err error) 
 			return syscall.ENOENT
 		}
 		if e.base.GetKind() == pb.Entry_FILE {
+			b.rely(e, excusable)
 			if before, err = b.side(&file{mode: e.base.Mode, origin: b.originOf(e)}); err != nil {
 				return err
 			}

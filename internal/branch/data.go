@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -23,6 +22,9 @@ const (
 	mailboxKind = "mailbox:"
 )
 
+// A mailbox is listed messagePage messages at a time, and each counts for a little more than its bytes.
+const messagePage, messageOverhead = 128, 32
+
 var errEmptyKey = withErrno(errors.New("the name is empty"), syscall.EINVAL)
 
 // data holds a branch's changes to the context store, counters and mailboxes.
@@ -31,22 +33,25 @@ type data struct {
 	mutations []*pb.Mutation
 	// The live mutations of each context key, counter and mailbox, by its name with its kind.
 	byName map[string][]*pb.Mutation
-	bytes  int64
+	space  *space
 }
 
 func (d *data) add(kind string, m *pb.Mutation) error {
 	size := int64(len(m.Key) + len(m.Value))
 	err := cmp.Or(
 		limits.Check("a value's size", int64(len(m.Value)), limits.ValueSize),
-		limits.Check("the size of one attempt's messages and context values", d.bytes+size, limits.LoggedBytes),
+		limits.Check("the size of one attempt's messages and context values", d.space.values+size, limits.LoggedBytes),
 		limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), limits.CommitPaths))
 	if err != nil {
 		return withErrno(err, syscall.EFBIG)
 	}
+	if err := d.space.afford(size); err != nil {
+		return err
+	}
 	if d.byName == nil {
 		d.byName = map[string][]*pb.Mutation{}
 	}
-	d.mutations, d.bytes = append(d.mutations, m), d.bytes+size
+	d.mutations, d.space.values = append(d.mutations, m), d.space.values+size
 	d.byName[kind+m.Key] = append(d.byName[kind+m.Key], m)
 	return nil
 }
@@ -60,7 +65,7 @@ func (d *data) cancel(name string, drop func(*pb.Mutation) bool) {
 		if !drop(m) {
 			return false
 		}
-		d.bytes -= int64(len(m.Key) + len(m.Value))
+		d.space.values -= int64(len(m.Key) + len(m.Value))
 		m.Key, m.Value = "", nil
 		return true
 	})
@@ -203,12 +208,12 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 		if err := b.read(keys.ContextRange(prefix), contextKind+keys.Parent(prefix)+"*"); err != nil {
 			return nil, err
 		}
-		committed, err := b.snapshot.ContextList(b.ctx, prefix, true)
+		committed, err := b.contextValues(prefix)
 		if err != nil {
-			return nil, b.fail(err)
+			return nil, err
 		}
 		for _, stored := range committed {
-			if b.rules.CanUseContext(stored.Name) && len(b.data.byName[contextKind+stored.Name]) == 0 {
+			if len(b.data.byName[contextKind+stored.Name]) == 0 {
 				pairs = append(pairs, agent.Pair{Key: stored.Name, Value: stored.Content})
 			}
 		}
@@ -220,6 +225,36 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 		slices.SortFunc(pairs, func(a, b agent.Pair) int { return strings.Compare(a.Key, b.Key) })
 		return pairs, nil
 	})
+}
+
+// contextValues returns the committed keys that the tenant may use. It asks for their sizes before their values.
+func (b *Branch) contextValues(prefix string) ([]*pb.Entry, error) {
+	entries, err := b.snapshot.ContextList(b.ctx, prefix, false)
+	if err != nil || len(entries) == 0 {
+		return nil, b.stored(err)
+	}
+	hidden := func(stored *pb.Entry) bool { return !b.rules.CanUseContext(stored.Name) }
+	var shownBytes, allBytes int64
+	for _, stored := range entries {
+		size := int64(len(stored.Name)) + int64(stored.Size)
+		if allBytes += size; !hidden(stored) {
+			shownBytes += size
+		}
+	}
+	if err := b.checkReply("the size of the context values listed at once", shownBytes); err != nil {
+		return nil, err
+	}
+	if b.checkReply("", allBytes) == nil {
+		entries, err = b.snapshot.ContextList(b.ctx, prefix, true)
+		return slices.DeleteFunc(entries, hidden), b.stored(err)
+	}
+	// Other tenants' private values are too large to fetch along with these.
+	entries = slices.DeleteFunc(entries, hidden)
+	for i := 0; i < len(entries) && err == nil; i++ {
+		entries[i] = &pb.Entry{Name: entries[i].Name}
+		entries[i].Content, _, err = b.snapshot.ContextGet(b.ctx, entries[i].Name)
+	}
+	return entries, b.stored(err)
 }
 
 // openMailbox returns a mailbox's full name. Anyone may send, and only the owner may read.
@@ -254,13 +289,13 @@ func (d *data) pending(mailbox string) (receive *pb.Mutation, sends []*pb.Mutati
 	return receive, sends
 }
 
-// peek records a read, and returns up to limit of the committed messages that the branch has not received.
-func (b *Branch) peek(mailbox string, key keys.Key, limit int) ([][]byte, error) {
+// peek records a read, and returns up to limit of the committed messages that the branch has not received, after skipping some.
+func (b *Branch) peek(mailbox string, key keys.Key, skip, limit int) ([][]byte, error) {
 	if err := b.read(key, mailboxKind+mailbox); err != nil || limit == 0 {
 		return nil, err
 	}
 	receive, _ := b.data.pending(mailbox)
-	messages, _, err := b.snapshot.Messages(b.ctx, mailbox, int(receive.GetAmount()), limit)
+	messages, _, err := b.snapshot.Messages(b.ctx, mailbox, int(receive.GetAmount())+skip, limit)
 	return messages, b.stored(err)
 }
 
@@ -271,9 +306,9 @@ func (b *Branch) Receive(name string) (message []byte, found bool, err error) {
 		if err != nil {
 			return err
 		}
-		messages, err := b.peek(fullName, keys.Oldest(fullName), 1)
+		messages, err := b.peek(fullName, keys.Oldest(fullName), 0, 1)
 		if err == nil && len(messages) == 0 {
-			messages, err = b.peek(fullName, keys.Newest(fullName), 1)
+			messages, err = b.peek(fullName, keys.Newest(fullName), 0, 1)
 		}
 		receive, sends := b.data.pending(fullName)
 		switch {
@@ -304,15 +339,21 @@ func (b *Branch) Messages(name string) ([][]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if _, err := b.peek(fullName, keys.Oldest(fullName), 0); err != nil {
+		if _, err := b.peek(fullName, keys.Oldest(fullName), 0, 0); err != nil {
 			return nil, err
 		}
-		messages, err := b.peek(fullName, keys.Newest(fullName), math.MaxInt32)
-		if err != nil {
-			return nil, err
+		var messages [][]byte
+		for size, more := int64(0), true; more; {
+			page, err := b.peek(fullName, keys.Newest(fullName), len(messages), messagePage)
+			for _, message := range page {
+				size += int64(len(message)) + messageOverhead
+			}
+			if err = cmp.Or(err, b.checkReply("the size of the messages listed at once", size)); err != nil {
+				return nil, err
+			}
+			messages, more = append(messages, page...), len(page) == messagePage
 		}
 		_, sends := b.data.pending(fullName)
-		messages = slices.Clip(messages)
 		for _, m := range sends {
 			messages = append(messages, m.Value)
 		}

@@ -159,7 +159,7 @@ func (b *Branch) Append(path string, data []byte) error {
 			return err
 		}
 		defer b.edited(f)
-		if b.guess(path).Rule.Kind != merge.Append {
+		if kind := b.guess(path).Rule.Kind; kind != merge.Append && kind != merge.Changelog {
 			f.entry.replaced = true
 		}
 		if f.draft == nil {
@@ -205,6 +205,7 @@ func (b *Branch) SetLine(path string, number int, text string) error {
 			b.dependOn(e, nil)
 			return withErrno(errNoSuchLine, syscall.EINVAL)
 		}
+		e.file.byEntry = true
 		b.edited(e.file)
 		return nil
 	})
@@ -217,6 +218,7 @@ func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 		if err != nil {
 			return err
 		}
+		defer b.parsing(draft.Content().Len())()
 		data, exists, names, err := draft.Entry(key)
 		b.dependOn(e, names)
 		value, found = string(data), exists
@@ -237,11 +239,13 @@ func (b *Branch) SetEntry(path, key, value string) error {
 				return err
 			}
 		}
+		defer b.parsing(draft.Content().Len())()
 		if err := draft.SetEntry(key, []byte(value)); err != nil {
 			b.dependOn(e, nil)
 			return withErrno(err, syscall.EINVAL)
 		}
 		if e.isFile() {
+			e.file.byEntry = true
 			b.edited(e.file)
 			return nil
 		}

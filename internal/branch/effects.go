@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/gitignore"
 	"github.com/branchyard/branchyard/internal/keys"
@@ -68,7 +69,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	}
 	s.gatherReads()
 	effects.Fork = b.version
-	effects.LoggedBytes += b.data.bytes
+	effects.LoggedBytes += b.space.values
 	err := cmp.Or(
 		limits.Check("the number of changes in one commit", int64(len(effects.Mutations)), limits.CommitPaths),
 		limits.Check("the size of one commit's paths, edits and values", effects.LoggedBytes, limits.LoggedBytes),
@@ -179,6 +180,7 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.parsing(f.size() + int64(e.base.Size))()
 	if change, err := draft.Edit(e.base.Version); err == nil && edit.Validate(change) == nil {
 		return change, nil
 	}
@@ -218,6 +220,7 @@ func (s *sealer) readIgnoreFile(path string) ([]byte, error) {
 func (s *sealer) put(e *entry, creates bool) error {
 	f := e.file
 	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, MtimeNs: f.commitTime(), Body: &pb.Body{Size: uint64(f.size())}}
+	m.Retypes = !creates && (f.mode^e.base.Mode)&agent.ModeType != 0
 	content := Content{Mutation: m}
 	if int64(len(f.own.memory)) == f.size() {
 		content.Data = f.own.memory
@@ -252,6 +255,11 @@ func (s *sealer) gatherReads() {
 		}
 	}
 	reads = append(reads, s.otherReads...)
+	for _, m := range s.effects.Mutations {
+		if m.Op == pb.Mutation_EDIT_FILE {
+			reads = appendFirmReads(reads, m)
+		}
+	}
 	// The recorded reads imply these, but the sequencer cannot tell, and asks for them.
 	for _, path := range s.created {
 		reads = append(reads, keys.Dir(path))
@@ -264,4 +272,23 @@ func (s *sealer) gatherReads() {
 		reads = slices.Compact(reads)
 	}
 	s.effects.Reads = reads
+}
+
+// appendFirmReads adds the entries that an edit reads and that no equal fact can excuse. The sequencer's rebase
+// judges them in any case. Listing them puts them in the history, where verify can judge them again.
+func appendFirmReads(reads []keys.Key, m *pb.Mutation) []keys.Key {
+	facts := map[string]bool{}
+	for _, splice := range m.Edit.Splices {
+		for _, name := range splice.Writes {
+			facts[name] = facts[name] || splice.Fact
+		}
+	}
+	for _, splice := range m.Edit.Splices {
+		for _, name := range splice.Reads {
+			if !splice.Fact && !facts[name] {
+				reads = append(reads, keys.Entry(m.Key, name))
+			}
+		}
+	}
+	return reads
 }

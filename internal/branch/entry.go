@@ -132,13 +132,16 @@ func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 // retain accounts for the content that came with a lookup, and lets go of the oldest. A walk of the whole
 // tree reads each file soon after looking it up, and must not keep them all.
 func (b *Branch) retain(e *entry) {
-	b.retained += len(e.base.Content)
-	for ; b.retained > retainedBytes && b.released < len(b.entries); b.released++ {
+	b.space.retained += int64(len(e.base.Content))
+	for ; (b.space.retained > retainedBytes || b.space.afford(0) != nil) && b.released < len(b.entries); b.released++ {
 		old := b.entries[b.released]
+		if old == e && b.released == len(b.entries)-1 {
+			return
+		}
 		if old.changed || old == e || len(old.base.GetContent()) == 0 {
 			continue
 		}
-		b.retained -= len(old.base.Content)
+		b.space.retained -= int64(len(old.base.Content))
 		slim := old.base.CloneVT()
 		slim.Content, slim.HasContent = nil, false
 		if old.base = slim; old.file != nil && old.file.draft == nil {

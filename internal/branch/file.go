@@ -34,6 +34,8 @@ type file struct {
 	// The entry that the draft was made for, and what it has been charged.
 	draftFor   *entry
 	draftBytes int64
+	// A typed call set a line or an entry, which means more than the bytes that it changed.
+	byEntry bool
 }
 
 // origin is a committed file. The zero origin is empty.

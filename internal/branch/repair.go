@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -48,6 +49,7 @@ func (b *Branch) Repair(guard Guard) ([]agent.Stale, error) {
 		return nil, b.failure
 	}
 	spared := b.sealed.spared
+	b.dependOnEntriesSet()
 	b.guard, b.sealed = guardState{Guard: guard, checked: b.world.Now()}, nil
 	head, stale, err := b.recheck()
 	if err != nil {
@@ -76,6 +78,18 @@ func (b *Branch) Repair(guard Guard) ([]agent.Stale, error) {
 	}
 	r.refreshData()
 	return r.stale, nil
+}
+
+// dependOnEntriesSet records the entries that typed edits rest on. Carrying an edit over compares only bytes,
+// and would miss an entry that was set to the value that it had, or a line whose number has changed.
+func (b *Branch) dependOnEntriesSet() {
+	for _, m := range b.sealed.Mutations {
+		if m.Op == pb.Mutation_EDIT_FILE && b.paths[m.Key].file.byEntry {
+			for name := range edit.Reads(m.Edit) {
+				b.record(keys.Entry(m.Key, name), m.Key)
+			}
+		}
+	}
 }
 
 // recheck finds which served keys have changed. A reserving attempt first holds them, so that they stay as they are.
@@ -218,10 +232,11 @@ func (r *repair) carry(e *entry, ours *file, before origin) (bool, error) {
 
 // mergeInto makes the change from base to ours on the file at an entry, and reports whether it merged.
 func (b *Branch) mergeInto(e *entry, rule merge.Rule, base, ours []byte) (bool, error) {
-	theirs, err := b.content(e)
+	theirs, err := b.readAll(b.fileOf(e))
 	if err != nil {
 		return false, err
 	}
+	defer b.parsing(int64(len(base) + len(ours) + len(theirs)))()
 	if merged, err := merge.Files(rule, base, ours, theirs); err == nil {
 		_, err = b.rewrite(e, merged)
 		return true, err
@@ -247,6 +262,7 @@ func (r *repair) diff(before, after origin) (string, error) {
 		}
 		names[i], texts[i] = "ab"[i:i+1]+"/"+side.path, text
 	}
+	defer r.parsing(int64(len(texts[0]) + len(texts[1])))()
 	return merge.Unified(names[0], names[1], texts[0], texts[1]), nil
 }
 

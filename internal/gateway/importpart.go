@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -118,7 +119,8 @@ func mutationOf(file *uploaded, old *pb.Entry, oldHash []byte, now int64) *pb.Mu
 	if exists && old.Size == file.size {
 		mtime = max(now, time.Unix(0, old.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano())
 	}
-	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Mode: file.mode, MtimeNs: mtime, Body: body}
+	retypes := exists && (old.Mode^file.mode)&syscall.S_IFMT != 0
+	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Retypes: retypes, Mode: file.mode, MtimeNs: mtime, Body: body}
 }
 
 func (i *importer) count(file *uploaded, m *pb.Mutation) {

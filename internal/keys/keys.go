@@ -31,7 +31,7 @@ func Entry(path, name string) Key { return hash(3, path+"\x00"+name) }
 // Dir is whether a directory exists at path.
 func Dir(path string) Key { return hash(4, path) }
 
-// Names is the set of names in a directory. The root is "".
+// Names is the set of names in a directory, each with its type. The root is "".
 func Names(dir string) Key { return hash(5, dir) }
 
 // Tree is everything at any depth under a directory.
@@ -65,7 +65,7 @@ func Changed(m *pb.Mutation, yield func(key Key, blind bool)) {
 	case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
 		yield(File(m.Key), false)
 		yield(Base(m.Key), false)
-		if m.Creates || m.Op == pb.Mutation_DELETE_FILE {
+		if m.Creates || m.Retypes || m.Op == pb.Mutation_DELETE_FILE {
 			yield(Names(Parent(m.Key)), true)
 		}
 		ancestors(m.Key, Tree, yield)

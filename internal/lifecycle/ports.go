@@ -22,6 +22,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/builtin"
+	"github.com/branchyard/branchyard/internal/memory"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/script"
 	"github.com/branchyard/branchyard/internal/snapshot"
@@ -33,6 +34,10 @@ type Host struct {
 	Name string
 	// InlineBytes is the size up to which a body travels in the log.
 	InlineBytes int
+	// Memory is what branches borrow from. Nil means no bound.
+	Memory *memory.Pool
+	// Charge, if set, hears of the CPU time that the worker spends on the run's files.
+	Charge func(time.Duration)
 
 	Sequencer Sequencer
 	Stores    Stores
@@ -89,6 +94,8 @@ type Command struct {
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
+	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
+	Metered func(used func() time.Duration)
 }
 
 // Socket is what a command may call.

@@ -214,6 +214,7 @@ func (w world) Settings() *branch.Settings {
 
 func (r *Run) branchOptions(version uint64) branch.Options {
 	options := branch.Options{Version: version, Tenant: r.tenant, Operator: r.request.Operator}
+	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
 	if !r.spec.DryRun {
 		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
 	}

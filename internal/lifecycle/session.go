@@ -33,6 +33,7 @@ type session struct {
 	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
 	stopAgent context.CancelFunc
 	verdict   error
+	agentCPU  func() time.Duration // of the program that is running, if one is
 
 	effects    *branch.Effects // set once the current attempt is sealed
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
@@ -221,7 +222,9 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	ctx, stopAgent := context.WithCancel(s.ctx)
 	defer stopAgent()
 	s.stopAgent = stopAgent
+	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
 	exit, err := s.machine.Run(ctx, command)
+	s.agentCPU = nil
 	s.tally.cpu.Add(int64(exit.CPU))
 	s.Output.flush()
 	switch {

@@ -25,6 +25,8 @@ const (
 	namedPaths = 1000
 	// hashStep is how much of a large file is read at a time to hash it.
 	hashStep = 1 << 20
+	// byteCost is about the CPU time that it takes to hash a byte and send it to three replicas.
+	byteCost = 3 * time.Nanosecond
 )
 
 // submit seals the branch and asks to commit it. The error is an *over if it did.
@@ -57,6 +59,9 @@ func (s *session) submit() error {
 		}
 	}
 	receipt := s.newReceipt()
+	if s.agentCPU != nil {
+		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
+	}
 	receipt.Ignored, receipt.Merged, receipt.Excused = uint32(effects.Ignored), s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
@@ -72,6 +77,9 @@ func (s *session) submit() error {
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
 func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bool) ([]snapshot.Upload, error) {
 	body := upload.Body
+	if r.host.Charge != nil {
+		r.host.Charge(time.Duration(body.Size) * byteCost)
+	}
 	if upload.Source == nil {
 		sum := sha256.Sum256(upload.Data)
 		body.Sha256 = sum[:]

@@ -194,7 +194,9 @@ type Mutation struct {
 	// PUT_CONTEXT and SEND.
 	Value []byte `protobuf:"bytes,8,opt,name=value,proto3" json:"value,omitempty"`
 	// ADD_COUNTER: the increment. RECEIVE: how many of the oldest messages go.
-	Amount        int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	Amount int64 `protobuf:"zigzag64,9,opt,name=amount,proto3" json:"amount,omitempty"`
+	// PUT_FILE: a file takes the place of a link, or a link that of a file. A listing shows which is which.
+	Retypes       bool `protobuf:"varint,10,opt,name=retypes,proto3" json:"retypes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -290,6 +292,13 @@ func (x *Mutation) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Mutation) GetRetypes() bool {
+	if x != nil {
+		return x.Retypes
+	}
+	return false
 }
 
 // Commit is one step of the commit order.
@@ -560,7 +569,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xbf\x03\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xd9\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1f.branchyard.cluster.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -570,7 +579,9 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x04body\x18\x06 \x01(\v2\x18.branchyard.cluster.BodyR\x04body\x12,\n" +
 	"\x04edit\x18\a \x01(\v2\x18.branchyard.cluster.EditR\x04edit\x12\x14\n" +
 	"\x05value\x18\b \x01(\fR\x05value\x12\x16\n" +
-	"\x06amount\x18\t \x01(\x12R\x06amount\"\x9c\x01\n" +
+	"\x06amount\x18\t \x01(\x12R\x06amount\x12\x18\n" +
+	"\aretypes\x18\n" +
+	" \x01(\bR\aretypes\"\x9c\x01\n" +
 	"\x02Op\x12\f\n" +
 	"\bPUT_FILE\x10\x00\x12\r\n" +
 	"\tEDIT_FILE\x10\x01\x12\x0f\n" +

@@ -31,6 +31,8 @@ type Command struct {
 	// Started, if set, is called as the command is handed to its sandbox. Until the command ends, runnable
 	// reports whether any of its threads wants a CPU. Without cgroups it always says no.
 	Started func(runnable func() bool)
+	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
+	Metered func(used func() time.Duration)
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string

@@ -110,6 +110,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Started != nil {
 		command.Started(s.group.Runnable)
 	}
+	if command.Metered != nil {
+		command.Metered(s.cpuSoFar)
+	}
 	result, err := s.run(ctx, command)
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)

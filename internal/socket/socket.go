@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/memory"
 )
 
 // A request is held in memory, so it is smaller than the largest file. The mount has no such limit.
@@ -31,19 +32,23 @@ type Branch interface {
 // Server serves one program's connections.
 type Server struct {
 	Branch Branch
+	// Memory is charged for each large request while it is read and answered, and for each large reply until it is sent.
+	Memory memory.Share
 	// One large request or reply is in memory at a time, however many connections there are.
 	large sync.Mutex
 }
 
 // Serve answers one connection's requests in order, until it closes or sends something that is not a frame.
 func (s *Server) Serve(connection io.ReadWriter) {
-	meter := &meter{Reader: connection, large: &s.large}
+	meter := &meter{Reader: connection, large: &s.large, share: s.Memory}
 	defer meter.reset()
 	reader, writer := bufio.NewReader(meter), bufio.NewWriter(connection)
 	for {
 		request, err := agent.ReadFrame(reader, maxRequestFields, maxRequestBytes)
 		if errors.Is(err, agent.ErrProtocol) {
 			_ = agent.WriteFrame(writer, failure(invalid(err))) // the connection ends either way
+		} else if errors.Is(err, limits.ErrExceeded) {
+			_ = agent.WriteFrame(writer, failure(err))
 		}
 		if err != nil {
 			return
@@ -52,6 +57,8 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		reply := s.answer(string(request[0]), request[1:])
 		if size(reply) <= largeFrame {
 			meter.reset()
+		} else if err := meter.cover(size(reply)); err != nil {
+			reply = failure(err)
 		}
 		if agent.WriteFrame(writer, reply) != nil {
 			return
@@ -60,12 +67,14 @@ func (s *Server) Serve(connection io.ReadWriter) {
 	}
 }
 
-// meter takes a lock once a request has grown large.
+// meter takes a lock, and memory, once a request has grown large.
 type meter struct {
 	io.Reader
 	large *sync.Mutex
 	read  int
 	holds bool
+	share memory.Share
+	taken int
 }
 
 const largeFrame = 1 << 20
@@ -84,9 +93,22 @@ func (m *meter) lock() {
 	}
 }
 
+// cover makes sure that this many bytes are taken from the share.
+func (m *meter) cover(bytes int) error {
+	lacking := max(0, bytes-m.taken)
+	err := m.share.Take(int64(lacking))
+	if err == nil {
+		m.taken += lacking
+	}
+	return err
+}
+
 func (m *meter) Read(p []byte) (int, error) {
 	if m.read > largeFrame {
 		m.lock()
+		if err := m.cover(m.read); err != nil {
+			return 0, err
+		}
 	}
 	n, err := m.Reader.Read(p)
 	m.read += n
@@ -97,7 +119,8 @@ func (m *meter) reset() {
 	if m.holds {
 		m.large.Unlock()
 	}
-	m.read, m.holds = 0, false
+	m.share.Give(int64(m.taken))
+	m.read, m.holds, m.taken = 0, false, 0
 }
 
 func (s *Server) answer(name string, arguments fields) fields {

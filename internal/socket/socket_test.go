@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/memory"
 	"github.com/branchyard/branchyard/internal/socket"
 )
 
@@ -118,4 +119,22 @@ func FuzzServe(f *testing.F) {
 			t.Fatalf("%q is not a frame", output)
 		}
 	})
+}
+
+func TestLargeFramesNeedMemory(t *testing.T) {
+	b, pool := newBranch(t), memory.NewPool(2<<20)
+	large := strings.Repeat("x", 3<<20)
+	if err := b.WriteFile("large", []byte(large)); err != nil {
+		t.Fatal(err)
+	}
+	for _, request := range []string{"4 5\nreadlarge", fmt.Sprintf("5 1 %d\nwritef%s", len(large), large)} {
+		var reply bytes.Buffer
+		(&socket.Server{Branch: b, Memory: pool.For("red")}).Serve(struct {
+			io.Reader
+			io.Writer
+		}{strings.NewReader(request), &reply})
+		if !strings.Contains(reply.String(), "\nENOMEM") || pool.Used() != 0 {
+			t.Errorf("%.20q gave %.100q, and left %d bytes taken", request, reply.String(), pool.Used())
+		}
+	}
 }

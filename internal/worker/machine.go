@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/proxy"
 	"github.com/branchyard/branchyard/internal/sandbox"
 	"github.com/branchyard/branchyard/internal/script"
@@ -19,10 +20,15 @@ import (
 
 // defaultSandboxes allows each sandbox 32 MiB of the machine's memory. The upper bound keeps a few
 // workers on one machine within the usual limit on process ids.
-func defaultSandboxes() int {
+func defaultSandboxes() int { return int(min(max(totalMemory()>>25, 64), 1024)) }
+
+// branchMemory is what branches may borrow: an eighth of the machine's memory, and room to read the largest file.
+func branchMemory() int64 { return max(totalMemory()/8, limits.FileSize+limits.FileSize/4) }
+
+func totalMemory() int64 {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // fails only on a bad address
-	return int(min(max(info.Totalram*uint64(info.Unit)>>25, 64), 1024))
+	return int64(info.Totalram) * int64(info.Unit)
 }
 
 // machine implements lifecycle.Machine for one run.
@@ -41,11 +47,11 @@ func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
 }
 
 func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit, error) {
-	server := &socket.Server{Branch: c.Socket}
+	server := &socket.Server{Branch: c.Socket, Memory: m.host.Memory.For(c.Tenant.Name)}
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr,
 		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(connection) },
-		Tenant: c.Tenant.Name, Rootfs: c.Tenant.Rootfs,
+		Tenant: c.Tenant.Name, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}
 	if len(c.Tenant.AllowHosts) > 0 {

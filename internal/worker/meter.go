@@ -27,6 +27,7 @@ const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 // metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
 func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
 	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
+	host.Charge = admission.Charge
 	return &host
 }
 

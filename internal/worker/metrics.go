@@ -27,6 +27,8 @@ func newMetrics(w *worker) *metrics {
 		func() float64 { waiting, _ := w.admission.Load(); return float64(waiting) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_seats_taken_ratio", Help: "How busy the worker is. At 1 or more, new runs wait."},
 		func() float64 { _, seated := w.admission.Load(); return seated })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_borrowed_bytes", Help: "Memory that branches and sockets hold beyond their first MiB."},
+		func() float64 { return float64(w.branchMemory.Used()) })
 	return &metrics{
 		runs: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "branchyard_worker_runs_total", Help: "Runs that ended here."}, []string{"outcome", "reason"}),

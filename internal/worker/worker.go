@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/memory"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sandbox"
@@ -42,6 +43,8 @@ type worker struct {
 	cpu       *cpuShares
 	metrics   *metrics
 
+	branchMemory *memory.Pool
+
 	mu       sync.Mutex
 	runs     map[string]*liveRun
 	stopping bool
@@ -64,6 +67,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes()), n.Settings.FIFO)
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
+	w.branchMemory = memory.NewPool(branchMemory())
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
@@ -73,7 +77,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.link = link.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
 	w.sequencer = newSequencer(w.link)
 	w.host = lifecycle.Host{
-		Name: n.Name, InlineBytes: n.Settings.InlineBytes,
+		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes)}, Clock: clock{},
 	}
 	workerapi.Execute.HandleAsync(n.Server, w.execute)

@@ -120,7 +120,7 @@ func (s *state) ContextGet(_ context.Context, key string) ([]byte, bool, error) 
 func (s *state) ContextList(_ context.Context, prefix string, _ bool) (found []*pb.Entry, _ error) {
 	for _, key := range slices.Sorted(maps.Keys(s.context)) {
 		if strings.HasPrefix(key, prefix) {
-			found = append(found, &pb.Entry{Name: key, Content: s.context[key]})
+			found = append(found, &pb.Entry{Name: key, Size: uint64(len(s.context[key])), Content: s.context[key]})
 		}
 	}
 	return found, nil

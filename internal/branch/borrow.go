@@ -1,0 +1,47 @@
+package branch
+
+import "time"
+
+// What a branch takes from its worker
+//
+// Each branch may hold a little memory for nothing, and borrows the rest from the tenant's share. When the
+// share refuses, written files spill and fetched content is let go, which costs only time. What has to be
+// in memory, such as a draft, a message or a large reply, fails with ENOMEM.
+const (
+	freeMemory = 1 << 20
+	borrowStep = 1 << 20
+	// slowestParse bounds the CPU time that one byte is charged, since the clock also counts waiting for a CPU.
+	slowestParse = 50 * time.Nanosecond
+)
+
+// owing returns what the branch must have borrowed to hold more bytes besides what it holds.
+func (s *space) owing(more int64) int64 {
+	return (max(0, s.memory+s.drafts+s.retained+s.values+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
+}
+
+// afford borrows what it takes to hold more bytes, until the current call ends.
+func (s *space) afford(more int64) error {
+	lacking := max(0, s.owing(more)-s.borrowed)
+	err := s.share.Take(lacking)
+	if err == nil {
+		s.borrowed += lacking
+	}
+	return err
+}
+
+// repay gives back what the branch has borrowed and does not hold.
+func (s *space) repay() {
+	spare := max(0, s.borrowed-s.owing(0))
+	s.share.Give(spare)
+	s.borrowed -= spare
+}
+
+// parsing starts work on some bytes of text, whose CPU time is charged when the result is called.
+func (b *Branch) parsing(bytes int64) (done func()) {
+	start := b.world.Now()
+	return func() {
+		if b.options.Charge != nil {
+			b.options.Charge(min(b.world.Now().Sub(start), time.Duration(bytes)*slowestParse))
+		}
+	}
+}

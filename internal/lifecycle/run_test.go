@@ -1,0 +1,76 @@
+package lifecycle_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// refusing is every port of a run whose stores stage nothing, and whose agent prints too much for the log.
+type refusing struct {
+	lifecycle.Stores
+	lifecycle.Machine
+	workspace *branchtest.Workspace
+	exitCode  int
+	finish    *pb.Finish
+	charged   time.Duration
+}
+
+func (r *refusing) Call(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	if request.GetAccept() != nil {
+		return &pb.Response{Head: 1, Start: &pb.Start{Serial: 1, Attempt: 1}}, nil
+	}
+	if r.finish = request.GetFinish(); r.finish == nil {
+		return nil, errors.New("a run that staged nothing asked to commit")
+	}
+	return &pb.Response{Status: pb.Response_ENDED, Receipt: r.finish.Receipt}, nil
+}
+
+func (*refusing) Stage(context.Context, string, []snapshot.Upload) ([]*pb.StageProof, error) {
+	return nil, errors.New("the stores refuse")
+}
+
+func (r *refusing) Run(_ context.Context, command *lifecycle.Command) (lifecycle.Exit, error) {
+	_, err := io.WriteString(command.Stdout, strings.Repeat("output\n", 1000))
+	return lifecycle.Exit{Code: r.exitCode}, err
+}
+
+func (r *refusing) Settings(context.Context, uint64) (*branch.Settings, error) {
+	return r.workspace.Settings(), nil
+}
+
+func (r *refusing) At(_ string, version uint64) branch.Snapshot { return r.workspace.At(version) }
+func (*refusing) Shards() int                                   { return 1 }
+func (*refusing) Enter(context.Context, bool) (func(), error)   { return func() {}, nil }
+func (*refusing) Now() time.Time                                { return time.Unix(1, 0) }
+func (*refusing) NewLock() sync.Locker                          { return new(sync.Mutex) }
+func (*refusing) AfterFunc(time.Duration, func()) func() bool   { return func() bool { return true } }
+
+func TestARunGetsItsReceiptEvenIfItsOutputIsRefused(t *testing.T) {
+	for exitCode, outcome := range []string{api.Killed, api.Aborted} {
+		ports := &refusing{workspace: branchtest.New(t, nil), exitCode: exitCode}
+		host := &lifecycle.Host{Sequencer: ports, Stores: ports, Clock: ports, Charge: func(d time.Duration) { ports.charged += d }}
+		run, err := lifecycle.New(t.Context(), 1, host, ports, &pb.Execute{Spec: &api.RunSpec{Id: "run", Command: []string{"agent"}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		receipt := run.Execute(1, func() {}).Receipt
+		if receipt.GetOutcome() != outcome || !strings.Contains(receipt.Detail, "could not be stored") || ports.finish.Output != nil {
+			t.Errorf("after exit code %d the run ended with %v", exitCode, ports.finish)
+		}
+		if ports.charged == 0 {
+			t.Error("hashing its output cost nothing")
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// clockTick is the unit of times in /proc, which Linux fixes for every architecture that Go supports.
+const clockTick = 10 * time.Millisecond
+
+// cpuSoFar returns the CPU time of the command's live processes, and of those that they have waited for.
+func (s *sandbox) cpuSoFar() (used time.Duration) {
+	proc := fmt.Sprintf("/proc/%d/root/proc/", s.initPID)
+	entries, _ := os.ReadDir(proc) // whatever is gone has no time to add
+	for _, entry := range entries {
+		if pid, _ := strconv.Atoi(entry.Name()); pid <= 1 {
+			continue
+		}
+		// Fields 14 to 17 are its own and its children's times. Field 2 is a name that may hold any byte.
+		stat, _ := os.ReadFile(proc + entry.Name() + "/stat")
+		if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) >= 15 {
+			for _, field := range fields[11:15] {
+				ticks, _ := strconv.Atoi(field)
+				used += time.Duration(ticks) * clockTick
+			}
+		}
+	}
+	return used
+}
