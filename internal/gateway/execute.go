@@ -33,6 +33,8 @@ type execution struct {
 	quotas  *tenantQuotas
 	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
 	uncertain bool
+	// The result has all of the run's output.
+	wholeOutput bool
 }
 
 // admit checks a request and counts it against its tenant. The caller must then call run.
@@ -108,6 +110,7 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 			return &api.RunResult{Id: spec.Id}, nil
 		case pb.Response_ENDED:
 			if executed.Receipt != nil && executed.Receipt.Tenant == spec.Tenant {
+				e.wholeOutput = executed.Output != nil
 				return &api.RunResult{Id: spec.Id, Receipt: executed.Receipt, CommitUs: executed.CommitUs, Output: publicFrames(executed.Output.GetFrames())}, nil
 			}
 		case pb.Response_REFUSED:
@@ -120,7 +123,6 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 			return nil, invalid("%s", executed.Error)
 		case pb.Response_FENCED:
 			e.uncertain = true
-			sleep(ctx, retryDelay)
 		}
 		live, position, err := g.liveRun(ctx, spec.Tenant, spec.Id, false)
 		if err == nil && live != nil {
@@ -143,8 +145,8 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 // send gives the run to one worker. If that worker falls silent, the answer is FENCED.
 func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.request.Spec.Tenant
-	target := g.placer.place(tenant)
-	for soon := g.contact.soon(); target == nil; target = g.placer.place(tenant) {
+	target := g.placer.place(time.Now(), tenant)
+	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant) {
 		if !sleep(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
@@ -152,7 +154,10 @@ func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 	defer g.placer.release(target, tenant)
 	executed, err := workerapi.Execute.Call(ctx, target.client, &e.request)
 	if _, remote := errors.AsType[wire.RemoteError](err); remote || errors.Is(err, wire.ErrUnreachable) {
-		return &pb.Executed{Status: pb.Response_FENCED}, nil
+		executed, err = &pb.Executed{Status: pb.Response_FENCED}, nil
+	}
+	if executed.GetStatus() == pb.Response_FENCED {
+		g.placer.rest(time.Now(), target)
 	}
 	return executed, err
 }
@@ -166,7 +171,7 @@ func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResul
 		return result, nil
 	}
 	frames, err := e.gateway.storedOutput(ctx, end)
-	result.Output = frames
+	result.Output, e.wholeOutput = frames, true
 	return result, err
 }
 

@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +13,9 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wire"
 )
 
 func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {
@@ -56,6 +61,35 @@ func TestAThrottleHoldsARefusedTenantToWhatItHasUnderWay(t *testing.T) {
 	}
 	if now = now.Add(throttleMemory); admitted() != 1000 {
 		t.Error("the ceiling was not forgotten")
+	}
+}
+
+func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
+	peers := wire.NewPool(&tls.Config{}, nil)
+	defer peers.Close()
+	p, now := newPlacer(peers), time.Unix(1000, 0)
+	p.update(&pb.Config{Nodes: []*pb.Node{
+		{Name: "small", Role: folder.Worker, Cores: 1}, {Name: "large", Role: folder.Worker, Cores: 3},
+		{Name: "lost", Role: folder.Worker, Lost: true}, {Name: "draining", Role: folder.Worker, Draining: true}, {Name: "store", Role: folder.Store},
+	}})
+	place := func(tenant string) map[string]int {
+		counts := map[string]int{}
+		for range 100 {
+			counts[p.place(now, tenant).name]++
+		}
+		return counts
+	}
+	for _, tenant := range []string{"first", "second"} {
+		if got := place(tenant); !maps.Equal(got, map[string]int{"small": 25, "large": 75}) {
+			t.Errorf("the %s tenant's runs went to %v", tenant, got)
+		}
+	}
+	p.rest(now, p.place(now, "third"))
+	if got := place("fourth"); len(got) != 1 {
+		t.Errorf("with one worker resting, runs went to %v", got)
+	}
+	if now = now.Add(workerRest); len(place("fifth")) != 2 {
+		t.Error("the worker did not come back")
 	}
 }
 

@@ -38,8 +38,7 @@ func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stre
 	if err != nil {
 		return err
 	}
-	// A result without frames may mean that there are too many.
-	if len(result.Output) == 0 && result.Receipt != nil {
+	if !e.wholeOutput && result.Receipt != nil {
 		end, _, err := g.findRun(ctx, e.caller, result.Id)
 		if err != nil {
 			return err

@@ -14,6 +14,9 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
+// ownRunLimit ends an import whose client has stalled. Each chunk starts it anew.
+const ownRunLimit = time.Hour
+
 // An ownRun is a run that the gateway executes itself: an import, or a change of policy.
 type ownRun struct {
 	gateway *gateway
@@ -87,7 +90,7 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 	}
 	accept := &pb.Accept{
 		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary,
-		TimeoutMs: uint32(limits.MaxTimeout / time.Millisecond), Nonce: node.NewIncarnation(),
+		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	}
 	for index := uint64(0); ; {
 		end, absentAt, err := g.storedEnd(tenant, id, index)

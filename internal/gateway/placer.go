@@ -10,8 +10,13 @@ import (
 	"github.com/branchyard/branchyard/internal/wire"
 )
 
-// A worker that has been silent this long gets no new runs.
-const workerSilence = 300 * time.Millisecond
+const (
+	// A worker that has been silent this long gets no new runs.
+	workerSilence = 300 * time.Millisecond
+	// Nor does one that has just turned a run away for reasons of its own, such as stopping.
+	// It would otherwise draw all of them, by having none under way.
+	workerRest = 500 * time.Millisecond
+)
 
 // A placer spreads each tenant's runs over all workers in proportion to their cores.
 //
@@ -28,10 +33,11 @@ type placer struct {
 }
 
 type worker struct {
-	name     string
-	cores    int
-	client   *wire.Client
-	underWay map[string]int // by tenant; guarded by the placer's mutex
+	name      string
+	cores     int
+	client    *wire.Client
+	underWay  map[string]int // by tenant; guarded by the placer's mutex
+	restUntil time.Time      // likewise
 }
 
 func newPlacer(peers *wire.Pool) *placer { return &placer{peers: peers, cursors: map[string]int{}} }
@@ -54,14 +60,14 @@ func (p *placer) update(config *pb.Config) {
 		if known[n.Name] == nil {
 			known[n.Name] = map[string]int{}
 		}
-		p.workers = append(p.workers, &worker{n.Name, int(max(n.Cores, 1)), p.peers.To(n.Address), known[n.Name]})
+		p.workers = append(p.workers, &worker{name: n.Name, cores: int(max(n.Cores, 1)), client: p.peers.To(n.Address), underWay: known[n.Name]})
 	}
 	// Gateways go round in different orders, so that they do not arrive together.
 	rand.Shuffle(len(p.workers), func(i, j int) { p.workers[i], p.workers[j] = p.workers[j], p.workers[i] })
 }
 
 // place returns a worker, which the caller must release, or nil if none answers.
-func (p *placer) place(tenant string) *worker {
+func (p *placer) place(now time.Time, tenant string) *worker {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	cursor, found := p.cursors[tenant]
@@ -72,7 +78,7 @@ func (p *placer) place(tenant string) *worker {
 	var best *worker
 	for i := range p.workers {
 		candidate := p.workers[(cursor+i)%len(p.workers)]
-		if candidate.client.Silence() >= workerSilence {
+		if now.Before(candidate.restUntil) || candidate.client.Silence() >= workerSilence {
 			continue
 		}
 		if best == nil {
@@ -94,6 +100,12 @@ func (p *placer) release(w *worker, tenant string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	w.underWay[tenant]--
+}
+
+func (p *placer) rest(now time.Time, w *worker) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	w.restUntil = now.Add(workerRest)
 }
 
 // reach returns the client for a worker by name, draining or not, or nil if the node is no worker.

@@ -12,6 +12,7 @@ import (
 // What one tenant may have under way at one gateway.
 const (
 	maxCalls     = 20_000
+	maxRuns      = 200_000
 	maxTransfers = 32 // imports, exports of directories, and diffs
 )
 
@@ -24,8 +25,6 @@ type tenantQuotas struct {
 	calls, transfers counted
 	runs             throttle
 }
-
-func newQuotas() *quotas { return &quotas{} }
 
 func (q *quotas) of(tenant string) *tenantQuotas {
 	known, found := q.tenants.Load(tenant)
@@ -47,9 +46,13 @@ type counted struct {
 func (c *counted) enter() error {
 	if c.used.Add(1) > c.limit {
 		c.leave()
-		return refused{&api.Refusal{Quota: c.name, RetryAfterMs: 250, Detail: fmt.Sprintf("a tenant may have %d %s at once at a gateway", c.limit, c.name)}}
+		return tooMany(c.name, c.limit)
 	}
 	return nil
+}
+
+func tooMany(what string, limit int64) error {
+	return refused{&api.Refusal{Quota: "gateway_" + what, RetryAfterMs: 250, Detail: fmt.Sprintf("a tenant may have %d %s at once at a gateway", limit, what)}}
 }
 
 func (c *counted) leave() { c.used.Add(-1) }
@@ -81,6 +84,9 @@ func (t *throttle) enter(now time.Time) error {
 	if since := now.Sub(t.refusedAt); since < throttleMemory &&
 		float64(t.underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds()) {
 		return refused{t.refusal}
+	}
+	if t.underWay >= maxRuns {
+		return tooMany("runs", maxRuns)
 	}
 	t.underWay++
 	return nil
