@@ -150,6 +150,7 @@ func TestSharesOutrankReservations(t *testing.T) {
 	setUp := func(t *testing.T, held keys.Key) *cluster {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})
+		c.pass(shareWindow)
 		for i := range 300 {
 			c.start(fmt.Sprint("before", i)).submit(nil).commits()
 		}
@@ -180,6 +181,18 @@ func TestSharesOutrankReservations(t *testing.T) {
 		for i := range 900 {
 			c.start(fmt.Sprint("meanwhile", i)).submit(nil).commits()
 			c.pass(time.Second / 30)
+		}
+		same(t, c.reason("hog"), "")
+	})
+	t.Run("a new leader meets old waiters", func(t *testing.T) {
+		c := setUp(t, keys.Names("d"))
+		c.failOver()
+		for i := range 25 {
+			c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("d/", i))).waits()
+		}
+		for i := range 600 {
+			c.start(fmt.Sprint("meanwhile", i)).submit(nil).commits()
+			c.pass(time.Second / 40)
 		}
 		same(t, c.reason("hog"), "")
 	})

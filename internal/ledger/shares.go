@@ -24,6 +24,8 @@ const (
 	shareWindow = 10 * time.Second
 	guardPeriod = 200 * time.Millisecond
 	pacedFor    = time.Minute
+	// warmUp is how long a new leader watches before it judges.
+	warmUp = time.Second
 
 	wideFootprint = 64
 	lostShare     = 0.1
@@ -39,12 +41,13 @@ type pace struct {
 	counted   uint64  // its total of commits at the last update
 }
 
-func (t *tenant) updatePace(elapsed time.Duration) {
-	p, share := &t.pace, min(1, float64(elapsed)/float64(shareWindow))
-	commits := float64(t.commits - p.counted)
-	p.shortfall = max(0, p.shortfall*(1-share)+p.commits*share-commits)
-	p.commits = p.commits*(1-share) + commits
-	p.live = p.live*(1-share) + float64(t.live)*share
+// updatePace scales up what a leader younger than a window has seen, or every tenant would look idle to it.
+func (t *tenant) updatePace(elapsed, termAge time.Duration) {
+	p, commits := &t.pace, float64(t.commits-t.pace.counted)
+	share, weight := float64(elapsed)/float64(shareWindow), min(1, float64(elapsed)/float64(min(termAge, shareWindow)))
+	p.shortfall = max(0, p.shortfall*(1-weight)+p.commits*share-commits)
+	p.commits += weight * (commits/share - p.commits)
+	p.live += weight * (float64(t.live) - p.live)
 	p.counted = t.commits
 }
 
@@ -58,9 +61,10 @@ type grievance struct {
 
 func (g *grievance) costsAShare() bool {
 	p, parked, recent := g.victim.pace, float64(g.parked), float64(g.recent)
-	piles := recent >= max(fewestLost, lostShare*(p.commits+recent)) || parked >= max(fewestLost, p.commits)
+	piles := recent >= max(fewestLost, lostShare*(p.commits+recent))
+	pilesSlowly := parked >= fewestLost && recent >= max(fewestStopped, p.commits)
 	stopped := parked >= max(fewestStopped, p.live/2, float64(g.victim.live)/2)
-	return piles || stopped && p.shortfall >= max(fewestLost, lostShare*p.commits)
+	return piles || pilesSlowly || stopped && p.shortfall >= max(fewestLost, lostShare*p.commits)
 }
 
 // mustWaitToReserve keeps a flood from slowing other tenants' commits long before it could cost them a share.
@@ -88,8 +92,11 @@ func (l *Leader) guardShares() {
 	l.allCommits = 0
 	for _, settings := range l.state.config.Tenants {
 		t := l.state.tenants[settings.Name]
-		t.updatePace(elapsed)
+		t.updatePace(elapsed, l.clock)
 		l.allCommits += t.pace.commits
+	}
+	if l.clock < warmUp {
+		return
 	}
 	for _, g := range l.grievances() {
 		if (g.costsAShare() || g.culprit.Paused) && g.worst.owner.Count() > 0 {

@@ -32,6 +32,7 @@ type report struct {
 	live               [quarters]int
 	collapsedAt        time.Duration
 	leaderBytes        uint64
+	lastKill           string
 }
 
 // count notes a run's receipt, or that it has none.
@@ -51,6 +52,7 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 	}
 	if receipt.GetOutcome() == api.Killed {
 		r.killed++
+		r.lastKill = fmt.Sprintf("after %v: %s", a.now.Round(time.Second), receipt.Detail)
 	}
 	if a.start.GetToken() {
 		r.tokenRuns++
@@ -112,6 +114,9 @@ func (r *report) print(out io.Writer) {
 		fmt.Fprintf(out, " %d (%d)", r.live[i]/max(samples, 1), r.backlog[i]/max(samples, 1))
 	}
 	fmt.Fprintln(out)
+	if r.killed > 0 {
+		fmt.Fprintln(out, "the last kill came", r.lastKill)
+	}
 	if r.leaderBytes > 0 {
 		fmt.Fprintf(out, "the leader holds %d MiB\n", r.leaderBytes>>20)
 	}
