@@ -3,6 +3,7 @@ package builtin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
@@ -36,9 +37,12 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		}
 		diverged.Names = append(diverged.Names, changed...)
 	}
-	for _, m := range kept.Mutations {
-		if err := diverged.note(m.Key, j.redo(then, m)); err != nil {
-			return err
+	for group := range slices.Chunk(kept.Mutations, prefetchGroup) {
+		prefetch(group, then, j.Branch)
+		for _, m := range group {
+			if err := diverged.note(m.Key, j.redo(then, m)); err != nil {
+				return err
+			}
 		}
 	}
 	return diverged.orNil()

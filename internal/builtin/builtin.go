@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
@@ -127,4 +128,20 @@ func blobAt(b *branch.Branch, path string) (branch.Blob, error) {
 	}
 	data, err := b.ReadFile(path)
 	return branch.Blob{Mode: info.Mode, Data: data}, err
+}
+
+// prefetchGroup is how many files are fetched in one round trip.
+const prefetchGroup = 128
+
+// prefetch readies each branch to look up the files that some mutations change.
+func prefetch(mutations []*pb.Mutation, branches ...*branch.Branch) {
+	var paths []string
+	for _, m := range mutations {
+		if m.Op <= pb.Mutation_DELETE_FILE {
+			paths = append(paths, m.Key)
+		}
+	}
+	for _, b := range branches {
+		branch.FS{Branch: b}.Prefetch(slices.Clone(paths))
+	}
 }

@@ -87,7 +87,11 @@ func (j *Job) undoCommit(ctx context.Context, end *pb.End, diverged *Diverged) e
 			return err
 		}
 	}
-	for _, m := range slices.Backward(mutations) {
+	slices.Reverse(mutations)
+	for i, m := range mutations {
+		if i%prefetchGroup == 0 {
+			prefetch(mutations[i:min(i+prefetchGroup, len(mutations))], before, after, j.Branch)
+		}
 		var err error
 		switch m.Op {
 		case pb.Mutation_PUT_FILE, pb.Mutation_EDIT_FILE, pb.Mutation_DELETE_FILE:

@@ -124,10 +124,17 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream
 	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool { return m.Op > pb.Mutation_DELETE_FILE })
 	slices.SortFunc(changes, func(a, b *pb.Mutation) int { return cmp.Compare(a.Key, b.Key) })
 	fork := g.stores.At(who.tenant, kept.Fork)
-	for _, m := range changes {
-		diff, err := diffMutation(ctx, fork, m)
-		if err == nil {
-			err = stream.Send(diff)
+	for group := range slices.Chunk(changes, diffGroup) {
+		paths := make([]string, len(group))
+		for i, m := range group {
+			paths[i] = m.Key
+		}
+		old, err := lookup(ctx, fork, paths, true)
+		for i := 0; i < len(group) && err == nil; i++ {
+			var diff *api.FileDiff
+			if diff, err = diffMutation(ctx, fork, old[i], group[i]); err == nil {
+				err = stream.Send(diff)
+			}
 		}
 		if err != nil {
 			return err
@@ -136,20 +143,12 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream
 	return nil
 }
 
-func diffMutation(ctx context.Context, fork snapshot.Snapshot, m *pb.Mutation) (*api.FileDiff, error) {
-	base := fork
-	if m.Op == pb.Mutation_EDIT_FILE {
-		base.Version = m.Edit.BaseVersion
-	}
-	old, err := lookup(ctx, base, []string{m.Key}, true)
-	if err != nil {
-		return nil, err
-	}
-	diff := &api.FileDiff{Path: api.QuotePath(m.Key), DataOmitted: max(old[0].Size, m.Body.GetSize()) > maxDiffSide}
-	if diff.Before, err = diffSide(ctx, base, m.Key, old[0], diff.DataOmitted); err != nil || m.Op == pb.Mutation_DELETE_FILE {
+func diffMutation(ctx context.Context, fork snapshot.Snapshot, old *pb.Entry, m *pb.Mutation) (diff *api.FileDiff, err error) {
+	diff = &api.FileDiff{Path: api.QuotePath(m.Key), DataOmitted: max(old.Size, m.Body.GetSize()) > maxDiffSide}
+	if diff.Before, err = diffSide(ctx, fork, m.Key, old, diff.DataOmitted); err != nil || m.Op == pb.Mutation_DELETE_FILE {
 		return diff, err
 	}
-	diff.After = &api.File{Entry: &api.Entry{Path: diff.Path, Mode: cmp.Or(m.Mode, old[0].Mode), Size: m.Body.GetSize(), Sha256: m.Body.GetSha256()}}
+	diff.After = &api.File{Entry: &api.Entry{Path: diff.Path, Mode: cmp.Or(m.Mode, old.Mode), Size: m.Body.GetSize(), Sha256: m.Body.GetSha256()}}
 	if m.Op == pb.Mutation_EDIT_FILE {
 		diff.After.Entry.Size = edit.Size(m.Edit)
 	}

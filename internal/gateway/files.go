@@ -45,18 +45,22 @@ func (g *gateway) List(ctx context.Context, request *api.PathRequest) (*api.List
 	if err != nil {
 		return nil, err
 	}
-	entries, err := list(ctx, v.Snapshot, dir, false)
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
 	size := 0
-	for _, entry := range entries {
-		if path := join(dir, entry.Name); entry.Name > after && v.shows(path, entry) {
+	for entry, err := range v.Entries(ctx, dir, after) {
+		if err != nil {
+			return nil, err
+		}
+		if path := join(dir, entry.Name); v.shows(path, entry) {
 			listing.Entries = append(listing.Entries, publicEntry(path, entry))
-			if size += len(path) + 64; size >= pageBytes {
+			if size += len(path) + 64; size >= pageBytes/4 {
 				listing.Next = api.QuotePath(entry.Name)
 				break
 			}
 		}
 	}
-	return listing, err
+	return listing, nil
 }
 
 func (g *gateway) Read(ctx context.Context, request *api.PathRequest) (*api.File, error) {

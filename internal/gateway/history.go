@@ -85,6 +85,15 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 			}
 		}
 	}
+	if path != "" {
+		tree, err := smallTree(ctx, v, path)
+		if tree != nil {
+			err = g.logSmallTree(ctx, v, tree, page)
+		}
+		if tree != nil || err != nil {
+			return &page.CommitList, unlessCollected(err)
+		}
+	}
 	if err := g.logTree(ctx, v, path, page); err != nil {
 		page.Next = 0
 		return &page.CommitList, unlessCollected(err)

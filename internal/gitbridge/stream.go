@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -65,10 +66,16 @@ func (s *stream) finish(failure error) (string, error) {
 
 // writeHistory writes a git commit for each version in (after, last] that changed a file.
 func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
+	ctx, cancel := context.WithCancel(s.repo.ctx)
+	defer cancel()
+	var ahead []*difference
 	reached := errors.New("reached the last version")
-	err := s.cluster.Watch(s.repo.ctx, "", &after, func(commit *api.Commit) error {
+	err := s.cluster.Watch(ctx, "", &after, func(commit *api.Commit) error {
 		if commit.ChangesOmitted || slices.ContainsFunc(commit.Changes, changesFile) {
-			if err := s.writeDifference(commit); err != nil {
+			ahead = append(ahead, s.askDifference(ctx, commit))
+		}
+		for ; len(ahead) > diffsAhead || len(ahead) > 0 && commit.Version >= last; ahead = ahead[1:] {
+			if err := s.writeDifference(ahead[0]); err != nil {
 				return err
 			}
 		}
@@ -86,20 +93,47 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 	return err
 }
 
+// diffsAhead is how many commits are asked for before their turn. A tenant may have 32 diffs open at a gateway.
+const diffsAhead = 12
+
+// A difference is one commit's files as they arrive. err is set before files is closed.
+type difference struct {
+	commit *api.Commit
+	files  chan *api.FileDiff
+	err    error
+}
+
+func (s *stream) askDifference(ctx context.Context, commit *api.Commit) *difference {
+	d := &difference{commit: commit, files: make(chan *api.FileDiff, 2)}
+	go func() {
+		defer close(d.files)
+		d.err = s.cluster.Diff(ctx, &api.DiffRequest{Version: commit.Version}, func(diff *api.FileDiff) error {
+			select {
+			case d.files <- diff:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+	}()
+	return d
+}
+
 func changesFile(change *api.Change) bool {
 	return slices.Contains([]string{"add", "modify", "merge", "delete"}, change.Kind)
 }
 
-func (s *stream) writeDifference(commit *api.Commit) error {
+func (s *stream) writeDifference(d *difference) error {
+	commit := d.commit
 	var deletions, puts []string
-	err := s.cluster.Diff(s.repo.ctx, &api.DiffRequest{Version: commit.Version}, func(diff *api.FileDiff) error {
+	for diff := range d.files {
 		path, err := api.UnquotePath(diff.Path)
 		if err != nil {
 			return err
 		}
 		if diff.After == nil {
 			deletions = append(deletions, "D "+quote(path)+"\n")
-			return nil
+			continue
 		}
 		if diff.DataOmitted {
 			if diff.After.Data, err = s.cluster.ReadFile(s.repo.ctx, path, &commit.Version); err != nil {
@@ -107,10 +141,9 @@ func (s *stream) writeDifference(commit *api.Commit) error {
 			}
 		}
 		puts = append(puts, s.writeBlob(path, diff.After))
-		return nil
-	})
-	if err != nil {
-		return err
+	}
+	if d.err != nil {
+		return d.err
 	}
 	message := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
 	return s.writeCommit(commit, fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", message, commit.Tenant, commit.Run), append(deletions, puts...))

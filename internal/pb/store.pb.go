@@ -738,7 +738,11 @@ type ListRequest struct {
 	// The next_page of the previous reply.
 	Page []byte `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	// Attach values, and the content of small files.
-	Content       bool `protobuf:"varint,7,opt,name=content,proto3" json:"content,omitempty"`
+	Content bool `protobuf:"varint,7,opt,name=content,proto3" json:"content,omitempty"`
+	// In a directory: only the names that sort after this one.
+	After string `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
+	// Also the names that have been removed, as MISSING with that version. A removed directory has the mode S_IFDIR.
+	Removed       bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -818,6 +822,20 @@ func (x *ListRequest) GetPage() []byte {
 func (x *ListRequest) GetContent() bool {
 	if x != nil {
 		return x.Content
+	}
+	return false
+}
+
+func (x *ListRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListRequest) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
 	}
 	return false
 }
@@ -2472,7 +2490,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x05known\x18\x05 \x03(\x04R\x05known\x12\x18\n" +
 	"\acontent\x18\x06 \x01(\bR\acontent\"'\n" +
 	"\vLookupReply\x12\x18\n" +
-	"\aentries\x18\x01 \x03(\fR\aentries\"\xcc\x01\n" +
+	"\aentries\x18\x01 \x03(\fR\aentries\"\xfc\x01\n" +
 	"\vListRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -2480,7 +2498,9 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x05space\x18\x04 \x01(\x0e2\x19.branchyard.cluster.SpaceR\x05space\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04page\x18\x06 \x01(\fR\x04page\x12\x18\n" +
-	"\acontent\x18\a \x01(\bR\acontent\"]\n" +
+	"\acontent\x18\a \x01(\bR\acontent\x12\x14\n" +
+	"\x05after\x18\b \x01(\tR\x05after\x12\x18\n" +
+	"\aremoved\x18\t \x01(\bR\aremoved\"]\n" +
 	"\tListReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.branchyard.cluster.EntryR\aentries\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc7\x01\n" +

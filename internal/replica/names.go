@@ -183,9 +183,9 @@ func (r *Replica) loadCurrent(s *shard, n name, version uint64) (*current, error
 	return c, err
 }
 
-// groups visits each group from lower up to upper that has an entry at version. It seeks past the
+// groups visits each group from lower up to upper that has an entry at version, or if asked once had. It seeks past the
 // versions that it does not need, so a name with a long history costs about as much as any other.
-func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, visit func(group []byte, entry *pb.Entry) bool) error {
+func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, removed bool, visit func(group []byte, entry *pb.Entry) bool) error {
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
@@ -210,7 +210,7 @@ func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, visit fu
 				return errors.Join(err, rows.Close())
 			}
 			done = append(done[:0], group...)
-			more = (row.Entry.Kind == pb.Entry_MISSING || visit(done, row.Entry)) && rows.Next()
+			more = (row.Entry.Kind == pb.Entry_MISSING && !removed || visit(done, row.Entry)) && rows.Next()
 		}
 	}
 	return rows.Close()

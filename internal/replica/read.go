@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -118,15 +119,22 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 	if request.Space == pb.Space_PATHS {
 		prefix = append(prefix, 0)
 	}
+	lower := later(prefix, request.Page)
+	if request.After != "" {
+		lower = later(lower, successor(groupKey(request.Shard, request.Space, strings.TrimPrefix(request.Prefix+"/"+request.After, "/"), true)))
+	}
 	reply, size := &pb.ListReply{}, 0
 	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
-		return r.groups(s, later(prefix, request.Page), successor(prefix), request.Version, func(group []byte, entry *pb.Entry) bool {
+		return r.groups(s, lower, successor(prefix), request.Version, request.Removed, func(group []byte, entry *pb.Entry) bool {
 			if size >= storeapi.PageSize {
 				reply.NextPage = bytes.Clone(group)
 				return false
 			}
 			if _, entry.Name = parseGroup(group); request.Space == pb.Space_PATHS {
 				entry.Name = entry.Name[strings.LastIndexByte(entry.Name, '/')+1:]
+			}
+			if entry.Kind == pb.Entry_MISSING && group[len(group)-1] == 1 {
+				entry.Mode = syscall.S_IFDIR
 			}
 			if !request.Content {
 				entry.Content, entry.HasContent = nil, false

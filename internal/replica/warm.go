@@ -37,7 +37,7 @@ func (r *Replica) warm(s *shard, from []byte, version, losses uint64) (next []by
 		return nil, err
 	}
 	visited := 0
-	err = r.groups(s, from, spaceKey(s.number, pb.Space_PATHS+1), version, func(group []byte, entry *pb.Entry) bool {
+	err = r.groups(s, from, spaceKey(s.number, pb.Space_PATHS+1), version, false, func(group []byte, entry *pb.Entry) bool {
 		if visited++; visited > stepRows {
 			next = bytes.Clone(group)
 			return false

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+)
+
+type loggedCommit struct {
+	Version uint64
+	Changes []struct{ Key, Kind string }
+}
+
+// changesUnder words the changes in a log that lie at or under a path.
+func changesUnder(t *testing.T, log, path string) (lines []string) {
+	for _, commit := range decode[struct{ Commits []loggedCommit }](t, log).Commits {
+		for _, change := range commit.Changes {
+			if strings.HasPrefix(change.Key+"/", path+"/") {
+				lines = append(lines, fmt.Sprint(commit.Version, " ", change.Kind, " ", change.Key))
+			}
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
+
+func TestTheLogOfADirectoryAgreesWithTheWholeLog(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("d", "first a file")
+	c.setPolicy(agentRules)
+	for _, script := range []string{
+		"rm d; mkdir -p d/sub/deep; echo > d/NEWS; echo > d/sub/deep/x; echo > d/y", "echo > dd", "echo more >> d/NEWS", "echo 2 > d/y",
+		"rm -r d/sub; echo > d/sub", "rm d/sub", "mkdir d/sub; echo > d/sub/z", "rm -r d", "mkdir d; echo > d/last", "echo > elsewhere",
+	} {
+		c.sh(script)
+	}
+	for _, at := range []string{"4", "6", "9", "12"} {
+		want := changesUnder(t, c.ok("log", "--json", "--at", at), "d")
+		if got := changesUnder(t, c.ok("log", "d", "--json", "--at", at), "d"); !slices.Equal(got, want) || len(want) < 5 {
+			t.Errorf("at version %s the log of d has\n%q, want\n%q", at, got, want)
+		}
+	}
+}
+
+func TestListingADirectoryOfManyPages(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.sh(`mkdir d; cd d; seq -f %0240g 30000 | xargs touch`)
+	names := strings.Fields(c.ok("ls", "d"))
+	if len(names) != 30000 || !slices.IsSorted(names) || len(slices.Compact(names)) != 30000 {
+		t.Fatalf("it listed %d names", len(names))
+	}
+}
