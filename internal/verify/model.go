@@ -15,19 +15,29 @@ import (
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
-// A model is the workspace as the history makes it, and every row that this leaves in the stores.
+// A model is the workspace as the history makes it, and the sums of the rows that this leaves in the stores.
 // It holds content only for merged files and mailboxes. Of the rest it needs only the hashes.
 type model struct {
 	*verifier
 	version  uint64
-	shards   []map[subject]*expectation
+	shards   []shardModel
 	changed  map[keys.Key]uint64 // the last version that changed each key
 	children map[string]int      // how many files and directories each directory holds
+}
+
+type shardModel struct {
+	states map[subject]*state
+	sums   [spans + 1]uint64
+	// The digests of the rows in the suspect span, and the runs that have their receipts there.
+	rows     map[rowID]uint64
+	receipts map[string]bool
 }
 
 // A state is what one name stands for now.
 type state struct {
 	entry *pb.Entry
+	// Those of its newest row.
+	version, digest uint64
 	// These are loaded when first needed. Until then whole holds what a replica reported at the base.
 	loaded   bool
 	whole    []byte
@@ -37,10 +47,7 @@ type state struct {
 }
 
 func (s *state) wholeHash() []byte {
-	switch {
-	case s == nil:
-		return nil
-	case !s.loaded:
+	if !s.loaded {
 		return s.whole
 	}
 	hash := sha256.New()
@@ -58,35 +65,31 @@ func (s *state) wholeHash() []byte {
 func newModel(v *verifier) *model {
 	m := &model{verifier: v, version: v.base, changed: map[keys.Key]uint64{}, children: map[string]int{}}
 	for range v.shards {
-		m.shards = append(m.shards, map[subject]*expectation{})
+		m.shards = append(m.shards, shardModel{states: map[subject]*state{}, rows: map[rowID]uint64{}, receipts: map[string]bool{}})
 	}
 	return m
 }
 
-// expect adds a row. A second change to a name in one commit takes the place of the first.
-func (m *model) expect(shard int, s subject, f fact) *expectation {
-	e := m.shards[shard][s]
-	if e == nil {
-		e = &expectation{number: len(m.shards[shard])}
-		m.shards[shard][s] = e
-	} else if last := len(e.facts) - 1; e.facts[last].version == f.version {
-		e.facts = e.facts[:last]
+// expect adds a row, and returns its digest.
+func (m *model) expect(shard int, id rowID, entry *pb.Entry, sha256 []byte) uint64 {
+	digest, span := id.digest(entry, sha256), m.spanOf(id.version)
+	if m.shards[shard].sums[span] += digest; span == m.suspect {
+		m.shards[shard].rows[id] = digest
 	}
-	e.facts = append(e.facts, f)
-	return e
+	return digest
 }
 
 // stateOf returns a name's state, which is a fresh one if the name has never been used.
 func (m *model) stateOf(shard int, s subject) *state {
-	if e := m.shards[shard][s]; e != nil {
-		return e.state
+	if m.shards[shard].states[s] == nil {
+		m.shards[shard].states[s] = &state{entry: &pb.Entry{}}
 	}
-	return &state{entry: &pb.Entry{}}
+	return m.shards[shard].states[s]
 }
 
 func (m *model) exists(kind pb.AuditRow_Kind, path string) bool {
-	e := m.shards[keys.ShardOfPath(path, len(m.shards))][subject{kind, path}]
-	return e != nil && e.state.entry.Kind != pb.Entry_MISSING
+	s := m.shards[keys.ShardOfPath(path, len(m.shards))].states[subject{kind, path}]
+	return s != nil && s.entry.Kind != pb.Entry_MISSING
 }
 
 // loadBase starts the model from one replica of each shard, when the history before the base is gone.
@@ -97,8 +100,10 @@ func (m *model) loadBase(ctx context.Context) error {
 			return err
 		}
 		for _, row := range rows {
-			e := m.expect(shard, subject{row.Kind, row.Name}, factOf(row.Version, row.Entry, row.Sha256))
-			if e.state = (&state{entry: row.Entry, whole: row.WholeSha256}); row.Kind <= pb.AuditRow_DIRECTORY {
+			id := rowID{subject{row.Kind, row.Name}, row.Version}
+			digest := m.expect(shard, id, row.Entry, row.Sha256)
+			m.shards[shard].states[id.subject] = &state{entry: row.Entry, version: row.Version, digest: digest, whole: row.WholeSha256}
+			if row.Kind <= pb.AuditRow_DIRECTORY {
 				m.children[keys.Parent(row.Name)]++
 			}
 		}
@@ -141,6 +146,9 @@ func (m *model) mutate(ctx context.Context, mutation *pb.Mutation) error {
 	directory := mutation.Op == pb.Mutation_ADD_DIR || mutation.Op == pb.Mutation_REMOVE_DIR
 	shard, name := keys.ShardOf(mutation, len(m.shards)), subject{storeapi.AuditKind(storeapi.SpaceOf(mutation), directory), mutation.Key}
 	s := m.stateOf(shard, name)
+	if s.version == m.version { // A second change in one commit takes the place of the first.
+		m.shards[shard].sums[m.spanOf(m.version)] -= s.digest
+	}
 	existed := s.entry.Kind != pb.Entry_MISSING
 	var sum []byte
 	var misfit string
@@ -174,7 +182,7 @@ func (m *model) mutate(ctx context.Context, mutation *pb.Mutation) error {
 		return differs(m.version, "the commit %s %s", misfit, name)
 	}
 	s.entry.Version = m.version
-	m.expect(shard, name, factOf(m.version, s.entry, sum)).state = s
+	s.version, s.digest = m.version, m.expect(shard, rowID{name, m.version}, s.entry, sum)
 	if exists := s.entry.Kind != pb.Entry_MISSING; name.kind <= pb.AuditRow_DIRECTORY && exists && !existed {
 		m.children[keys.Parent(name.name)]++
 	} else if name.kind <= pb.AuditRow_DIRECTORY && existed && !exists {

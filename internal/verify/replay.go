@@ -45,12 +45,16 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher
 		return differs(end.Head, "the receipt of run %q does not agree with its record", receipt.GetId())
 	}
 	home, run := keys.ShardOfName(receipt.GetId(), shards), subject{pb.AuditRow_RECEIPT, receipt.GetId()}
-	if m.shards[home][run] != nil {
+	// A store keeps a run's last receipt, so the span of an earlier one becomes suspect.
+	if m.shards[home].receipts[run.name] {
 		return differs(end.Head, "run %q has a second receipt", run.name)
+	} else if m.spanOf(end.Head) == m.suspect {
+		m.shards[home].receipts[run.name] = true
 	}
-	m.expect(keys.ShardOfVersion(end.Head, shards), subject{pb.AuditRow_HISTORY, strconv.FormatUint(end.Serial, 10)}, factOf(end.Head, nil, storeapi.SumOf(end)))
+	record := subject{pb.AuditRow_HISTORY, strconv.FormatUint(end.Serial, 10)}
+	m.expect(keys.ShardOfVersion(end.Head, shards), rowID{record, end.Head}, nil, storeapi.SumOf(end))
 	end.Commit = nil
-	m.expect(home, run, factOf(end.Head, nil, storeapi.SumOf(end)))
+	m.expect(home, rowID{run, end.Head}, nil, storeapi.SumOf(end))
 	if end.Commit = commit; commit == nil {
 		return nil
 	}
@@ -68,7 +72,7 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher
 			}
 		}
 		name := subject{pb.AuditRow_CHUNK, fmt.Sprintf("%d/%d", end.Serial, number)}
-		m.expect(slice.ShardOfChunks(end.Serial, shards), name, factOf(end.Head, nil, storeapi.SumOf(chunk)))
+		m.expect(slice.ShardOfChunks(end.Serial, shards), rowID{name, end.Head}, nil, storeapi.SumOf(chunk))
 		mutations, chunksHash = append(mutations, chunk.Mutations...), hasher.Chunk(chunksHash, chunk)
 	}
 	if !bytes.Equal(commit.Hash, hasher.Commit(previous, end, chunksHash)) {

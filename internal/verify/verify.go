@@ -36,16 +36,23 @@ const (
 type difference struct {
 	version uint64
 	text    string
+	vague   bool // version is only the start of its span
 }
 
 func (d *difference) Error() string { return fmt.Sprintf("version %d: %s", d.version, d.text) }
 
 func differs(version uint64, format string, args ...any) *difference {
-	return &difference{version, fmt.Sprintf(format, args...)}
+	return &difference{version: version, text: fmt.Sprintf(format, args...)}
 }
 
-// first returns the earlier of two differences, either of which may be nil.
+// first returns the earlier of two differences, either of which may be nil. At one version, it prefers the one that says more.
 func first(a, b *difference) *difference {
+	if a != nil && b != nil && a.version == b.version && a.vague != b.vague {
+		if a.vague {
+			return b
+		}
+		return a
+	}
 	if a == nil || b != nil && cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(b.text, a.text)) < 0 {
 		return b
 	}
@@ -70,7 +77,7 @@ func Run(ctx context.Context, stores *snapshot.Client, peers *wire.Pool, config 
 		}
 	}
 	for base, tries := uint64(0), 0; ; tries++ {
-		v := &verifier{stores: stores, holders: holders, shards: len(config.Shards), base: base, head: head}
+		v := &verifier{stores: stores, holders: holders, shards: len(config.Shards), base: base, head: head, suspect: -1}
 		report, err := v.run(ctx)
 		if !errors.Is(err, storeapi.ErrCollected) {
 			return report, err
@@ -99,6 +106,7 @@ type verifier struct {
 	holders    []holder
 	shards     int
 	base, head uint64
+	suspect    int // the span whose rows are remembered, or -1
 }
 
 func (v *verifier) run(ctx context.Context) (*api.VerifyReport, error) {
@@ -118,6 +126,13 @@ func (v *verifier) run(ctx context.Context) (*api.VerifyReport, error) {
 	var found *difference
 	if errors.As(err, &found) {
 		report.Problem = found.Error()
+		if found.vague && v.suspect < 0 {
+			v.suspect = v.spanOf(found.version)
+			// A replica that has healed meanwhile was still wrong.
+			if closer, err := v.run(ctx); err == nil && !closer.Ok {
+				return closer, nil
+			}
+		}
 	} else if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,35 @@ func TestPlantedDifferencesAreNamed(t *testing.T) {
 	}
 }
 
+// With more versions than spans, the first comparison can say only roughly where a difference is.
+func TestADifferenceInALongHistoryIsNamedExactly(t *testing.T) {
+	// Its receipt must not lie on the shard that is cut down to one truthful replica.
+	wrong := uint64(5004)
+	for keys.ShardOfName(fmt.Sprint("run-", wrong), storetest.Shards) == keys.ShardOfVersion(wrong, storetest.Shards) {
+		wrong += 3
+	}
+	c := storetest.NewCluster(t, 1)
+	c.Tamper = func(store int, batch *pb.Batch) {
+		for _, record := range batch.Records {
+			if end := record.GetEnd(); end.Head == wrong && store == 1 {
+				end.Receipt.Attempts++
+			}
+		}
+	}
+	c.Configure(func(config *pb.Config) {
+		config.Shards[keys.ShardOfVersion(wrong, storetest.Shards)].Replicas = []string{"store0"}
+	})
+	c.Publish(c.Log.AddFile("hot", []byte("content")))
+	c.Publish(c.Log.AddFile("cold", nil))
+	for range 9 {
+		c.Publish(c.Log.AddEdits("hot", 1000))
+	}
+	report, err := verify.Run(c.Context, c.Client, c.Peers, c.Config(), c.Log.Head())
+	if want := fmt.Sprintf(`version %d: the receipt of run "run-%[1]d" on store1`, wrong); err != nil || !strings.HasPrefix(report.Problem, want) {
+		t.Fatalf("the report is %v, and the error %v", report, err)
+	}
+}
+
 func TestStoreThatIsDownIsNoted(t *testing.T) {
 	c := storetest.NewCluster(t, 2)
 	c.Grow(20)
