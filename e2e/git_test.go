@@ -29,7 +29,7 @@ func TestGitRoundTrip(t *testing.T) {
 	c.ok("import", repo)
 	c.prints("a\nb\ndir/\ngone\nlink\n", "ls")
 
-	c.sh("echo agent > a; chmod +x a; mkdir .git; echo x > .git/config", "--id", "edit", "-m", "Edit a")
+	c.sh("echo agent > a; chmod +x a; mkdir .GIT; echo x > .GIT/config", "--id", "edit", "-m", "Edit a")
 	shell(t, repo, "echo person > b; git rm -rq gone dir; echo file > dir; git add b dir; git commit -qm second")
 	c.ok("import", repo)
 	c.prints("agent\n", "cat", "a")
@@ -41,7 +41,7 @@ func TestGitRoundTrip(t *testing.T) {
 	contains(t, c.exits(1, "import", repo, "--rev", "clash").stderr, "conflict", "edit")
 	c.prints("person\n", "cat", "b")
 
-	contains(t, c.ok("export", "--git", repo), "skipped .git/config", "added 3 commits")
+	contains(t, c.ok("export", "--git", repo), "skipped .GIT/config", "added 3 commits")
 	c.sh("echo later > new")
 	contains(t, c.ok("export", "--git", repo), "added 1 commit ")
 	contains(t, shell(t, repo, "git fsck --strict; git merge-base --is-ancestor main branchyard; git log branchyard"), "Edit a", "Branchyard-Run: edit")

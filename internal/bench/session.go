@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
@@ -40,12 +40,12 @@ type session struct {
 
 func loadID(number int) string { return "bench-load-" + strconv.Itoa(number) }
 
-var plainID = regexp.MustCompile(`^\w[\w.-]{0,199}$`)
+var plainID = lazy.Regexp(`^\w[\w.-]{0,199}$`)
 
 // runID is a run's id in the cluster, where no id can be used twice. The first session keeps the trace's own.
 func (s session) runID(run *trace.Run) string {
 	id := run.ID
-	if !plainID.MatchString(id) {
+	if !plainID().MatchString(id) {
 		id = "bench-run-at-" + strconv.FormatInt(run.Ref, 10)
 	}
 	if s.number == 1 {

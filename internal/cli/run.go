@@ -36,6 +36,7 @@ func newSubmission(command *cobra.Command) *submission {
 	flags.Uint32Var(&s.spec.MaxAttempts, "max-attempts", limits.Attempts, "give up after this many attempts")
 	flags.BoolVar(&s.detach, "detach", false, "print the run's id once it is accepted, and return")
 	flags.StringArrayVarP(&s.spec.Env, "env", "e", nil, "set NAME=VALUE, or pass on NAME (repeatable)")
+	flags.StringArrayVar(&s.spec.Reserve, "reserve", nil, "reserve the paths that match this pattern before starting (repeatable)")
 	return s
 }
 
@@ -57,7 +58,6 @@ Interrupting this command kills the run.
 	s := newSubmission(command)
 	flags := command.Flags()
 	flags.SetInterspersed(false)
-	flags.StringArrayVar(&s.spec.Reserve, "reserve", nil, "reserve the paths that match this pattern before starting (repeatable)")
 	flags.StringVar(&repair, "repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
 	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
 	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")

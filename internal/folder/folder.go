@@ -18,12 +18,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
 
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/pki"
 )
 
@@ -33,7 +33,7 @@ const format = 1
 // ErrNoCluster says that a folder holds no cluster.
 var ErrNoCluster = errors.New("no cluster")
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+var validName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 
 // Cluster is the content of a cluster's folder.
 type Cluster struct {
@@ -139,7 +139,7 @@ func (c *Cluster) check() error {
 	}
 	taken := map[string]bool{}
 	for _, member := range c.Members {
-		if !validName.MatchString(member.Name) {
+		if !validName().MatchString(member.Name) {
 			return fmt.Errorf("%q is not a node's name: use up to 63 letters, digits, dots, dashes and underscores", member.Name)
 		}
 		if !slices.Contains(Roles, member.Role) {

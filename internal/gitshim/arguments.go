@@ -2,12 +2,12 @@ package gitshim
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -26,11 +26,11 @@ func id(version uint64, width int) string { return fmt.Sprintf("%0*d", width, ve
 const revisionSyntax = `(HEAD|@|(?:origin/)?(?:main|master)|\d{7,40})((?:~\d*|\^)*)`
 
 var (
-	revisionPattern = regexp.MustCompile(`^` + revisionSyntax + `$`)
-	rangePattern    = regexp.MustCompile(`^(?:` + revisionSyntax + `)?\.\.\.?(?:` + revisionSyntax + `)?$`)
-	stepPattern     = regexp.MustCompile(`[~^](\d*)`)
+	revisionPattern = lazy.Regexp(`^` + revisionSyntax + `$`)
+	rangePattern    = lazy.Regexp(`^(?:` + revisionSyntax + `)?\.\.\.?(?:` + revisionSyntax + `)?$`)
+	stepPattern     = lazy.Regexp(`[~^](\d*)`)
 	// What git would take for a revision, were there such a branch, tag or commit.
-	foreignPattern = regexp.MustCompile(`^(origin/|refs/|[0-9a-f]{7,40}$|v\d+\.\d)|[^./]\.\.|@\{|[~^]\d*$`)
+	foreignPattern = lazy.Regexp(`^(origin/|refs/|[0-9a-f]{7,40}$|v\d+\.\d)|[^./]\.\.|@\{|[~^]\d*$`)
 )
 
 // joined spells the options that take a separate value as one word.
@@ -50,9 +50,9 @@ func (s *shim) parse(args []string) (a arguments, err error) {
 			a.options, i = append(a.options, joined[word]+args[i+1]), i+1
 		case strings.HasPrefix(word, "-"):
 			a.options = append(a.options, word)
-		case revisionPattern.MatchString(word) || word != ".." && rangePattern.MatchString(word):
+		case revisionPattern().MatchString(word) || word != ".." && rangePattern().MatchString(word):
 			a.revisions = append(a.revisions, word)
-		case foreignPattern.MatchString(word) || slices.Contains(args[i:], "--"):
+		case foreignPattern().MatchString(word) || slices.Contains(args[i:], "--"):
 			return a, badRevision(word)
 		default:
 			paths = append(paths, word)
@@ -109,7 +109,7 @@ func (s *shim) version(revision string) (uint64, error) {
 	if revision == "" {
 		revision = "HEAD"
 	}
-	match := revisionPattern.FindStringSubmatch(revision)
+	match := revisionPattern().FindStringSubmatch(revision)
 	if match == nil {
 		return 0, badRevision(revision)
 	}
@@ -120,7 +120,7 @@ func (s *shim) version(revision string) (uint64, error) {
 	} else if match[1][0] <= '9' {
 		return 0, badRevision(revision)
 	}
-	for _, step := range stepPattern.FindAllStringSubmatch(match[2], -1) {
+	for _, step := range stepPattern().FindAllStringSubmatch(match[2], -1) {
 		count, err := strconv.Atoi(step[1])
 		if err != nil {
 			count = 1

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -45,8 +46,8 @@ type logOptions struct {
 }
 
 var (
-	countPattern = regexp.MustCompile(`^(?:-n?|--max-count=)(\d+)$`)
-	diffPattern  = regexp.MustCompile(`^(-p|--patch|--stat(=.*)?|--shortstat|--numstat|--name-only|--name-status|--summary|-U\d+|--unified=\d+)$`)
+	countPattern = lazy.Regexp(`^(?:-n?|--max-count=)(\d+)$`)
+	diffPattern  = lazy.Regexp(`^(-p|--patch|--stat(=.*)?|--shortstat|--numstat|--name-only|--name-status|--summary|-U\d+|--unified=\d+)$`)
 	// The history is one straight line with no other names, so these change nothing.
 	idleOptions = []string{
 		"--all", "--graph", "--decorate", "--no-decorate", "--no-merges", "--first-parent", "--no-color", "--color",
@@ -58,8 +59,8 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 	quiet, ownDiff := false, []string(nil)
 	for _, word := range words {
 		switch name, value, _ := strings.Cut(word, "="); {
-		case countPattern.MatchString(word):
-			o.count, err = strconv.Atoi(countPattern.FindStringSubmatch(word)[1])
+		case countPattern().MatchString(word):
+			o.count, err = strconv.Atoi(countPattern().FindStringSubmatch(word)[1])
 			o.single = false
 		case name == "--skip":
 			o.skip, err = strconv.Atoi(value)
@@ -77,7 +78,7 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 			err = o.style.setDate(value)
 		case word == "-s" || word == "--no-patch":
 			quiet = true
-		case diffPattern.MatchString(word):
+		case diffPattern().MatchString(word):
 			ownDiff = append(ownDiff, word)
 		case !slices.Contains(idleOptions, name):
 			return o, fmt.Errorf("%s is not among the options that git log and git show have in a Branchyard run: "+
@@ -101,7 +102,7 @@ func (s *shim) show(args []string) error {
 	}
 	if i := slices.IndexFunc(args, func(word string) bool {
 		revision, _, found := strings.Cut(word, ":")
-		return found && revisionPattern.MatchString(revision)
+		return found && revisionPattern().MatchString(revision)
 	}); i >= 0 {
 		return unsupported("git show " + args[i])
 	}

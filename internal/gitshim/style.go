@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // A style says how to print a commit. The zero style is git's default.
@@ -26,7 +26,7 @@ var (
 		's': time.DateOnly, 'D': "Mon, 2 Jan 2006 15:04:05 -0700",
 	}
 	dateNames   = map[string]byte{"default": 'd', "local": 'd', "iso": 'i', "iso-strict": 'I', "short": 's', "rfc": 'D', "unix": 't', "relative": 'r'}
-	placeholder = regexp.MustCompile(`%(C\([^)]*\)|C(red|green|blue|reset)|x[0-9a-fA-F]{2}|[ac][neditIsDr]|[HhsbBndD%])`)
+	placeholder = lazy.Regexp(`%(C\([^)]*\)|C(red|green|blue|reset)|x[0-9a-fA-F]{2}|[ac][neditIsDr]|[HhsbBndD%])`)
 )
 
 func (s *style) setFormat(format string) error {
@@ -76,7 +76,7 @@ func (s style) expand(format string, commit agent.Commit, message string) string
 		"H": id(commit.Version, longID), "h": id(commit.Version, shortID), "n": "\n", "%": "%",
 		"s": strings.ReplaceAll(strings.TrimSpace(subject), "\n", " "), "b": body, "B": message + "\n",
 	}
-	return placeholder.ReplaceAllStringFunc(format, func(match string) string {
+	return placeholder().ReplaceAllStringFunc(format, func(match string) string {
 		switch name := match[1:]; {
 		case name[0] == 'x':
 			code, _ := strconv.ParseUint(name[1:], 16, 8) // the pattern checked it

@@ -3,12 +3,13 @@ package policy
 import (
 	"errors"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // A scope says which part of a path a pattern is compared with.
@@ -34,11 +35,11 @@ type wildcard struct {
 
 var (
 	// literalPattern matches a pattern whose special characters are all escaped.
-	literalPattern = regexp.MustCompile(`(?s)^([^*?[\\]|\\.)+$`)
-	escaped        = regexp.MustCompile(`(?s)\\(.)`)
+	literalPattern = lazy.Regexp(`(?s)^([^*?[\\]|\\.)+$`)
+	escaped        = lazy.Regexp(`(?s)\\(.)`)
 	// escapeOrBrace finds the braces that are plain in .gitattributes and special to doublestar.
-	escapeOrBrace = regexp.MustCompile(`(?s)\\.|[{}]`)
-	special       = regexp.MustCompile(`[*?[\\]`)
+	escapeOrBrace = lazy.Regexp(`(?s)\\.|[{}]`)
+	special       = lazy.Regexp(`[*?[\\]`)
 )
 
 func (p *Policy) addPattern(pattern string, number int) error {
@@ -62,14 +63,14 @@ func (p *Policy) addPattern(pattern string, number int) error {
 		}
 	}
 	text, recursive := strings.CutSuffix(pattern, "/**")
-	if literalPattern.MatchString(text) {
+	if literalPattern().MatchString(text) {
 		if recursive {
 			where = directory
 		}
-		p.literals[literal{where, escaped.ReplaceAllString(text, "$1")}] = number
+		p.literals[literal{where, escaped().ReplaceAllString(text, "$1")}] = number
 		return nil
 	}
-	glob := escapeOrBrace.ReplaceAllStringFunc(pattern, func(found string) string { return `\` + strings.TrimPrefix(found, `\`) })
+	glob := escapeOrBrace().ReplaceAllStringFunc(pattern, func(found string) string { return `\` + strings.TrimPrefix(found, `\`) })
 	if recursive {
 		glob += "/*" // Git's dir/** does not match a file named dir, and doublestar's does.
 	}
@@ -103,7 +104,7 @@ func (p *Policy) lastMatch(file string) int {
 // Literal returns the pattern that matches only one file, or everything under it if it ends in a slash.
 // TOML cannot hold a byte that is not UTF-8, so one of those becomes a class that matches any of them.
 func Literal(file string) string {
-	pattern := "/" + special.ReplaceAllString(file, `\$0`)
+	pattern := "/" + special().ReplaceAllString(file, `\$0`)
 	if strings.HasSuffix(pattern, "/") {
 		pattern += "**"
 	}

@@ -3,13 +3,13 @@ package policy
 import (
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/merge"
 )
 
-var changelogName = regexp.MustCompile(`(?i)^(change_?log|changes|history|news|release[-_]?notes|releases)(\.(md|markdown|rst|txt))?$`)
+var changelogName = lazy.Regexp(`(?i)^(change_?log|changes|history|news|release[-_]?notes|releases)(\.(md|markdown|rst|txt))?$`)
 
 // Suggest returns the rule that suits a file of this name, or the zero Rule.
 func Suggest(file string) merge.Rule {
@@ -17,7 +17,7 @@ func Suggest(file string) merge.Rule {
 	if format := merge.FormatOf(name); format != merge.KeyValue {
 		return merge.Rule{Kind: merge.Keys, Format: format}
 	}
-	if changelogName.MatchString(name) {
+	if changelogName().MatchString(name) {
 		return merge.Rule{Kind: merge.Changelog}
 	}
 	return merge.Rule{}

@@ -3,8 +3,9 @@ package format
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // Changelog reads a changelog as sections that hold list items and then smaller sections.
@@ -31,14 +32,14 @@ const (
 func sectionRank(level int) string { return string(rune(3 + textLevel - level)) }
 
 var (
-	bullet        = regexp.MustCompile(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
-	hashes        = regexp.MustCompile(`^#{1,6}`)
-	label         = regexp.MustCompile(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
-	releaseTitle  = regexp.MustCompile(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
-	releaseLine   = regexp.MustCompile(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
-	versionNumber = regexp.MustCompile(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
-	linkTarget    = regexp.MustCompile(`^(\[[^\]]+\]|\.\. _[^:]+):`)
-	placeholder   = regexp.MustCompile(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
+	bullet        = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
+	hashes        = lazy.Regexp(`^#{1,6}`)
+	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
+	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
+	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
+	linkTarget    = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
+	placeholder   = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
 )
 
 type section struct {
@@ -65,7 +66,7 @@ func parseChangelog(text string, start int) (*Node, error) {
 		l, current := p.lines[i], p.open[len(p.open)-1]
 		count, level := p.heading(i)
 		switch {
-		case len(current.Children) == 0 && (l.blank() || (count == 0 || level == textLevel) && placeholder.MatchString(l.text)):
+		case len(current.Children) == 0 && (l.blank() || (count == 0 || level == textLevel) && placeholder().MatchString(l.text)):
 			// These belong to the heading, so to add or remove a "No changes" is to replace the whole section.
 			count = 1
 		case count > 0:
@@ -94,7 +95,7 @@ func (p *changelogParser) orderReleases() {
 	linked := strings.Contains(p.text, compareLink)
 	var numbered []string
 	for _, release := range p.releases {
-		version := versionNumber.FindString(release.Key)
+		version := versionNumber().FindString(release.Key)
 		if version == "" {
 			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
 		} else {
@@ -128,7 +129,7 @@ func (p *changelogParser) openSection(first, last line, level int) {
 	}
 	parent := p.open[len(p.open)-1]
 	title := strings.Trim(p.text[first.start:last.end], "=-~^ \t\r\n")
-	if link := linkTarget.FindString(first.text); link != "" {
+	if link := linkTarget().FindString(first.text); link != "" {
 		title = link
 	}
 	if parent.titles == nil {
@@ -162,26 +163,26 @@ func (p *changelogParser) heading(i int) (count, level int) {
 	l := p.lines[i]
 	title := l.text
 	switch {
-	case l.blank() || bullet.MatchString(title) || isFence(l):
+	case l.blank() || bullet().MatchString(title) || isFence(l):
 		return 0, 0
 	case p.underlineLevel(i) > 0 && p.underlineLevel(i+2) == p.underlineLevel(i) && !p.lines[i+1].blank():
 		count, level, title = 3, p.underlineLevel(i), p.lines[i+1].text
 	case title[0] == ' ' || title[0] == '\t':
 		return 0, 0
 	case title[0] == '#':
-		count, level = 1, len(hashes.FindString(title))
+		count, level = 1, len(hashes().FindString(title))
 	case p.underlineLevel(i+1) > 0:
 		count, level = 2, p.underlineLevel(i+1)
-	case linkTarget.MatchString(title):
+	case linkTarget().MatchString(title):
 		return 1, textLevel
-	case releaseLine.MatchString(title):
+	case releaseLine().MatchString(title):
 		return 1, releaseLevel
-	case label.MatchString(title):
+	case label().MatchString(title):
 		return 1, labelLevel
 	default:
 		return 1, textLevel
 	}
-	if releaseTitle.MatchString(title) {
+	if releaseTitle().MatchString(title) {
 		level = releaseLevel
 	}
 	return count, level
@@ -203,7 +204,7 @@ func (p *changelogParser) itemLength(i int) int {
 			continue
 		}
 		if !fenced && margin(l) <= margin(first) {
-			if count, level := p.heading(next); next > end || bullet.MatchString(l.text) || (count > 0 && level != textLevel) {
+			if count, level := p.heading(next); next > end || bullet().MatchString(l.text) || (count > 0 && level != textLevel) {
 				break
 			}
 		}

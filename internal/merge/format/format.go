@@ -14,7 +14,7 @@ import (
 type Format struct {
 	Name string
 	// files matches the base names that have this format.
-	files *regexp.Regexp
+	files func() *regexp.Regexp
 	// parse is given a text that is empty or ends in a line feed, and the offset after any byte order mark.
 	parse func(text string, start int) (*Node, error)
 	// Unstated says that what an entry depends on is not written in the file,
@@ -173,7 +173,7 @@ func Named(name string) *Format {
 // OfFile returns the name of the format that a file's base name implies, or else that of key=value lines.
 func OfFile(name string) string {
 	for _, f := range all {
-		if f.Name == name || (f.files != nil && f.files.MatchString(name)) {
+		if f.Name == name || (f.files != nil && f.files().MatchString(name)) {
 			return f.Name
 		}
 	}

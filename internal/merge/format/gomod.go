@@ -2,27 +2,28 @@ package format
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
 
 	"golang.org/x/mod/modfile"
 	"golang.org/x/mod/semver"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // Which lines of a go.sum a module needs is known only to the modules' own go.mod files.
-var goSum = &Format{Name: "go.sum", files: regexp.MustCompile(`^go\.work\.sum$`), parse: parseGoSum, Unstated: true, Pairs: &Pairs{
+var goSum = &Format{Name: "go.sum", files: lazy.Regexp(`^go\.work\.sum$`), parse: parseGoSum, Unstated: true, Pairs: &Pairs{
 	Path:  topLevel,
 	Value: lastField,
 	Entry: func(key, value, _ string) string { return key + " " + value + "\n" },
 	Check: func(key, value string) error {
-		if !goSumLine.MatchString(key+" "+value) || strings.Contains(value, " ") {
+		if !goSumLine().MatchString(key+" "+value) || strings.Contains(value, " ") {
 			return fmt.Errorf("%q and %q are not a module with its version, and a hash", key, value)
 		}
 		return nil
 	},
 }}
 
-var goSumLine = regexp.MustCompile(`^\S+ v\S+ \S+$`)
+var goSumLine = lazy.Regexp(`^\S+ v\S+ \S+$`)
 
 func parseGoSum(text string, start int) (*Node, error) {
 	root := &Node{Order: func(key string) string {

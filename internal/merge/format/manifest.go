@@ -2,12 +2,13 @@ package format
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // A lockfile merges only in a commit whose manifest merges too, so the TOML manifests are formats as well.
@@ -102,8 +103,8 @@ func definitions(path []string, from int) (names []string) {
 }
 
 var (
-	requirementList = regexp.MustCompile(`^(project\.dependencies|project\.optional-dependencies\..*|dependency-groups\..*|tool\.uv\.dev-dependencies)$`)
-	quotedName      = regexp.MustCompile(`["'](?:dep:)?([A-Za-z0-9][\w.-]*)`)
+	requirementList = lazy.Regexp(`^(project\.dependencies|project\.optional-dependencies\..*|dependency-groups\..*|tool\.uv\.dev-dependencies)$`)
+	quotedName      = lazy.Regexp(`["'](?:dep:)?([A-Za-z0-9][\w.-]*)`)
 )
 
 func manifestEntry(table []string, s statement, lines []line) *Node {
@@ -112,13 +113,13 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 	node := field.leaf()
 	switch name := strings.Join(path, "."); {
 	case len(lines) > 2 && strings.HasSuffix(lines[0].text, "= [") && lines[len(lines)-1].text == "]" &&
-		(requirementList.MatchString(name) || name == "workspace.members"):
+		(requirementList().MatchString(name) || name == "workspace.members"):
 		field.elements = lines[1 : len(lines)-1]
 		node = field.references(soleRequirement)
 	case len(path) == 2 && path[0] == "features":
 		node.Provides = path[1:]
 		for _, l := range lines {
-			for _, found := range quotedName.FindAllStringSubmatch(l.text, -1) {
+			for _, found := range quotedName().FindAllStringSubmatch(l.text, -1) {
 				node.Needs = append(node.Needs, Need{Package: found[1]})
 			}
 		}
@@ -129,11 +130,11 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 	return node
 }
 
-var soleString = regexp.MustCompile(`^\s*"([A-Za-z0-9][\w./-]*)[^"]*",$`)
+var soleString = lazy.Regexp(`^\s*"([A-Za-z0-9][\w./-]*)[^"]*",$`)
 
 // soleRequirement returns the project on a line that holds one string and nothing else.
 func soleRequirement(text string) []Need {
-	if found := soleString.FindStringSubmatch(text); found != nil {
+	if found := soleString().FindStringSubmatch(text); found != nil {
 		return []Need{{Package: pythonName(found[1])}}
 	}
 	return nil

@@ -3,9 +3,10 @@ package format
 import (
 	"encoding/json"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // dependencySections are the objects of a package.json that name other packages.
@@ -64,7 +65,7 @@ func parsePackageJSON(text string, start int) (*Node, error) {
 	}), nil
 }
 
-var packageLock = &Format{Name: "package-lock.json", files: regexp.MustCompile(`^npm-shrinkwrap\.json$`), parse: parsePackageLock}
+var packageLock = &Format{Name: "package-lock.json", files: lazy.Regexp(`^npm-shrinkwrap\.json$`), parse: parsePackageLock}
 
 func parsePackageLock(text string, start int) (*Node, error) {
 	root, err := parseJSON(text, start)

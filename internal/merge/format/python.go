@@ -1,6 +1,6 @@
 package format
 
-import "regexp"
+import "github.com/branchyard/branchyard/internal/lazy"
 
 var uvLock = &Format{Name: "uv.lock", parse: parseUVLock}
 
@@ -11,7 +11,7 @@ func parseUVLock(text string, start int) (*Node, error) {
 	}
 	references := func(field tomlField) *Node { return field.references(uvNeeds) }
 	root := packagesOf(tables, func(table tomlTable) *Node {
-		node := table.entry(uvLocal.MatchString(table.get("source")), uvNeeds)
+		node := table.entry(uvLocal().MatchString(table.get("source")), uvNeeds)
 		for _, subtable := range table.subtables {
 			child := subtable.group(references)
 			if subtable.header == "[package.metadata]" {
@@ -39,12 +39,12 @@ func uvManifestField(field tomlField) *Node {
 }
 
 var (
-	uvLocal     = regexp.MustCompile(`^\{ (editable|virtual) = `)
-	uvReference = regexp.MustCompile(`\{ name = "([^"]+)"(?:, version = "([^"]+)")?`)
+	uvLocal     = lazy.Regexp(`^\{ (editable|virtual) = `)
+	uvReference = lazy.Regexp(`\{ name = "([^"]+)"(?:, version = "([^"]+)")?`)
 )
 
 func uvNeeds(text string) (needs []Need) {
-	for _, found := range uvReference.FindAllStringSubmatch(text, -1) {
+	for _, found := range uvReference().FindAllStringSubmatch(text, -1) {
 		needs = append(needs, Need{Package: found[1], Which: found[2]})
 	}
 	return needs

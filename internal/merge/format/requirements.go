@@ -2,24 +2,25 @@ package format
 
 import (
 	"fmt"
-	"regexp"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 var requirements = &Format{
 	Name:  "requirements.txt",
-	files: regexp.MustCompile(`^([\w.-]*[-_.])?(requirements|constraints)([-_.][\w.-]*)?\.(txt|in)$`),
+	files: lazy.Regexp(`^([\w.-]*[-_.])?(requirements|constraints)([-_.][\w.-]*)?\.(txt|in)$`),
 	parse: parseRequirements,
 	Pairs: &Pairs{
 		// A key is a project's name, and its value is what follows that on the line: "==2.1" or "[extra]>=3".
 		Path: func(_ *Node, name string) []string { return []string{pythonName(name)} },
 		Value: func(entry, _ string) (int, int) {
-			bounds := requirementValue.FindStringSubmatchIndex(entry)
+			bounds := requirementValue().FindStringSubmatchIndex(entry)
 			return bounds[2], bounds[3]
 		},
 		Entry: func(name, value, _ string) string { return name + value + "\n" },
 		Check: func(name, value string) error {
-			if found := projectName.FindStringSubmatch(name + value); found == nil || found[1] != name || strings.ContainsAny(value, "\r\n\\#;") {
+			if found := projectName().FindStringSubmatch(name + value); found == nil || found[1] != name || strings.ContainsAny(value, "\r\n\\#;") {
 				return fmt.Errorf("%q and %q are not a project and a version specifier such as ==1.0", name, value)
 			}
 			return nil
@@ -28,17 +29,17 @@ var requirements = &Format{
 }
 
 var (
-	projectName      = regexp.MustCompile(`^([A-Za-z0-9][\w.-]*)\s*($|[\[(<>=!~;@]|--)`)
-	requirementValue = regexp.MustCompile(`^\s*[\w.-]*(.*?)([ \t]+#|[ \t]*\\?\r?\n|$)`)
-	eggName          = regexp.MustCompile(`[#&]egg=([A-Za-z0-9][\w.-]*)`)
-	pythonSeparators = regexp.MustCompile(`[-_.]+`)
-	inlineComment    = regexp.MustCompile(`\s+#.*`)
-	listOption       = regexp.MustCompile(`^(-[rce]|--(requirement|constraint|editable)\b)`)
+	projectName      = lazy.Regexp(`^([A-Za-z0-9][\w.-]*)\s*($|[\[(<>=!~;@]|--)`)
+	requirementValue = lazy.Regexp(`^\s*[\w.-]*(.*?)([ \t]+#|[ \t]*\\?\r?\n|$)`)
+	eggName          = lazy.Regexp(`[#&]egg=([A-Za-z0-9][\w.-]*)`)
+	pythonSeparators = lazy.Regexp(`[-_.]+`)
+	inlineComment    = lazy.Regexp(`\s+#.*`)
+	listOption       = lazy.Regexp(`^(-[rce]|--(requirement|constraint|editable)\b)`)
 )
 
 // pythonName normalizes a project's name, as PEP 503 says.
 func pythonName(name string) string {
-	return pythonSeparators.ReplaceAllString(strings.ToLower(name), "-")
+	return pythonSeparators().ReplaceAllString(strings.ToLower(name), "-")
 }
 
 // parseRequirements gives an entry its continuation lines and the indented comments below it, where
@@ -67,15 +68,15 @@ func parseRequirements(text string, start int) (*Node, error) {
 }
 
 func requirement(l line) *Node {
-	code := strings.TrimSpace(strings.TrimSuffix(inlineComment.ReplaceAllString(l.text, ""), `\`))
+	code := strings.TrimSpace(strings.TrimSuffix(inlineComment().ReplaceAllString(l.text, ""), `\`))
 	node, name := l.node(code), ""
-	if found := projectName.FindStringSubmatch(code); found != nil {
+	if found := projectName().FindStringSubmatch(code); found != nil {
 		name = found[1]
-	} else if found := eggName.FindStringSubmatch(code); found != nil {
+	} else if found := eggName().FindStringSubmatch(code); found != nil {
 		name = found[1]
 	}
 	switch {
-	case strings.HasPrefix(code, "-") && !listOption.MatchString(code):
+	case strings.HasPrefix(code, "-") && !listOption().MatchString(code):
 		node.Fixed = true // An option such as --index-url changes what every line means.
 	case name != "":
 		node.Key, node.Provides = pythonName(name), []string{pythonName(name)}
