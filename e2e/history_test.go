@@ -51,3 +51,21 @@ func TestListingADirectoryOfManyPages(t *testing.T) {
 		t.Fatalf("it listed %d names", len(names))
 	}
 }
+
+func TestALiveBranchKeepsItsSnapshotUnderAHorizon(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("n", "first\n")
+	c.sh("echo second > n")
+	c.ok("run", "--dry-run", "--detach", "--id", "slow", "--", "sh", "-ec", awaitRival+"; cat n")
+	c.awaitOutput("slow", "ready")
+	c.ok("retain", "1")
+	collected := func(version string) bool {
+		c.ok("append", "n", "later")
+		return c.try("cat", "n", "--at", version).code != 0
+	}
+	eventually(t, "the version before the branch's is collected", func() bool { return collected("1") })
+	c.sh(`touch "$GOCACHE.slow"`)
+	c.receipt("slow")
+	c.prints("ready\nsecond\n", "logs", "slow")
+	eventually(t, "the branch's version is collected once it has ended", func() bool { return collected("2") })
+}

@@ -117,6 +117,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory}
 	b.guard = guardState{Guard: options.Guard, checked: now}
 	b.moveTo(options.Version)
+	b.takeHanded()
 	b.clear()
 	return b
 }

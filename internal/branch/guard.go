@@ -39,6 +39,8 @@ type Guard struct {
 	Token     bool
 	// Held is what the attempt had reserved, for reading or for writing, when it started.
 	Held *pb.Footprint
+	// Handed has entries, named by path, that are true at the version where the attempt starts.
+	Handed []*pb.Entry
 }
 
 type guardState struct {

@@ -30,6 +30,16 @@ func (f FS) Prefetch(paths []string) {
 	})
 }
 
+// takeHanded treats the entries that came with the attempt's start as prefetched.
+func (b *Branch) takeHanded() {
+	for _, entry := range b.guard.Handed {
+		if b.ahead == nil {
+			b.ahead = map[string]*pb.Entry{}
+		}
+		b.ahead[entry.Name] = entry
+	}
+}
+
 // ask asks the snapshot about paths, unless it is one that was prefetched.
 func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
 	if entry := b.ahead[paths[0]]; entry != nil && len(paths) == 1 {

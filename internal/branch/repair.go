@@ -28,6 +28,7 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 	defer b.leave()
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
 	b.moveTo(version)
+	b.takeHanded()
 	b.sealed = nil
 	for _, e := range b.entries {
 		b.unlink(e)

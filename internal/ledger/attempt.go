@@ -115,7 +115,9 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 	l.hold(r, request, retry.Footprint.GetNames())
 	r.tenant.nextPaced = l.clock + shareWindow
-	return started(r)
+	response := started(r)
+	response.Start.Files = l.handover(request.Exclusive)
+	return response
 }
 
 func checkFootprint(r *run, footprint *pb.Footprint) error {

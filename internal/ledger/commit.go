@@ -56,6 +56,9 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 		return nil
 	}
 	receipt := l.commit(r, submit, commit)
+	if contested != nil {
+		l.noteForHandover(commit)
+	}
 	l.logBreaches(r, contested)
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }

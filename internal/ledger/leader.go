@@ -73,6 +73,8 @@ type Leader struct {
 	replies []Reply
 	logged  int // bytes of bodies and values in records
 
+	lastContested *pb.Commit // see handover
+
 	members     map[string]*member
 	diskLow     string // why new runs are refused
 	moves       map[int]move

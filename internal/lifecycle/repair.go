@@ -23,7 +23,7 @@ const (
 func (s *session) rerun(why string) error {
 	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
 	same := *s.attempt.Load()
-	same.head = max(same.head, s.branch.Version())
+	same.head, same.handed = max(same.head, s.branch.Version()), nil
 	s.attempt.Store(&same)
 	return errAgain
 }

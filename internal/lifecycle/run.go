@@ -59,6 +59,7 @@ type attempt struct {
 	*pb.Start
 	head, index uint64
 	held        *pb.Footprint
+	handed      []*pb.Entry // true at head
 }
 
 // New returns a run that has not been accepted yet. lease ends when this incarnation is given up for lost.
@@ -134,7 +135,7 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 	next := &attempt{Start: response.Start, head: response.Head, index: response.Index}
 	if next.Reserving {
-		next.held = footprint
+		next.held, next.handed = footprint, next.Files
 	}
 	r.attempt.Store(next)
 	r.Output.begin(next.Attempt)

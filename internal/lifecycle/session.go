@@ -133,7 +133,9 @@ func (s *session) guard() branch.Guard {
 	}
 	// Work that will be repaired or kept is worth finishing.
 	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
-	return branch.Guard{Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token, Held: attempt.held}
+	return branch.Guard{
+		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token, Held: attempt.held, Handed: attempt.handed,
+	}
 }
 
 // judge asks the sequencer on a branch's behalf. The time that takes is not the agent's.

@@ -642,7 +642,9 @@ type Start struct {
 	// The attempt must reserve each key before it is served.
 	Reserving bool `protobuf:"varint,3,opt,name=reserving,proto3" json:"reserving,omitempty"`
 	// It also holds the token, and cannot lose.
-	Token         bool `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	Token bool `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
+	// Some of the files that it holds, as they are at the head, with their paths as names.
+	Files         []*Entry `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +705,13 @@ func (x *Start) GetToken() bool {
 		return x.Token
 	}
 	return false
+}
+
+func (x *Start) GetFiles() []*Entry {
+	if x != nil {
+		return x.Files
+	}
+	return nil
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -2058,7 +2067,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xb6\x06\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xb6\x06\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x124\n" +
@@ -2116,12 +2125,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\t\x12\v\n" +
 	"\aINVALID\x10\n" +
-	"\"m\n" +
+	"\"\x9e\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\bR\x05token\"E\n" +
+	"\x05token\x18\x04 \x01(\bR\x05token\x12/\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\"E\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -2272,12 +2282,13 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Config)(nil),          // 25: branchyard.cluster.Config
 	(*api.LiveRun)(nil),     // 26: branchyard.v1.LiveRun
 	(*api.Reservation)(nil), // 27: branchyard.v1.Reservation
-	(*Commit)(nil),          // 28: branchyard.cluster.Commit
-	(*Body)(nil),            // 29: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 30: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 31: branchyard.cluster.Mutation
-	(*Node)(nil),            // 32: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 33: branchyard.v1.Tenant
+	(*Entry)(nil),           // 28: branchyard.cluster.Entry
+	(*Commit)(nil),          // 29: branchyard.cluster.Commit
+	(*Body)(nil),            // 30: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 31: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 32: branchyard.cluster.Mutation
+	(*Node)(nil),            // 33: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 34: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2304,29 +2315,30 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	27, // 21: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
 	16, // 22: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
 	18, // 23: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	8,  // 24: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	28, // 25: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	24, // 26: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	29, // 27: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	11, // 28: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	30, // 29: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	8,  // 30: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	24, // 31: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	29, // 32: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	29, // 33: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	11, // 34: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	31, // 35: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	11, // 36: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	32, // 37: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	17, // 38: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	18, // 39: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	33, // 40: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	33, // 41: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 24: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	8,  // 25: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	29, // 26: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	24, // 27: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	30, // 28: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	11, // 29: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	31, // 30: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	8,  // 31: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	24, // 32: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	30, // 33: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	30, // 34: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	11, // 35: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	32, // 36: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	11, // 37: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	33, // 38: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	17, // 39: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	18, // 40: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	34, // 41: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	34, // 42: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2336,6 +2348,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_config_proto_init()
+	file_branchyard_cluster_store_proto_init()
 	file_branchyard_cluster_sequencer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Accept)(nil),
 		(*Request_Check)(nil),
