@@ -1,0 +1,50 @@
+# Which runs reserve, and who waits
+
+## The problem
+
+Plain retry lands 7% of long runs and 3% of wide ones on `tidewater`. The research model showed that the obvious cures are
+unstable, and that cohorts on a fixed 120 s clock with backfill work. But it knew each attempt's length, and a long run's
+reads before it began. The runtime knows neither.
+
+## Options
+
+All are `go run ./internal/ledger/model` at scale 1, seed 1, for 20 minutes of arrivals. The backlog is the mean number of
+long and wide runs live in each quarter. Every row but the first lands every run once arrivals stop.
+
+| policy | backlog | added wait p99, p99.9, max | parked |
+| --- | --- | --- | ---: |
+| plain retry | 70, 172, 177, 152 (17% of long runs land) | 39 s, never, never | 0 |
+| no cohorts | 68, 205, 314, **423** | 19 s, 217 s, 1,305 s | 0.33% |
+| cohorts, gap of half the last one's length | 60, 136, 177, **191** | 25 s, 245 s, 912 s | 0.54% |
+| cohorts, gap of its whole length | 63, 126, 131, 132 | 27 s, 164 s, 668 s | 0.59% |
+| the same without backfill | 63, 133, 151, 143 | 26 s, 433 s, 709 s | 0.53% |
+| **gap until earlier waiters have gone** | 75, 120, 128, 122 | 24 s, 90 s, 404 s | 0.58% |
+| the same, reserving after 3 aborts instead of 4 | 76, 141, 143, 130 | 27 s, 128 s, 572 s | 0.62% |
+
+The fixed gap is in 62c40a7 (`-gap`). It sat on an edge: halving it made the backlog grow, because wide runs collide with
+each other and need several rounds. Ending the gap when its waiters have gone needs no constant that fits one mix. It costs
+long runs 113 s at the median instead of 71 s. A least gap (bdda29c) gave identical output at 0.25, 0.5 and 1, and went.
+
+Backfill needs no lengths either: a small request passes a waiter only while that waiter is behind a broad holder.
+
+At scale 0.02 an hour gives p99 24.5 s against plain retry's 39.6 s, with 0.73% parked. Reserving after 2 aborts parks
+1.07%, which would break the 100 ms p99 of commit latency. docs/reservations.md has the hours at scale 1.
+
+## Reasoned, not raced
+
+- **Nobody is wounded.** The token, or a deadlock, lets a waiter past a holder. The holder loses only if a commit then
+  changes a key that it holds, so every abort names a real path and winner.
+- **The token is a key.** Taking it together with the footprint keeps it idle while its run waits. Taken first, it would
+  override the holder of a hot file, who would then need the token, and so on for ever.
+- **A waiter sleeps on one owner.** A line of 1,000 on one file takes under 2,000 tries in all.
+
+## What went wrong
+
+- The choice to reserve was made again at each wake. A run that had joined a line left it just as its turn came, and a hot
+  file with no rule took 3.0 attempts a commit. Keeping the choice gave 2.1, and a real cluster kept up with 240 commits/s.
+- The rule that kills a holder for fairness was too eager three times. It took a tenant with one live run for stalled. It
+  counted commits that raced each other. And a new leader took every tenant for idle: with a failover each minute it killed
+  13 of 180 long runs in 8 minutes, and now kills none.
+- The hour with five times as many long runs had 2 kills, and the model did not yet print why. The likely cause, a tenant's
+  commits fading once arrivals stop, is fixed. Runs of 5 and 6 minutes show no kill before or after, and the hour was not
+  repeated. The hours in docs/reservations.md were all played before these fixes to the fairness rule.
