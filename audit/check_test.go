@@ -1,0 +1,126 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+func at(seconds float64) time.Time {
+	return time.Unix(1000, 0).Add(time.Duration(seconds * float64(time.Second)))
+}
+
+// A story is a record whose events have names, so that a test can spoil one.
+type story map[string]*event
+
+func (s story) run(id string, second float64, j *job, receipt *api.Receipt, seen ...string) {
+	receipt.Id, receipt.Attempts, receipt.Worker, receipt.EndedUnixNs = id, 1, "worker-1", at(second).UnixNano()
+	output := strings.Join(append([]string{beginLine}, seen...), "\n") + "\n"
+	s[id] = &event{Kind: kindRun, Sent: at(second - 0.01), Got: at(second), ID: id, Job: j, Receipt: receipt, Output: output}
+	if receipt.Outcome == api.Committed {
+		s["log "+id] = &event{Kind: kindLog, Got: at(100 + second), ID: id, Version: receipt.Version, Hash: []byte(id)}
+		s["watch "+id] = &event{Kind: kindWatch, Got: at(second), ID: id, Version: receipt.Version, Hash: []byte(id)}
+		s["end"] = &event{Kind: kindEnd, Sent: at(second), Got: at(200), Version: receipt.Version}
+	}
+}
+
+func committed(version uint64) *api.Receipt {
+	return &api.Receipt{Outcome: api.Committed, Fork: version - 1, Version: version}
+}
+
+func soundStory() story {
+	s, add := story{}, step{Op: "add", Key: "hot/0", N: 1}
+	s.run("first", 1, &job{Steps: []step{{Op: "write", Key: "hot/0", Text: "5"}}}, committed(1))
+	s.run("a", 2, &job{Steps: []step{add}}, committed(2), "5")
+	s.run("crash", 3, &job{Label: "crash", Steps: []step{add, {Op: "exit", N: 3}}}, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonExit, ExitCode: 3, Fork: 2}, "6")
+	s.run("b", 4, &job{Steps: []step{add}}, committed(3), "6")
+	s.run("lost", 4.5, &job{Label: "wide_read"}, &api.Receipt{Outcome: api.Killed, Reason: api.ReasonWorkerLost}, "x", "x")
+	s["fault"] = &event{Kind: kindFault, Sent: at(4), Got: at(5), Nodes: []string{"worker-1"}}
+	s["refused"] = &event{Kind: kindRun, Sent: at(4), Got: at(4.1), ID: "refused", Job: &job{Label: "press", Steps: []step{{}}}, Refused: true, Quota: "share", RetryAfter: 1}
+	s["read"] = &event{Kind: kindSnapshot, Sent: at(5), Got: at(6), Area: "hot", Version: 3, Values: map[string]string{"hot/0": "7\n"}}
+	s["lookup"] = &event{Kind: kindLookup, Sent: at(6), Got: at(7), ID: "a", Receipt: s["a"].Receipt}
+	return s
+}
+
+// flood adds 20 s in which two tenants each ask ten times a second, and the steady one gets one commit in every so many.
+func (s story) flood(every int) {
+	for i := range 200 {
+		second, winner, loser := 8+float64(i)/10, floodTenant, steadyTenant
+		if i%every == 0 {
+			winner, loser = loser, winner
+		}
+		s.run(fmt.Sprint("won", i), second, &job{Label: "press", Tenant: winner, Steps: []step{{Op: "sleep"}}}, committed(uint64(4+i)))
+		refused := *s["refused"]
+		refused.ID, refused.Sent, refused.Job = fmt.Sprint("refused", i), at(second), &job{Label: "press", Tenant: loser, Steps: []step{{}}}
+		s[refused.ID] = &refused
+	}
+}
+
+func TestPlantedFaultsAreFound(t *testing.T) {
+	for name, test := range map[string]struct {
+		rule  string
+		plant func(story)
+	}{
+		"nothing":               {"", func(story) {}},
+		"equal shares":          {"", func(s story) { s.flood(2) }},
+		"lost commit":           {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
+		"commit applied twice":  {"1 history", func(s story) { s["log b"].ID = "a" }},
+		"rewritten history":     {"1 watch", func(s story) { s["watch a"].Hash = nil }},
+		"gap in the watch":      {"1 watch", func(s story) { delete(s, "watch a") }},
+		"lost update":           {"2 reads", func(s story) { s["b"].Output = s["a"].Output }},
+		"excuse without a rule": {"2 reads", func(s story) { s["b"].Receipt.Excused = []string{"hot/0"} }},
+		"aborted run's write":   {"2 snapshot", func(s story) { s["read"].Values["hot/0"] = "8\n" }},
+		"stale read":            {"2 real time", func(s story) { s["read"].Version, s["read"].Values["hot/0"] = 2, "6\n" }},
+		"stale fork":            {"2 real time", func(s story) { s["b"].Receipt.Fork = 1 }},
+		"half a commit":         {"2 one prefix", func(s story) { s["lost"].Output += "y\n" }},
+		"changed receipt":       {"3 one receipt", func(s story) { s["lookup"].Receipt = committed(9) }},
+		"forgotten receipt":     {"3 one receipt", func(s story) { s["lookup"].Receipt = nil }},
+		"no receipt":            {"3 one receipt", func(s story) { s["lost"].Receipt = nil }},
+		"store kills a run":     {"3 lost run", func(s story) { s["fault"].Nodes = []string{"store-1"} }},
+		"gave up":               {"3 ending", func(s story) { s["lost"].Receipt.Reason = api.ReasonConflict }},
+		"starved tenant":        {"4 share", func(s story) { s.flood(3) }},
+		"sixth abort":           {"5 five aborts", func(s story) { s["b"].Receipt.ConflictAborts = 6 }},
+		"refusal with no time":  {"6 refusal", func(s story) { s["refused"].RetryAfter = 0 }},
+		"refused within share":  {"6 refusal", func(s story) { s["refused"].Job.Label = "transfer" }},
+		"refused and run":       {"6 refusal", func(s story) { s["lookup"].ID = "refused" }},
+		"stall":                 {"6 stall", func(s story) { s["end"].Sent = at(10) }},
+	} {
+		s := soundStory()
+		test.plant(s)
+		found := check(slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) })).violations
+		if test.rule == "" && len(found) > 0 || test.rule != "" && found[test.rule] == nil {
+			t.Errorf("%s: want %q, got %q", name, test.rule, found)
+		}
+	}
+}
+
+func TestModelAgreesWithShell(t *testing.T) {
+	dir, model := t.TempDir(), workspace{}
+	if err := os.Mkdir(filepath.Join(dir, "d"), 0o755); err != nil {
+		t.Fatal(err)
+	}
+	for _, s := range []step{
+		{"write", "d/0", "5", 0}, {"add", "d/0", "", -7}, {"read", "d/0", "", 0}, {"wander", "d", "2", 2},
+		{"write", "d/k", "a=1", 0}, {"append", "d/k", "b=2", 0}, {"bump", "d/k", "b", 0}, {"hash", "d/k", "", 0},
+		{"fill", "d/f", "x", 3}, {"hash", "d/f", "", 0}, {"toggle", "d/t", "x", 0}, {"toggle", "d/t", "x", 0},
+		{"claim", "d", "n", 3}, {"claim", "d", "m", 3}, {"claim", "d", "m", 3},
+	} {
+		line := command([]step{s})
+		agent := exec.Command(line[0], line[1:]...)
+		agent.Dir, agent.Env = dir, append(os.Environ(), "BRANCHYARD_ATTEMPT=1", "LC_ALL=C")
+		output, err := agent.Output()
+		x := model.execute([]step{s}, 1)
+		x.commit()
+		if seen := (&run{output: string(output)}).executions(); err != nil || !slices.Equal(seen[0], x.seen) {
+			t.Fatalf("%v: the shell saw %q (%v), and the model %q", s, seen, err, x.seen)
+		}
+	}
+}

@@ -1,0 +1,195 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+const (
+	// agents is how many runs the main tenant has at once.
+	agents = 12
+	// receiptPatience is how long one run is asked for before it counts as having no receipt.
+	receiptPatience = 3 * time.Minute
+)
+
+// A load is one recording in progress.
+type load struct {
+	*recorder
+	// clients each prefer another gateway. Each of pinned knows only one, so it stays on a minority's side.
+	clients, pinned []*client.Client
+	serial          atomic.Uint64
+	ids             sync.Map
+}
+
+// record offers runs until ctx ends or the duration has passed, waits for their receipts, and reads everything back.
+func record(ctx context.Context, options client.Options, out *recorder, seed uint64, duration time.Duration) error {
+	l := &load{recorder: out}
+	for i := range options.Addresses {
+		rotated, pinned := options, options
+		rotated.Addresses, rotated.NoRetryOnRefusal = slices.Concat(options.Addresses[i:], options.Addresses[:i]), true
+		pinned.Addresses, pinned.Patience = options.Addresses[i:i+1], time.Second
+		first, firstErr := client.New(rotated)
+		second, secondErr := client.New(pinned)
+		if err := errors.Join(firstErr, secondErr); err != nil {
+			return err
+		}
+		l.clients, l.pinned = append(l.clients, first), append(l.pinned, second)
+	}
+	if err := l.prepare(ctx); err != nil {
+		return err
+	}
+	fmt.Println("recording")
+
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	var group sync.WaitGroup
+	for i := range uint64(agents) {
+		group.Go(func() {
+			for random := rand.New(rand.NewPCG(seed, i)); ctx.Err() == nil; {
+				id := l.newID()
+				l.play(id, randomJob(random, id))
+			}
+		})
+	}
+	every := func(interval time.Duration, call func()) {
+		group.Go(func() {
+			for tick := time.Tick(interval); ctx.Err() == nil; <-tick {
+				group.Go(call)
+			}
+		})
+	}
+	every(50*time.Millisecond, func() {
+		l.run(l.newID(), &job{Label: "pulse", Tenant: api.DefaultTenant, Steps: []step{{Op: "counter_add", Key: "counter/pulse", N: 1}}})
+	})
+	every(50*time.Millisecond, func() { l.press(steadyTenant) })
+	floodStart := time.Now().Add(10 * time.Second)
+	every(10*time.Millisecond, func() {
+		if time.Now().After(floodStart) {
+			l.press(floodTenant)
+		}
+	})
+	for _, gateway := range l.pinned {
+		group.Go(func() { l.browse(ctx, gateway) })
+	}
+	group.Go(func() { l.watch(ctx) })
+	<-ctx.Done()
+	stopped := time.Now()
+	group.Wait()
+	return errors.Join(l.readBack(stopped), l.err)
+}
+
+func (l *load) newID() string { return fmt.Sprint("r", l.serial.Add(1)) }
+
+func (l *load) anyClient() *client.Client { return l.clients[rand.IntN(len(l.clients))] }
+
+func (l *load) prepare(ctx context.Context) error {
+	cluster := l.anyClient()
+	if head, err := cluster.Head(ctx); err != nil {
+		return err
+	} else if head != 0 {
+		return fmt.Errorf("the audit accounts for every commit, so it needs a cluster that has none; this one has %d", head)
+	}
+	for name, weight := range map[string]uint32{mainTenant: 4, steadyTenant: 1, floodTenant: 1} {
+		if _, err := cluster.SetTenant(ctx, &api.Tenant{Name: name, Weight: weight, AllowApply: true}); err != nil {
+			return err
+		}
+	}
+	sent := time.Now()
+	receipt, err := cluster.SetPolicy(ctx, policy)
+	if err != nil {
+		return err
+	}
+	l.add(&event{Kind: kindRun, Sent: sent, ID: receipt.Id, Job: &job{Label: "policy"}, Receipt: receipt}, nil)
+	for _, first := range []*job{
+		{Label: "import", Tenant: mainTenant, Steps: firstFiles()},
+		{Label: "context", Tenant: mainTenant, Steps: each(spread, step{Op: "context_put", Key: "context/%d", Text: "0"})},
+	} {
+		if e := l.run(l.newID(), first); e.Receipt.GetOutcome() != api.Committed {
+			return fmt.Errorf("the first %s did not commit: %s%s", first.Label, e.Error, e.Receipt.GetDetail())
+		}
+	}
+	return nil
+}
+
+// press offers a run that holds a sandbox for a second and conflicts with nothing.
+func (l *load) press(tenant string) {
+	id := l.newID()
+	l.run(id, &job{Label: "press", Tenant: tenant, Steps: []step{{Op: "sleep", N: 1000}, {Op: "write", Key: tenant + "/" + id, Text: id}}})
+}
+
+// play runs a job, with whatever its label asks for around it.
+func (l *load) play(id string, j *job) {
+	var beside sync.WaitGroup
+	switch j.Label {
+	case "twice":
+		beside.Go(func() { l.run(id, j) })
+	case "kill":
+		beside.Go(func() {
+			time.Sleep(rand.N(400 * time.Millisecond))
+			sent := time.Now()
+			if receipt, err := l.anyClient().Kill(context.Background(), id); err == nil {
+				l.add(&event{Kind: kindLookup, Sent: sent, ID: id, Receipt: receipt}, nil)
+			}
+		})
+	}
+	e := l.run(id, j)
+	beside.Wait()
+	switch {
+	case e.Receipt.GetReason() == api.ReasonDryRun:
+		l.run(l.newID(), &job{Label: "apply", Tenant: j.Tenant, Applies: id})
+	case e.Receipt != nil && rand.IntN(8) == 0:
+		// An id that has ended must start nothing, whatever comes with it.
+		l.run(id, &job{Label: "again", Tenant: j.Tenant, Steps: []step{{Op: "write", Key: "hot/again", Text: id}}})
+	}
+}
+
+// run asks for a job under one id until it has a receipt or a refusal, and returns the last answer.
+func (l *load) run(id string, j *job) *event {
+	l.ids.Store(id, nil)
+	ctx, cancel := context.WithTimeout(context.Background(), receiptPatience)
+	defer cancel()
+	for unsure := false; ; unsure = true {
+		e := &event{Kind: kindRun, Sent: time.Now(), ID: id, Job: j}
+		var err error
+		if j.Label == "import" {
+			e.Receipt, err = importFiles(ctx, l.anyClient(), id, j)
+		} else {
+			var result *api.RunResult
+			result, err = l.anyClient().RunAttached(ctx, j.spec(id), func(frame *api.OutputFrame) {
+				if !frame.Stderr {
+					e.Output += string(frame.Data)
+				}
+			})
+			e.Receipt = result.GetReceipt()
+		}
+		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
+			e.Refused, e.Quota, e.RetryAfter = true, refusal.Quota, refusal.RetryAfter
+		}
+		l.add(e, err)
+		// A refusal says nothing about an earlier request that is still on its way.
+		if err == nil || e.Refused && !unsure || ctx.Err() != nil {
+			return e
+		}
+		time.Sleep(max(e.RetryAfter, 200*time.Millisecond))
+	}
+}
+
+func importFiles(ctx context.Context, cluster *client.Client, id string, j *job) (*api.Receipt, error) {
+	result, err := cluster.Import(ctx, &api.ImportHeader{Id: id, Tenant: j.Tenant}, func(yield func(client.File, error) bool) {
+		for _, s := range j.Steps {
+			if !yield(client.File{Path: s.Key, Data: []byte(s.Text + "\n")}, nil) {
+				return
+			}
+		}
+	})
+	return result.GetReceipt(), err
+}
