@@ -26,11 +26,12 @@ import (
 )
 
 var (
-	binary = flag.String("branchyard", "./branchyard", "the binary under test")
-	audit  = flag.String("audit", "./audit", "the audit's binary")
-	dir    = flag.String("dir", "./trial", "a new folder for disks, logs and the record")
-	seed   = flag.Uint64("seed", 1, "chooses the faults and the runs")
-	count  = flag.Int("faults", 200, "how many faults to strike")
+	binary    = flag.String("branchyard", "./branchyard", "the binary under test")
+	audit     = flag.String("audit", "./audit", "the audit's binary")
+	dir       = flag.String("dir", "./trial", "a new folder for disks, logs and the record")
+	seed      = flag.Uint64("seed", 1, "chooses the faults and the runs")
+	count     = flag.Int("faults", 200, "how many faults to strike")
+	blackouts = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
 )
 
 // A testBed is the hosts, and the bridge between them.

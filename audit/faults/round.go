@@ -29,7 +29,7 @@ type blow struct {
 func (b *testBed) plan(leader string) []*blow {
 	sequencers, stores := b.shuffled(b.role("sequencer")), b.shuffled(b.role("store"))
 	gateways, workers := b.shuffled(b.role("gateway")), b.shuffled(b.role("worker"))
-	if i := slices.IndexFunc(sequencers, func(h *host) bool { return h.name == leader }); i > 0 && b.random.IntN(3) > 0 {
+	if i := slices.IndexFunc(sequencers, func(h *host) bool { return h.name == leader }); b.random.IntN(3) > 0 && i > 0 {
 		sequencers[0], sequencers[i] = sequencers[i], sequencers[0]
 	}
 	var blows []*blow
@@ -38,7 +38,11 @@ func (b *testBed) plan(leader string) []*blow {
 	}
 	stop := func() string { return choose(b.random, []string{"kill", "power", "pause"}) }
 	loser := choose(b.random, []*host{sequencers[0], stores[0]})
-	switch b.random.IntN(12) {
+	shape := b.random.IntN(12)
+	if *blackouts {
+		shape = 0
+	}
+	switch shape {
 	case 0:
 		add("power", true, b.hosts...)
 	case 1:
