@@ -154,6 +154,19 @@ func TestRefusalsNameTheQuota(t *testing.T) {
 	refused("disk")
 }
 
+func TestTheHorizonDoesNotWaitForARunThatIsInLineToStartAfresh(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()
+	waiter := c.start("waiter")
+	for _, id := range []string{"a", "b", "c"} {
+		c.start(id).submit(nil).commits()
+	}
+	c.start("holder").holding(nil, files("n"))
+	waiter.retry("", nil, files("n")).waits()
+	c.pass(2 * time.Second)
+	same(t, c.follower.marks.Horizon, 2)
+}
+
 func TestTheHorizonWaitsForLiveForks(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()

@@ -61,6 +61,10 @@ func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64)
 			l.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
 			continue
 		}
+		// A run that waits to start afresh will get a new fork, however long the line is.
+		if retry := r.wait.retry(); retry != nil && !retry.Repair {
+			continue
+		}
 		oldest = min(oldest, r.fork)
 		if holding {
 			oldestHolding = min(oldestHolding, r.fork)

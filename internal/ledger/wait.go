@@ -29,6 +29,14 @@ type wait struct {
 
 func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
 
+// retry returns the call of a run that waits for its next attempt, or nil.
+func (w *wait) retry() *pb.Retry {
+	if w == nil {
+		return nil
+	}
+	return w.call.request.GetRetry()
+}
+
 func (l *Leader) tryOrWait(r *run, c *call) {
 	var response *pb.Response
 	switch kind := c.request.Call.(type) {

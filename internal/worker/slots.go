@@ -26,6 +26,10 @@ const (
 // busy when a tenant is alone. A tenant below its weighted share of the capacity does not wait for that:
 // it takes headroom. The shares add up to the capacity, so headroom of the same size is enough, and it
 // drains as the flood's runs end, since nobody over its share starts until the total is back under capacity.
+//
+// While a flood holds more than its share, the worker delivers more than its capacity, and a share of that is
+// larger too. So a tenant may also draw level with what another holds of the capacity, up to twice the capacity
+// in all. Headroom is never matched in turn, so this drains as well.
 type slots struct {
 	quota    string // what refusals call it
 	capacity int
@@ -44,6 +48,7 @@ type slotUser struct {
 	weight  int
 	users   int // tickets, waiters and running attempts
 	running int
+	regular int // of those, how many started within the capacity
 	pending int // admitted or waiting, and not running
 	bytes   int
 }
@@ -51,6 +56,7 @@ type slotUser struct {
 type waiter struct {
 	user    *slotUser
 	granted chan struct{}
+	regular bool
 }
 
 func newSlots(quota string, capacity int, fifo bool) *slots {
@@ -143,7 +149,20 @@ func (t *ticket) close() {
 
 // hasHeadroom reports whether a tenant may start an attempt without waiting its turn.
 func (s *slots) hasHeadroom(user *slotUser, urgent bool) bool {
-	return s.running < 2*s.capacity && (urgent || (!s.fifo && user.running < s.share(user)))
+	if urgent || !s.fifo && user.running < s.share(user) {
+		return s.running < 3*s.capacity
+	}
+	return !s.fifo && s.running < 2*s.capacity && s.trails(user)
+}
+
+// trails reports whether another tenant holds more of the capacity, for its weight, than this one would run.
+func (s *slots) trails(user *slotUser) bool {
+	for _, other := range s.active {
+		if (user.running+1)*other.weight <= other.regular*user.weight {
+			return true
+		}
+	}
+	return false
 }
 
 // An activity is told when a run waits.
@@ -156,13 +175,15 @@ type activity interface {
 func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity activity) (leave func(), err error) {
 	s.mu.Lock()
 	user := s.join(tenant)
-	leave = func() { s.leave(user) }
+	w := &waiter{user: user}
+	leave = func() { s.leave(w) }
 	if s.running < s.capacity || (s.hasHeadroom(user, urgent) && (urgent || s.queue.Waiting(tenant) == 0)) {
-		s.start(user)
+		s.start(w)
 		s.mu.Unlock()
 		return leave, nil
 	}
-	w, line := &waiter{user, make(chan struct{})}, tenant
+	w.granted = make(chan struct{})
+	line := tenant
 	if urgent {
 		line = fair.Cluster
 	}
@@ -195,14 +216,21 @@ func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity 
 	return nil, ctx.Err()
 }
 
-func (s *slots) start(user *slotUser) {
+func (s *slots) start(w *waiter) {
+	if w.regular = s.running < s.capacity; w.regular {
+		w.user.regular++
+	}
 	s.running++
-	user.running++
+	w.user.running++
 }
 
-func (s *slots) leave(user *slotUser) {
+func (s *slots) leave(w *waiter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	user := w.user
+	if w.regular {
+		user.regular--
+	}
 	s.running--
 	user.running--
 	s.dispatch(user)
@@ -213,7 +241,7 @@ func (s *slots) leave(user *slotUser) {
 func (s *slots) dispatch(user *slotUser) {
 	grant := func(w *waiter) bool {
 		w.user.pending--
-		s.start(w.user)
+		s.start(w)
 		close(w.granted)
 		return true
 	}

@@ -29,7 +29,7 @@ func crowd(ctx context.Context, s *slots, tenant string, count int, urgent bool)
 }
 
 func TestAFloodLeavesOthersTheirShare(t *testing.T) {
-	for fifo, want := range map[bool]int{false: 6, true: 0} {
+	for fifo, want := range map[bool]int{false: 8, true: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSlots("sandboxes", 8, fifo)
 			s.setWeight("quiet", 3)
@@ -43,6 +43,25 @@ func TestAFloodLeavesOthersTheirShare(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestATenantDrawsLevelWithAFloodThatCameFirstOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlots("sandboxes", 12, false)
+		flood, steady := crowd(t.Context(), s, "flood", 100, false), crowd(t.Context(), s, "steady", 100, false)
+		if late := crowd(t.Context(), s, "late", 4, false); len(flood) != 12 || len(steady) != 12 || len(late) != 4 {
+			t.Fatalf("the tenants run %d, %d and %d, want 12, 12 and 4", len(flood), len(steady), len(late))
+		}
+		for _, granted := range []chan func(){flood, steady} {
+			for range 12 {
+				(<-granted)()
+				synctest.Wait()
+			}
+		}
+		if len(flood) != 4 || len(steady) != 4 {
+			t.Fatalf("in the second wave they run %d and %d, want 4 each", len(flood), len(steady))
+		}
+	})
 }
 
 func TestHeadroomDrainsAndCancelledWaitersLeave(t *testing.T) {
