@@ -57,6 +57,7 @@ func UnquotePath(text string) (string, error) {
 
 // The quotas that a refusal names.
 const (
-	QuotaShare     = "share"     // the cluster is saturated, and the tenant asks for more than its share
-	QuotaSandboxes = "sandboxes" // it has its share of sandboxes, and as many runs waiting for one as it may
+	QuotaShare      = "share"       // the cluster is saturated, and the tenant asks for more than its share
+	QuotaSandboxes  = "sandboxes"   // it has its share of sandboxes, and as many runs waiting for one as it may
+	QuotaWorkerDisk = "worker_disk" // no worker has room on its disk
 )

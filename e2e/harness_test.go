@@ -178,6 +178,7 @@ type nodeStatus struct {
 	Name, Role, State, Dir string
 	HTTPAddress            string `json:"http_address"`
 	Leader                 bool
+	DiskLow                bool `json:"disk_low"`
 	PID                    int
 }
 

@@ -159,6 +159,9 @@ func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 	if executed.GetStatus() == pb.Response_FENCED {
 		g.placer.rest(time.Now(), target)
 	}
+	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && g.placer.restIfSpare(time.Now(), target) && ctx.Err() == nil {
+		return e.send(ctx)
+	}
 	return executed, err
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -78,7 +79,7 @@ func (p *placer) place(now time.Time, tenant string) *worker {
 	var best *worker
 	for i := range p.workers {
 		candidate := p.workers[(cursor+i)%len(p.workers)]
-		if now.Before(candidate.restUntil) || candidate.client.Silence() >= workerSilence {
+		if !candidate.available(now) {
 			continue
 		}
 		if best == nil {
@@ -106,6 +107,21 @@ func (p *placer) rest(now time.Time, w *worker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	w.restUntil = now.Add(workerRest)
+}
+
+// restIfSpare rests a worker if another is available, and reports whether it did.
+func (p *placer) restIfSpare(now time.Time, w *worker) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	spare := slices.ContainsFunc(p.workers, func(other *worker) bool { return other.name != w.name && other.available(now) })
+	if spare {
+		w.restUntil = now.Add(workerRest)
+	}
+	return spare
+}
+
+func (w *worker) available(now time.Time) bool {
+	return !now.Before(w.restUntil) && w.client.Silence() < workerSilence
 }
 
 // reach returns the client for a worker by name, draining or not, or nil if the node is no worker.

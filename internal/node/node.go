@@ -18,10 +18,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -54,7 +56,7 @@ func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := disk.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	lock, err := folder.Lock(dir)

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
@@ -22,7 +25,8 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 			return false, nil
 		}
 		if key[tablePrefix-1] == tablePieces {
-			reply.Pieces, size = append(reply.Pieces, parsePieceKey(key).piece(nil)), size+256
+			// So a page stands for at most 4,096 pieces or 32 MiB of them, and the next is asked for soon.
+			reply.Pieces, size = append(reply.Pieces, parsePieceKey(key).piece(nil)), size+256+int(parseLocation(value).length/32)
 		} else {
 			reply.Keys, reply.Values = append(reply.Keys, bytes.Clone(key)), append(reply.Values, bytes.Clone(value))
 			size += len(key) + len(value)
@@ -37,19 +41,24 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	return reply, err
 }
 
-// A Rebuild brings one shard up to a peer's position by merging in the peer's rows, for when the log cannot.
+// ErrOvertaken means that a peer has collected rows which a rebuild had yet to copy.
+var ErrOvertaken = errors.New("the peer collected rows before they were copied")
+
+// A Rebuild brings one shard up to a peer's position by merging in the peer's rows.
 //
-// It deletes nothing, and the shard goes on serving the versions that it had. The peer takes no snapshot:
-// every row up to the position that it had at the first page is there throughout, and later rows are what
-// the log will write anyway. The position moves only at the end, so a rebuild may be abandoned at any point.
+// It deletes nothing, and the shard goes on serving the versions that it had. The target is the position at
+// the first page. No peer takes a snapshot: one that has reached the target, and collected nothing past it, has
+// every row that a read from there on needs, and its later rows are what the log will write anyway. So each
+// page may come from any such peer. The position moves only at the end, so a rebuild may be abandoned at any point.
 type Rebuild struct {
-	replica *Replica
-	shard   *shard
-	target  *position
-	page    []byte
+	replica   *Replica
+	shard     *shard
+	target    *position
+	collected uint64 // the most that any page's peer had
+	page      []byte
 }
 
-// NewRebuild starts to rebuild a shard. All of its pages must come from one peer.
+// NewRebuild starts to rebuild a shard.
 func (r *Replica) NewRebuild(shard uint32) *Rebuild {
 	return &Rebuild{replica: r, shard: r.shards[shard]}
 }
@@ -59,53 +68,70 @@ func (b *Rebuild) Request() *pb.CopyRequest {
 	return &pb.CopyRequest{Shard: b.shard.number, Page: b.page}
 }
 
+// Target returns the index that the shard will have, or 0 before the first page is added.
+func (b *Rebuild) Target() uint64 {
+	if b.target == nil {
+		return 0
+	}
+	return b.target.index
+}
+
 // Missing returns the page's pieces that the store lacks. Restore them before Add.
 func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
+	if len(page.Pieces) == 0 {
+		return nil, nil
+	}
+	number := b.shard.number
+	rows, err := b.replica.db.NewIter(&pebble.IterOptions{LowerBound: tableKey(number, tablePieces), UpperBound: tableKey(number, tablePieces+1)})
+	if err != nil {
+		return nil, err
+	}
 	for _, piece := range page.Pieces {
-		_, found, err := b.replica.locateIn(tablePieces, idOf(piece))
-		if err != nil {
-			return nil, err
-		} else if !found {
+		if _, found := seekCommitted(rows, idOf(piece)); !found {
 			missing = append(missing, piece)
 		}
 	}
-	return missing, nil
+	return missing, rows.Close()
 }
 
-// Add merges in a page, and reports whether it was the last.
+// Add merges in a page, and reports whether it was the last. After an error, the rebuild is where it was.
 func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	r, s := b.replica, b.shard
-	r.writing.Lock()
-	defer r.writing.Unlock()
-	at := s.at.Load()
-	if at == nil {
-		return false, ErrNotHeld
-	} else if page.State == nil || len(page.Keys) != len(page.Values) {
+	if page.State == nil || len(page.Keys) != len(page.Values) {
 		return false, errors.New("the peer sent a malformed page")
 	}
-	peer := positionOf(page.State)
-	if b.target == nil {
-		b.target = &peer
-	}
-	switch {
-	case b.target.index <= at.index:
-		return false, fmt.Errorf("the peer is at index %d, and no further than this replica", b.target.index)
-	case peer.index < b.target.index:
-		return false, errors.New("the peer went back to an earlier index")
-	case peer.collected > b.target.version:
-		return false, errors.New("the peer collected rows before they were copied")
-	}
-	batch := r.db.NewBatch()
+	batch := r.db.NewBatchWithSize(2 * storeapi.PageSize)
 	for i, key := range page.Keys {
 		_ = batch.Set(key, page.Values[i], nil)
 	}
-	if b.page = page.NextPage; len(b.page) > 0 {
-		return false, r.commit(batch, nil, nil)
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	at, peer := s.at.Load(), positionOf(page.State)
+	target := cmp.Or(b.target, &peer)
+	switch {
+	case at == nil:
+		err = ErrNotHeld
+	case target.index <= at.index:
+		err = fmt.Errorf("the peer is at index %d, and no further than this replica", target.index)
+	case peer.index < target.index:
+		err = fmt.Errorf("the peer is at index %d, and the copy is of index %d", peer.index, target.index)
+	case peer.collected > target.version:
+		err = ErrOvertaken
 	}
-	if err := errors.Join(r.commit(batch, nil, nil), r.loadImports(s)); err != nil {
+	if err != nil {
+		return false, errors.Join(err, batch.Close())
+	} else if err := r.commit(batch, nil, nil); err != nil {
 		return false, err
 	}
-	b.target.collected = max(at.collected, peer.collected)
-	b.target.horizon = max(b.target.horizon, b.target.collected)
-	return true, r.commit(r.db.NewBatch(), map[*shard]*position{s: b.target}, (*shard).forget)
+	b.target, b.collected = target, max(b.collected, peer.collected)
+	if len(page.NextPage) > 0 {
+		b.page = page.NextPage
+		return false, nil
+	} else if err := r.loadImports(s); err != nil {
+		return false, err
+	}
+	reached := *target
+	reached.collected = max(at.collected, b.collected)
+	reached.horizon = max(reached.horizon, reached.collected)
+	return true, r.commit(r.db.NewBatch(), map[*shard]*position{s: &reached}, (*shard).forget)
 }

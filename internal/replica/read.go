@@ -40,7 +40,7 @@ func (s *shard) covers(oldest, newest uint64) error {
 	case at == nil:
 		return ErrNotHeld
 	case at.version < newest:
-		return ErrBehind
+		return BehindError{s.number}
 	case oldest < at.horizon:
 		return fmt.Errorf("%w: it starts at version %d", storeapi.ErrCollected, at.horizon)
 	}
@@ -231,7 +231,7 @@ func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) 
 	if err != nil {
 		return nil, err
 	} else if at.index < request.Index {
-		return nil, ErrBehind
+		return nil, BehindError{s.number}
 	}
 	end := &pb.End{}
 	found, err := r.getMessage(receiptKey(s.number, request.Run), end)

@@ -29,6 +29,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/cache"
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -44,6 +45,12 @@ var (
 	// ErrDamagedRows means that the folder must be set aside and the shards rebuilt.
 	ErrDamagedRows = errors.New("the store's rows are damaged")
 )
+
+// A BehindError is an ErrBehind that names the shard.
+type BehindError struct{ Shard uint32 }
+
+func (BehindError) Error() string { return ErrBehind.Error() }
+func (BehindError) Unwrap() error { return ErrBehind }
 
 // Options configures a replica. A zero size means its default.
 type Options struct {
@@ -98,7 +105,7 @@ type shard struct {
 	published map[uint64]uint64 // tableImports
 }
 
-// Open opens or creates a replica in dir, whose parent must exist.
+// Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
 	r := &Replica{staged: newStaged(), merged: newMerged(memory / 4)}
@@ -108,7 +115,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 		})
 	}
 	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
-	err := errors.Join(fs.MkdirAll(rows, 0o700), fs.MkdirAll(bodies, 0o700), syncDir(fs, dir), syncDir(fs, fs.PathDir(dir)))
+	err := cmp.Or(disk.MakeDir(fs, dir), disk.MakeDir(fs, rows), disk.MakeDir(fs, bodies))
 	if err != nil {
 		return nil, err
 	}

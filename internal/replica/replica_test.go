@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/branchyard/branchyard/internal/disk/disktest"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/slice"
@@ -186,6 +187,64 @@ func TestAnyScheduleGivesTheSameRows(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The pages of one rebuild come from two peers in turn, which go on applying and collect at different times.
+func TestARebuildTakesEachPageFromAnyPeer(t *testing.T) {
+	for seed := range uint64(8) {
+		log, random := storetest.NewLog(seed), rand.New(rand.NewPCG(seed, 2))
+		peers, empty := []*disk{newDisk(t, log), newDisk(t, log)}, newDisk(t, log)
+		grow := func() {
+			pieces := log.Add().Pieces()
+			for _, d := range append(peers, empty) {
+				ok(d.Stage(pieces))
+			}
+			peers[0].apply()
+			peers[1].apply()
+		}
+		for range 60 {
+			grow()
+		}
+		for shard := range uint32(storetest.Shards) {
+			rebuild, start := empty.NewRebuild(shard), log.Head()
+			for done := false; !done; grow() {
+				peer := peers[random.IntN(2)]
+				if random.IntN(3) == 0 {
+					log.Horizon = min(start, log.Horizon+random.Uint64N(20))
+					peer.tidy()
+				}
+				page := must(peer.Copy(rebuild.Request()))
+				if keep := 1 + random.IntN(len(page.Keys)+80); keep < len(page.Keys) {
+					page.Keys, page.Values, page.Pieces, page.NextPage = page.Keys[:keep], page.Values[:keep], nil, page.Keys[keep]
+				}
+				ok(empty.Restore(must(peer.Fetch(&pb.Pieces{Pieces: must(rebuild.Missing(page))})).Pieces))
+				done = must(rebuild.Add(page))
+			}
+		}
+		empty.apply()
+		if !slices.EqualFunc(peers[0].audit(), empty.audit(), (*pb.AuditRow).EqualVT) || len(empty.Damaged()) > 0 {
+			t.Fatalf("seed %d: the replicas differ", seed)
+		}
+	}
+}
+
+// This rests on Pebble writing a new manifest at every start, which it does not promise.
+func TestWhatARestartCallsDurableSurvivesPowerLoss(t *testing.T) {
+	fs, log := disktest.New(), storetest.NewLog(1)
+	ok(openOn(fs).Close())
+	d := &disk{Replica: openOn(fs), log: log}
+	ok(d.Stage(log.Add().Pieces()))
+	d.apply()
+	// The process dies between writing the manifest and hearing that it is synced.
+	fs.FailSyncs("MANIFEST", nil)
+	ok(errors.Join(d.Sync(), d.Close()))
+	fs.FailSyncs("", nil)
+	restarted := openOn(fs)
+	survivor := openOn(fs.AfterPowerLoss())
+	if told, kept := restarted.Progress()[0].DurableIndex, survivor.Progress()[0].AppliedIndex; told != 1 || kept != 1 {
+		t.Errorf("a restart called index %d durable, and a power loss left %d", told, kept)
+	}
+	ok(errors.Join(restarted.Close(), survivor.Close()))
 }
 
 func TestReplicaStopsBeforeAMissingBody(t *testing.T) {

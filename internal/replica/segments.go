@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
@@ -133,7 +134,7 @@ func (s *segments) rotate() error {
 	s.mutex.Lock()
 	s.files[s.tail.segment] = file
 	s.mutex.Unlock()
-	if err := syncDir(s.fs, s.dir); err != nil {
+	if err := disk.SyncDir(s.fs, s.dir); err != nil {
 		return err
 	}
 	s.active = file
@@ -227,12 +228,4 @@ func (s *segments) close() (err error) {
 		err = cmp.Or(err, s.file(number).Close())
 	}
 	return err
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	file, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

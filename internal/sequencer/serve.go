@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
@@ -25,13 +27,12 @@ const (
 	handOverWait  = 2 * time.Second
 	// maxWaitingCalls is reached only if the core is stuck. Its callers are then sent to look for another leader.
 	maxWaitingCalls = 1 << 20
-	// A disk is low when under a tenth of it, and under this, is free.
-	lowDiskBytes = 2 << 30
 )
 
 // process runs a core on one goroutine. Decoding, sending, replying, replaying and syncing all happen on others.
 type process struct {
 	node    *node.Node
+	disk    *disk.Patient
 	core    *Core
 	metrics metrics
 	ctx     context.Context // ends when the core stops
@@ -64,6 +65,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 	p := &process{node: n, sends: make(chan send, maxQueuedSends), wake: make(chan struct{}, 1)}
 	p.ctx, p.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	defer p.stop(nil)
+	p.disk = disk.NewPatient(ctx, vfs.Default, n.Log)
+	defer p.disk.Release()
 	var err error
 	if p.core, err = Open(p.config()); err != nil {
 		return err
@@ -98,7 +101,7 @@ func (p *process) config() Config {
 	config := Config{
 		Self: &pb.Member{Name: n.Name, Address: n.Settings.Address}, Bootstrap: n.Settings.Bootstrap, Life: n.Incarnation,
 		Shards: n.Settings.Shards, Ledger: ledger.Options{Stores: n.Settings.Stores, FirstComeFirstServed: n.Settings.FIFO},
-		FS: vfs.Default, Dir: filepath.Join(n.Dir, "log"), WAL: wal.DefaultOptions(uint32(node.NewIncarnation())), SnapshotBytes: snapshotBytes,
+		FS: p.disk, Dir: filepath.Join(n.Dir, "log"), WAL: wal.DefaultOptions(uint32(node.NewIncarnation())), SnapshotBytes: snapshotBytes,
 		Host: p, Logger: n.Log,
 	}
 	for _, seed := range n.Settings.Sequencers {
@@ -240,8 +243,18 @@ func (p *process) report(beat *pb.Heartbeat) {
 		health.Ready, health.Note = p.core.Serving()
 		return health
 	})
-	usage, err := vfs.Default.GetDiskUsage(p.node.Dir)
-	beat.Ready, beat.Note, beat.DiskLow = health.Ready, health.Note, err == nil && usage.AvailBytes < min(usage.TotalBytes/10, lowDiskBytes)
+	beat.Ready, beat.Note = health.Ready, health.Note
+	switch level, _, _ := disk.Measure(p.disk, p.node.Dir); { // a disk that cannot be measured fails its writes
+	case p.disk.Waiting():
+		beat.Ready, beat.Note, beat.DiskLow = false, "its disk is full, and it waits for room", true
+	case level != disk.Fine:
+		beat.Note, beat.DiskLow = cmp.Or(beat.Note, "its disk is nearly full"), true
+	default:
+		// If something else fills the disk, this lets live runs end and new ones be told why they are refused.
+		if err := p.disk.Reserve(p.node.Dir); err != nil {
+			p.node.Log.Warn("keeping room in reserve", "error", err)
+		}
+	}
 }
 
 // handOver stops the process once another sequencer leads, or none can.

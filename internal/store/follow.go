@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -50,7 +51,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 	for ctx.Err() == nil {
 		assigned := f.assigned.next()
 		request := f.request(r)
-		if len(request.Shards) == 0 || f.diskState() == diskFull {
+		if len(request.Shards) == 0 || f.room() == disk.Full {
 			select {
 			case <-assigned:
 			case <-time.After(10 * retryDelay):
@@ -64,12 +65,13 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
 			f.failures, f.trimmed = 0, false
-			if !f.ready.Load() {
-				f.target.Store(max(f.target.Load(), reply.CommitIndex+1))
+			if f.copyFarBehind(r, request, reply.CommitIndex) {
+				continue
 			}
 			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
 				sleep(ctx, 10*retryDelay)
 			}
+			f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
 				f.next()
 			}
@@ -86,36 +88,30 @@ func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.Fee
 	if f.failures < sequencers {
 		return
 	}
-	if !f.trimmed || f.complain("rebuilding", f.rebuildOldest(ctx, r, request)) {
-		sleep(ctx, retryDelay)
+	for _, shard := range r.Progress() {
+		if f.trimmed && shard.AppliedIndex < request.FromIndex && slices.Contains(request.Shards, shard.Shard) {
+			f.orderCopy(shard.Shard, shard.AppliedIndex+1)
+		}
 	}
+	sleep(ctx, retryDelay)
 	f.failures, f.trimmed = 0, false
 }
 
-// request asks for the shards that are near the furthest one. The second follower does the same among the
-// rest, so a shard that has just been rebuilt catches up before the log is trimmed past it again.
+// request asks for the shards that are near the furthest one. The second follower takes the rest. It starts
+// from the oldest and picks up the others as it passes them, so it reads the log once.
 func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
-	request, rest := furthest(r.Progress())
-	if !f.front {
-		request, _ = furthest(rest)
-	}
-	return request
-}
-
-func furthest(progress []*pb.ShardProgress) (request *pb.FeedRequest, rest []*pb.ShardProgress) {
+	progress := slices.DeleteFunc(r.Progress(), func(p *pb.ShardProgress) bool { return f.shards[p.Shard].copying.Load() })
 	highest := uint64(0)
 	for _, shard := range progress {
 		highest = max(highest, shard.AppliedIndex)
 	}
-	request = &pb.FeedRequest{FromIndex: highest + 1, MaxBytes: feedBytes}
+	request := &pb.FeedRequest{FromIndex: highest + 1, MaxBytes: feedBytes}
 	for _, shard := range progress {
-		if shard.AppliedIndex+nearby < highest {
-			rest = append(rest, shard)
-		} else {
+		if near := shard.AppliedIndex+nearby >= highest; near == f.front {
 			request.Shards, request.FromIndex = append(request.Shards, shard.Shard), min(request.FromIndex, shard.AppliedIndex+1)
 		}
 	}
-	return request, rest
+	return request
 }
 
 func (f *follower) sequencers() (addresses []string) {
@@ -173,7 +169,7 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 	for patient := reply.ThroughIndex+nearby >= reply.CommitIndex; ; {
 		synced := f.stager.synced.next()
 		missing, err := r.Apply(feed)
-		f.noteProgress(r)
+		f.applied.fire()
 		if err != nil || len(missing) == 0 {
 			return err
 		}
@@ -194,10 +190,8 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 		} else if len(lacking) == len(missing) {
 			// Peers that are far ahead may have collected it, and then their rows are the way forward.
 			piece := lacking[0]
-			if err := f.rebuild(ctx, r, piece.Shard); err != nil {
-				return fmt.Errorf("no store that answers has body %d.%d of shard %d: %w", piece.Serial, piece.Ordinal, piece.Shard, err)
-			}
-			return nil
+			f.orderCopy(piece.Shard, request.FromIndex)
+			return fmt.Errorf("no store that answers has body %d.%d of shard %d", piece.Serial, piece.Ordinal, piece.Shard)
 		}
 	}
 }

@@ -3,8 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -13,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/storeapi"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -137,60 +134,4 @@ func settle(wanted []*pb.Piece, asked int, got []*pb.Piece) (lacked, rest []*pb.
 		}
 	}
 	return lacked, wanted[asked:]
-}
-
-// rebuildOldest rebuilds the shards that made a request start before the log does.
-func (s *server) rebuildOldest(ctx context.Context, r *replica.Replica, request *pb.FeedRequest) error {
-	var all errgroup.Group
-	all.SetLimit(parallelShards)
-	oldest := slices.DeleteFunc(r.Progress(), func(p *pb.ShardProgress) bool {
-		return p.AppliedIndex >= request.FromIndex || !slices.Contains(request.Shards, p.Shard)
-	})
-	// One wave at a time, so that finished shards rejoin the log before it is trimmed past them too.
-	for _, shard := range oldest[:min(len(oldest), parallelShards)] {
-		all.Go(func() error { return s.rebuild(ctx, r, shard.Shard) })
-	}
-	return all.Wait()
-}
-
-// rebuild brings a shard up to the position of any peer that is ahead.
-func (s *server) rebuild(ctx context.Context, r *replica.Replica, shard uint32) error {
-	err := errors.New("it has no other replica")
-	for _, peer := range s.peers(shard) {
-		started := time.Now()
-		if err = s.copyFrom(ctx, r, shard, peer); err == nil {
-			s.node.Log.Info("rebuilt a shard", "shard", shard, "from", peer.Address(), "took", time.Since(started))
-			s.metrics.rebuilds.Inc()
-			s.noteProgress(r)
-			s.assigned.fire()
-			return nil
-		}
-	}
-	return fmt.Errorf("shard %d: %w", shard, err)
-}
-
-func (s *server) copyFrom(ctx context.Context, r *replica.Replica, shard uint32, peer *wire.Client) error {
-	rebuild := r.NewRebuild(shard)
-	for done := false; !done; {
-		if s.diskState() == diskFull {
-			return errDiskFull
-		}
-		page, err := callPeer(ctx, storeapi.Copy, peer, true, rebuild.Request())
-		if err != nil {
-			return err
-		}
-		missing, err := rebuild.Missing(page)
-		if err != nil {
-			return err
-		}
-		if lacking, err := s.fetch(ctx, missing, r.Restore); err != nil {
-			return err
-		} else if len(lacking) > 0 {
-			return fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
-		}
-		if done, err = rebuild.Add(page); err != nil {
-			return err
-		}
-	}
-	return nil
 }

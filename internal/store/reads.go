@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -66,8 +67,8 @@ func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], re
 				s.reads.Charge(tenant, cost-usualCost)
 			}
 			s.reads.Release()
-			// A store that will not be there soon sends the caller elsewhere at once.
-			if !errors.Is(err, replica.ErrBehind) || !s.ready.Load() || s.diskState() == diskFull {
+			// A shard that will not be there soon sends the caller elsewhere at once.
+			if behind, ok := errors.AsType[replica.BehindError](err); !ok || !s.shards[behind.Shard].current.Load() || s.room() == disk.Full {
 				return reply, err
 			}
 			if doubt == nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
@@ -45,18 +46,20 @@ type server struct {
 	applied  signal // some shard has moved
 	assigned signal // the set of shards may have changed
 
-	configured atomic.Bool   // the shards of some configuration have been taken on
-	ready      atomic.Bool   // the replica has caught up since it was opened
-	target     atomic.Uint64 // one more than the last commit index that was heard before that
-	starved    atomic.Bool   // a read has waited long for its version
-	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
-	disk       atomic.Int32  // a diskState
+	shards []standing
+	copies chan copyOrder
+
+	configured atomic.Bool  // the shards of some configuration have been taken on
+	ready      atomic.Bool  // every shard has caught up since the replica was opened
+	starved    atomic.Bool  // a read has waited long for its version
+	copiedAt   atomic.Int64 // when a peer last asked for a page of rows, in Unix nanoseconds
+	level      atomic.Int32 // a disk.Level
 	trouble    atomic.Pointer[trouble]
 }
 
 // Serve runs a store until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	s := &server{node: n}
+	s := &server{node: n, shards: make([]standing, n.Settings.Shards)}
 	s.metrics = newMetrics(s)
 	s.stager = newStager(s)
 	s.handle()
@@ -78,7 +81,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
-	r, err := replica.Open(vfs.Default, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
+	s.measureDisk()
+	r, err := replica.Open(disk.NewPatient(parent, vfs.Default, s.node.Log), filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
 	if err != nil {
 		return err
 	}
@@ -86,7 +90,7 @@ func (s *server) run(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	var loops sync.WaitGroup
 	front, behind := &follower{server: s, front: true}, &follower{server: s}
-	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.stager.run, s.persist, s.repair, s.warm, s.tidy} {
+	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
 	for !r.Broken() && sleep(ctx, 250*time.Millisecond) {
@@ -97,7 +101,7 @@ func (s *server) run(parent context.Context) error {
 	s.setReplica(nil)
 	if r.Broken() {
 		return errors.Join(replica.ErrDamagedRows, r.Close())
-	} else if s.diskState() != diskFull {
+	} else if s.room() != disk.Full {
 		err = r.Sync()
 	}
 	return errors.Join(err, r.Close())
@@ -109,7 +113,11 @@ func (s *server) setReplica(r *replica.Replica) {
 	s.replica = r
 	s.configured.Store(false)
 	s.ready.Store(false)
-	s.target.Store(0)
+	s.copies = make(chan copyOrder, len(s.shards))
+	for i := range s.shards {
+		s.shards[i].copying.Store(false)
+		s.shards[i].forget()
+	}
 }
 
 func (s *server) with(use func(*replica.Replica) error) error {
@@ -145,11 +153,13 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 				s.complain("taking on a shard", r.Hold(uint32(number)))
 			} else if len(shard.Replicas) > 0 {
 				s.complain("dropping a shard", r.Drop(uint32(number)))
+				s.shards[number].forget()
 			}
 		}
 		s.configured.Store(len(config.Nodes) > 0)
 		s.assigned.fire()
-		s.noteProgress(r)
+		s.applied.fire()
+		s.noteReady(r)
 		select {
 		case <-changed:
 		case <-ctx.Done():
@@ -158,26 +168,12 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 	}
 }
 
-// caughtUp reports whether every shard has reached the target.
-func (s *server) caughtUp(r *replica.Replica, index func(*pb.ShardProgress) uint64) bool {
-	target := s.target.Load()
-	return s.configured.Load() && !slices.ContainsFunc(r.Progress(), func(p *pb.ShardProgress) bool { return target == 0 || index(p) < target-1 })
-}
-
-func (s *server) noteProgress(r *replica.Replica) {
-	s.applied.fire()
-	if !s.ready.Load() && s.caughtUp(r, (*pb.ShardProgress).GetAppliedIndex) {
-		s.ready.Store(true)
-		s.link.Load().Poke()
-	}
-}
-
 func (s *server) report(heartbeat *pb.Heartbeat) {
 	_ = s.with(func(r *replica.Replica) error {
 		heartbeat.Shards = r.Progress()
 		return nil
 	})
-	heartbeat.Ready, heartbeat.DiskLow = s.ready.Load(), s.diskState() != diskFine
+	heartbeat.Ready, heartbeat.DiskLow = s.ready.Load(), s.room() != disk.Fine
 	if t := s.trouble.Load(); t != nil && time.Since(t.at) < troubleLasts {
 		heartbeat.Note = t.text
 	} else if heartbeat.DiskLow {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -74,7 +75,7 @@ func (s *stager) push(tenant string, call stageCall) error {
 	switch {
 	case !s.open:
 		return errClosed
-	case s.server.diskState() == diskFull:
+	case s.server.room() == disk.Full:
 		return errDiskFull
 	case s.waiting > maxBytes || s.waiting > crowdedBytes && s.byTenant[tenant] > tenantBytes:
 		return errCrowded

@@ -188,6 +188,29 @@ func TestStoreCatchesUp(t *testing.T) {
 	}
 }
 
+func TestAStoreFarBehindCopiesThoughTheLogIsThere(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 7)
+	c.Stop(0)
+	c.Grow(30)
+	c.Publish(c.Log.AddFile("z", bytes.Repeat([]byte("line\n"), 1000)))
+	for range 1100 {
+		c.Publish(c.Log.AddEdits("z", 1))
+	}
+	c.AwaitShards(1, storetest.Shards)
+	c.AwaitShards(2, storetest.Shards)
+	// Had the store replayed the log, it would now differ from its peers.
+	c.Tamper = func(store int, batch *pb.Batch) {
+		if store == 0 {
+			batch.Records = nil
+		}
+	}
+	ok(t, os.RemoveAll(c.Dir(0)))
+	c.Start(0)
+	c.AwaitShards(0, storetest.Shards)
+	checkReplicas(t, c, 12)
+}
+
 func TestDamagedBodiesAreNotServedAndAreRepaired(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 4)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 )
@@ -28,43 +29,27 @@ const (
 	copyGrace = 10 * time.Second
 )
 
-// A diskState is how much room is left.
-type diskState int32
-
-const (
-	diskFine diskState = iota
-	// diskLow has the leader refuse new runs: under a tenth of the disk, and under 2 GiB, is free.
-	diskLow
-	// diskFull stops staging and applying at an eighth of that, which leaves Pebble room to finish its writes.
-	diskFull
-)
-
-func (s *server) diskState() diskState { return diskState(s.disk.Load()) }
+// room returns the disk's level. At disk.Low the leader refuses new runs. At disk.Full the store stops
+// staging and applying, which leaves Pebble room to finish its writes.
+func (s *server) room() disk.Level { return disk.Level(s.level.Load()) }
 
 func (s *server) measureDisk() {
-	usage, err := vfs.Default.GetDiskUsage(s.node.Dir)
-	if s.complain("measuring the disk", err) {
-		return
+	if level, free, err := disk.Measure(vfs.Default, s.node.Dir); !s.complain("measuring the disk", err) {
+		s.level.Store(int32(level))
+		s.metrics.freeBytes.Set(float64(free))
 	}
-	state := diskFine
-	if low := min(usage.TotalBytes/10, 2<<30); usage.AvailBytes < low/8 {
-		state = diskFull
-	} else if usage.AvailBytes < low {
-		state = diskLow
-	}
-	s.disk.Store(int32(state))
-	s.metrics.freeBytes.Set(float64(usage.AvailBytes))
 }
 
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
 	for synced, replaced := time.Now(), false; sleep(ctx, movingSyncInterval); {
 		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
-		if time.Since(synced) < syncInterval && !moving || s.diskState() == diskFull || s.complain("syncing", r.Sync()) {
+		whole := s.ready.Load() && len(r.Progress()) > 0
+		if time.Since(synced) < syncInterval && !moving || s.room() == disk.Full || s.complain("syncing", r.Sync()) {
 			continue
 		}
 		synced = time.Now()
-		if !replaced && len(r.Progress()) > 0 && s.caughtUp(r, (*pb.ShardProgress).GetDurableIndex) {
+		if whole && !replaced {
 			replaced = !s.complain("deleting damaged data", s.deleteSetAside())
 		}
 	}
@@ -83,7 +68,7 @@ func (s *server) deleteSetAside() error {
 // repair replaces damaged pieces from peers, and writes the checkpoints of merged files.
 func (s *server) repair(ctx context.Context, r *replica.Replica) {
 	for sleep(ctx, repairInterval) {
-		if s.diskState() == diskFull {
+		if s.room() == disk.Full {
 			continue
 		}
 		s.complain("writing a checkpoint", r.Checkpoint())
@@ -117,6 +102,9 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time
 	for sleep(ctx, tidyInterval) {
+		if !s.ready.Load() && s.room() == disk.Fine {
+			continue // catching up comes first
+		}
 		for _, shard := range r.Progress() {
 			if time.Since(time.Unix(0, s.copiedAt.Load())) < copyGrace {
 				break
@@ -143,7 +131,7 @@ func (s *server) pace(ctx context.Context, step func() (bool, error)) error {
 			return err
 		}
 		rest := time.Duration(idleRest)
-		if s.config().KeepVersions > 0 || s.diskState() != diskFine {
+		if s.config().KeepVersions > 0 || s.room() != disk.Fine {
 			rest = busyRest
 		}
 		if !sleep(ctx, min(rest*time.Since(started), time.Second)) {

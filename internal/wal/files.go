@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/disk"
 )
 
 // Every file starts sealed: the magic, the format's version (4 bytes), its content, and a checksum
@@ -109,13 +111,5 @@ func readAll(file vfs.File) ([]byte, error) {
 }
 
 func (l *Log) syncDir() error {
-	return syncDir(l.fs, l.dir)
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return disk.SyncDir(l.fs, l.dir)
 }

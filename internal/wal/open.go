@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -19,7 +20,7 @@ import (
 // cannot be told from a tear. It leaves an older log, and package consensus expects those.
 func Open(fs vfs.FS, dir string, options Options) (*Log, error) {
 	l := &Log{fs: fs, dir: dir, options: options}
-	if err := errors.Join(fs.MkdirAll(dir, 0o700), syncDir(fs, fs.PathDir(dir))); err != nil {
+	if err := disk.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	last, err := l.replaySegments()
@@ -46,7 +47,7 @@ func SetAside(fs vfs.FS, dir string) (string, error) {
 	if err := fs.RemoveAll(aside); err != nil {
 		return "", err
 	}
-	return aside, errors.Join(fs.Rename(dir, aside), syncDir(fs, fs.PathDir(dir)))
+	return aside, errors.Join(fs.Rename(dir, aside), disk.SyncDir(fs, fs.PathDir(dir)))
 }
 
 func (l *Log) replaySegments() (last *segment, err error) {
@@ -59,7 +60,7 @@ func (l *Log) replaySegments() (last *segment, err error) {
 		if i > 0 && number != last.number+1 {
 			return nil, l.damaged(segmentName(last.number+1), "it is missing")
 		}
-		next, previousSize, err := l.replaySegment(number)
+		next, previousSize, err := l.replaySegment(number, i == len(numbers)-1)
 		if err != nil {
 			return nil, err
 		}
@@ -71,17 +72,13 @@ func (l *Log) replaySegments() (last *segment, err error) {
 	return last, nil
 }
 
-func (l *Log) replaySegment(number uint64) (s *segment, previousSize int64, err error) {
+func (l *Log) replaySegment(number uint64, newest bool) (s *segment, previousSize int64, err error) {
 	name := segmentName(number)
 	file, err := l.fs.OpenReadWrite(l.path(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer file.Close()
-	// A killed process can leave a whole group that is readable and not yet durable.
-	if err := file.Sync(); err != nil {
-		return nil, 0, err
-	}
 	data, err := readAll(file)
 	if err != nil {
 		return nil, 0, err
@@ -91,23 +88,27 @@ func (l *Log) replaySegment(number uint64) (s *segment, previousSize int64, err 
 		return nil, 0, err
 	}
 	s = &segment{number: number, salt: order.Uint32(header), size: segmentHeaderSize}
-	stop := l.replayGroups(s, data)
+	lastGroup, stop := l.replayGroups(s, data)
 	for offset := stop + 1; offset < int64(len(data)); offset++ {
 		if r, ok := s.parseRecord(data[offset:]); ok && r.synced > stop {
 			return nil, 0, l.damaged(name, fmt.Sprintf("the record at byte %d fails its checksum", stop))
 		}
 	}
-	return s, int64(order.Uint64(header[4:])), nil
+	if newest {
+		// A process that was killed, or whose sync failed, can leave a whole group that is readable and not durable.
+		err = disk.Resync(file, lastGroup)
+	}
+	return s, int64(order.Uint64(header[4:])), err
 }
 
-// replayGroups applies a segment's whole groups, and returns where its intact records stop.
-func (l *Log) replayGroups(s *segment, data []byte) (offset int64) {
+// replayGroups applies a segment's whole groups, and returns where the last of them starts and where its intact records stop.
+func (l *Log) replayGroups(s *segment, data []byte) (lastGroup, offset int64) {
 	var group []slot
 	var reset bool
-	for offset = s.size; ; {
+	for lastGroup, offset = s.size, s.size; ; {
 		r, ok := s.parseRecord(data[offset:])
 		if !ok {
-			return offset
+			return lastGroup, offset
 		}
 		switch r.kind {
 		case kindReset:
@@ -115,7 +116,7 @@ func (l *Log) replayGroups(s *segment, data []byte) (offset int64) {
 		case kindState:
 			l.state, l.base = r.state(), &pb.SnapshotHead{Index: r.Index, Term: r.Term}
 			l.index(reset, group)
-			s.size, group, reset = offset+r.size(), group[:0], false
+			lastGroup, s.size, group, reset = s.size, offset+r.size(), group[:0], false
 		default:
 			entry := r.entry()
 			group = append(group, slot{r.Position, s, offset, r.size(), entry.GetType(), entry})

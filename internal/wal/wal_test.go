@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/branchyard/branchyard/internal/disk/disktest"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sim/world"
 	"github.com/branchyard/branchyard/internal/wal"
@@ -128,6 +129,27 @@ func TestSaveFailsForGoodAfterAFailedSync(t *testing.T) {
 	first := log.Save(wal.Update{})
 	if second := log.Save(wal.Update{}); !errors.Is(first, world.ErrSync) || second != first { //nolint:errorlint // the very same error shows that the disk was not asked again
 		t.Fatalf("got %v, then %v", first, second)
+	}
+}
+
+func TestWhatAFailedSyncLeftReadableIsDurableOnceOpened(t *testing.T) {
+	fs := disktest.New()
+	open := func(fs vfs.FS) *wal.Log {
+		t.Helper()
+		log, err := wal.Open(fs, "/log", small)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return log
+	}
+	log := open(fs)
+	fs.FailSyncs("segment", world.ErrSync)
+	if log.Save(wal.Update{Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(1)), Data: []byte("a")}}}) == nil {
+		t.Fatal("the sync did not fail")
+	}
+	fs.FailSyncs("", nil)
+	if seen, kept := read(t, open(fs)), read(t, open(fs.AfterPowerLoss())); seen.last() != 1 || !seen.equal(kept) {
+		t.Fatalf("a restart saw %v, and a power loss then left %v", seen, kept)
 	}
 }
 

@@ -33,6 +33,11 @@ type liveRun struct {
 
 // execute runs on the connection's reader, and leaves the work to a goroutine that outlives the caller.
 func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
+	if w.diskFull.Load() {
+		refusal := &pb.Refusal{Quota: api.QuotaWorkerDisk, RetryAfterMs: 10_000, Detail: "the disk of " + w.node.Name + " is full: free space, or add workers"}
+		reply(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, nil)
+		return
+	}
 	w.mu.Lock()
 	stopping := w.stopping
 	if !stopping {

@@ -10,9 +10,13 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/memory"
@@ -44,6 +48,7 @@ type worker struct {
 	metrics   *metrics
 
 	branchMemory *memory.Pool
+	diskFull     atomic.Bool
 
 	mu       sync.Mutex
 	runs     map[string]*liveRun
@@ -103,6 +108,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes.capacity), w.cpu.use()
+	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
+	if w.diskFull.Store(level == disk.Full); level != disk.Fine {
+		beat.DiskLow, beat.Note = true, "its disk is nearly full"
+	}
 	select {
 	case <-serving:
 	default:

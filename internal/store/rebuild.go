@@ -1,0 +1,175 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/disk"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+// Catching up
+//
+// A shard that is far behind is copied from a peer, and follows the log only from where the copy began. The log
+// is applied in order, by one goroutine that waits for each stretch's bodies, and may gain little on a busy
+// cluster. Copies run side by side, and cost what the shard holds.
+//
+// Three things make that end however long it takes. The leader keeps the log from the copy's index until the
+// shard has caught up. A copy that loses its peer goes on from the same page at another. And a shard is copied
+// by choice only once, so what is left of its gap is only ever replayed.
+
+const (
+	// A shard is far behind if it lacks farEntries of the log, and one part in farPart of what it has.
+	farEntries, farPart = 1024, 4
+	// copyPatience is how long a copy waits for some peer to give its next page, before it is given up.
+	copyPatience = 30 * time.Second
+)
+
+// A standing is how one shard is getting on.
+type standing struct {
+	copying atomic.Bool   // a copy is ordered or under way, and the followers leave the shard alone
+	tried   atomic.Bool   // a copy was ordered since the shard was last current
+	current atomic.Bool   // it has caught up, so a read that is ahead of it will not wait long
+	copied  atomic.Uint64 // the index of the copy, until the shard has caught up
+}
+
+func (s *standing) forget() {
+	s.tried.Store(false)
+	s.current.Store(false)
+	s.copied.Store(0)
+}
+
+// A copyOrder asks for a shard from a peer that has reached an index.
+type copyOrder struct {
+	shard uint32
+	index uint64
+}
+
+func (s *server) orderCopy(shard uint32, index uint64) {
+	if standing := &s.shards[shard]; !standing.copying.Swap(true) {
+		standing.tried.Store(true)
+		standing.current.Store(false)
+		s.copies <- copyOrder{shard, index}
+	}
+}
+
+// copyFarBehind orders copies of those of a request's shards that are far behind, and reports whether there were any.
+func (s *server) copyFarBehind(r *replica.Replica, request *pb.FeedRequest, committed uint64) (ordered bool) {
+	if request.FromIndex+farEntries > committed || !s.configured.Load() {
+		return false
+	}
+	for _, shard := range r.Progress() {
+		far := shard.AppliedIndex + max(farEntries, shard.AppliedIndex/farPart)
+		if far < committed && slices.Contains(request.Shards, shard.Shard) && !s.shards[shard.Shard].tried.Load() {
+			s.orderCopy(shard.Shard, far)
+			ordered = true
+		}
+	}
+	return ordered
+}
+
+// noteCurrent marks the shards that have reached a commit index which a sequencer has just given.
+func (s *server) noteCurrent(r *replica.Replica, shards []uint32, committed uint64) {
+	if !slices.ContainsFunc(shards, func(shard uint32) bool { return !s.shards[shard].current.Load() }) {
+		return
+	}
+	for _, shard := range r.Progress() {
+		if standing := &s.shards[shard.Shard]; shard.AppliedIndex >= committed && slices.Contains(shards, shard.Shard) {
+			standing.tried.Store(false)
+			standing.copied.Store(0)
+			standing.current.Store(true)
+		}
+	}
+	s.noteReady(r)
+}
+
+func (s *server) noteReady(r *replica.Replica) {
+	behind := func(shard *pb.ShardProgress) bool { return !s.shards[shard.Shard].current.Load() }
+	if s.configured.Load() && !slices.ContainsFunc(r.Progress(), behind) && !s.ready.Swap(true) {
+		s.link.Load().Poke()
+	}
+}
+
+// rebuild carries out the orders for copies, a few at a time.
+func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
+	var copiers sync.WaitGroup
+	for range parallelShards {
+		copiers.Go(func() {
+			for {
+				select {
+				case order := <-s.copies:
+					started := time.Now()
+					if err := s.copyShard(ctx, r, order); err != nil {
+						s.shards[order.shard].copied.Store(0)
+						s.complain(fmt.Sprint("copying shard ", order.shard), err)
+						sleep(ctx, retryDelay)
+					} else {
+						s.node.Log.Info("copied a shard", "shard", order.shard, "took", time.Since(started))
+						s.metrics.rebuilds.Inc()
+					}
+					s.shards[order.shard].copying.Store(false)
+					s.applied.fire()
+					s.assigned.fire()
+				case <-ctx.Done():
+					return
+				}
+			}
+		})
+	}
+	copiers.Wait()
+}
+
+// copyShard stays with one peer for as long as that gives pages, since a peer that is being copied starts no collection.
+func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOrder) error {
+	rebuild, advanced := r.NewRebuild(order.shard), time.Now()
+	for {
+		err, hopeless := errors.New("it has no other replica"), true
+		peers := s.peers(order.shard)
+		for i, peer := range peers {
+			done := false
+			for err = nil; err == nil && !done; {
+				if done, err = s.copyPage(ctx, r, rebuild, order.index, peer, i == len(peers)-1); err == nil {
+					advanced = time.Now()
+					s.shards[order.shard].copied.Store(rebuild.Target())
+				}
+			}
+			if err == nil {
+				return nil
+			}
+			hopeless = hopeless && errors.Is(err, replica.ErrOvertaken)
+		}
+		if hopeless || rebuild.Target() == 0 || errors.Is(err, replica.ErrNotHeld) || time.Since(advanced) > copyPatience || !sleep(ctx, retryDelay) {
+			return err
+		}
+	}
+}
+
+func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *replica.Rebuild, least uint64, peer *wire.Client, last bool) (done bool, err error) {
+	if s.room() == disk.Full {
+		return false, errDiskFull
+	}
+	page, err := callPeer(ctx, storeapi.Copy, peer, last, rebuild.Request())
+	if err != nil {
+		return false, err
+	} else if index := page.State.GetIndex(); index < least {
+		return false, fmt.Errorf("its peers are behind too, one at index %d", index)
+	}
+	missing, err := rebuild.Missing(page)
+	if err != nil {
+		return false, err
+	}
+	if lacking, err := s.fetch(ctx, missing, r.Restore); err != nil {
+		return false, err
+	} else if len(lacking) > 0 {
+		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
+	}
+	return rebuild.Add(page)
+}
