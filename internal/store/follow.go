@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -51,7 +50,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 	for ctx.Err() == nil {
 		assigned := f.assigned.next()
 		request := f.request(r)
-		if len(request.Shards) == 0 || f.room() == disk.Full {
+		if len(request.Shards) == 0 || f.halted() {
 			select {
 			case <-assigned:
 			case <-time.After(10 * retryDelay):
@@ -165,6 +164,9 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 	if err != nil {
 		return err
 	}
+	for _, entry := range reply.Entries {
+		f.overdrawn.Add(int64(len(entry.Batch)))
+	}
 	var expected <-chan time.Time
 	for patient := reply.ThroughIndex+nearby >= reply.CommitIndex; ; {
 		synced := f.stager.synced.next()
@@ -184,7 +186,13 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 				patient = false
 			}
 		}
-		lacking, err := f.fetch(ctx, missing, r.Stage)
+		lacking, err := f.fetch(ctx, missing, func(pieces []*pb.Piece) error {
+			if f.halted() {
+				return errDiskFull
+			}
+			f.overdrawn.Add(int64((&pb.Pieces{Pieces: pieces}).SizeVT()))
+			return r.Stage(pieces)
+		})
 		if err != nil {
 			return err
 		} else if len(lacking) == len(missing) {

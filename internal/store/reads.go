@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -68,7 +67,7 @@ func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], re
 			}
 			s.reads.Release()
 			// A shard that will not be there soon sends the caller elsewhere at once.
-			if behind, ok := errors.AsType[replica.BehindError](err); !ok || !s.shards[behind.Shard].current.Load() || s.room() == disk.Full {
+			if behind, ok := errors.AsType[replica.BehindError](err); !ok || !s.shards[behind.Shard].current.Load() || s.halted() {
 				return reply, err
 			}
 			if doubt == nil {

@@ -34,6 +34,7 @@ var errClosed = errors.New("the store is starting or stopping")
 
 type server struct {
 	node    *node.Node
+	disk    *disk.Patient
 	link    atomic.Pointer[link.Link]
 	metrics *metrics
 	reads   *fair.Gate
@@ -54,12 +55,14 @@ type server struct {
 	starved    atomic.Bool  // a read has waited long for its version
 	copiedAt   atomic.Int64 // when a peer last asked for a page of rows, in Unix nanoseconds
 	level      atomic.Int32 // a disk.Level
+	overdrawn  atomic.Int64 // bytes applied since the disk was last seen to have room
 	trouble    atomic.Pointer[trouble]
 }
 
 // Serve runs a store until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	s := &server{node: n, shards: make([]standing, n.Settings.Shards)}
+	s := &server{node: n, disk: disk.NewPatient(ctx, vfs.Default, n.Log), shards: make([]standing, n.Settings.Shards)}
+	defer s.disk.Release()
 	s.metrics = newMetrics(s)
 	s.stager = newStager(s)
 	s.handle()
@@ -82,7 +85,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
-	r, err := replica.Open(disk.NewPatient(parent, vfs.Default, s.node.Log), filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
+	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
 	if err != nil {
 		return err
 	}

@@ -25,18 +25,32 @@ const (
 	checkInterval = 10 * time.Minute
 	// After each step of such a pass the store rests this many times as long as the step took.
 	idleRest, busyRest = 50, 3
+	// maxOverdraft is how many bytes of log and bodies a store with a full disk still applies. If every replica
+	// fills at once, that takes them to the last commit, so the head can still be read.
+	maxOverdraft = 16 << 20
 	// copyGrace is how long after a peer's last request for rows no collection starts.
 	copyGrace = 10 * time.Second
 )
 
 // room returns the disk's level. At disk.Low the leader refuses new runs. At disk.Full the store stops
-// staging and applying, which leaves Pebble room to finish its writes.
+// staging and copying, and soon applying, which leaves Pebble room to finish its writes.
 func (s *server) room() disk.Level { return disk.Level(s.level.Load()) }
 
+// halted reports whether a full disk has stopped the store from following the log.
+func (s *server) halted() bool { return s.room() == disk.Full && s.overdrawn.Load() > maxOverdraft }
+
 func (s *server) measureDisk() {
-	if level, free, err := disk.Measure(vfs.Default, s.node.Dir); !s.complain("measuring the disk", err) {
-		s.level.Store(int32(level))
-		s.metrics.freeBytes.Set(float64(free))
+	level, free, err := disk.Measure(s.disk, s.node.Dir)
+	if s.complain("measuring the disk", err) {
+		return
+	}
+	s.level.Store(int32(level))
+	s.metrics.freeBytes.Set(float64(free))
+	if level != disk.Full {
+		s.overdrawn.Store(0)
+	}
+	if level == disk.Fine {
+		s.complain("keeping room in reserve", s.disk.Reserve(s.node.Dir))
 	}
 }
 
