@@ -111,12 +111,12 @@ func TestUpAfterOtherProgramsTookEveryPort(t *testing.T) {
 
 // A commit is held at a step by pausing the nodes that the next step needs.
 func TestAWideCommitIsWholeWhoeverDiesAtAnyStep(t *testing.T) {
-	const files, staged = 800, "branchyard_store_staged_bytes_total"
+	const files = 800
 	// stagedBy returns once a store has synced some bodies since release was called.
 	stagedBy := func(c *cluster, store nodeStatus, release func()) {
-		before := c.metric(store, staged)
+		before := c.stagedBytes(store)
 		release()
-		eventually(c.t, store.Name+" stages the commit", func() bool { return c.metric(store, staged) > before })
+		eventually(c.t, store.Name+" stages the commit", func() bool { return c.stagedBytes(store) > before })
 	}
 	// A step lets the agent exit, and returns the nodes that it has left paused.
 	steps := map[string]func(c *cluster, id string, exit func()) []nodeStatus{
@@ -129,12 +129,12 @@ func TestAWideCommitIsWholeWhoeverDiesAtAnyStep(t *testing.T) {
 		},
 		"staged and not logged": func(c *cluster, _ string, exit func()) []nodeStatus {
 			stores, followers := c.withRole("store"), c.followers()
-			before := c.metric(stores[1], staged)
+			before := c.stagedBytes(stores[1])
 			c.signal(syscall.SIGSTOP, stores[1:]...)
 			stagedBy(c, stores[0], exit)
 			c.signal(syscall.SIGSTOP, followers...)
 			c.signal(syscall.SIGCONT, stores[1:]...)
-			eventually(c.t, "a majority stages the commit", func() bool { return c.metric(stores[1], staged) > before })
+			eventually(c.t, "a majority stages the commit", func() bool { return c.stagedBytes(stores[1]) > before })
 			return followers
 		},
 		"logged and not applied everywhere": func(c *cluster, id string, exit func()) []nodeStatus {
