@@ -45,6 +45,20 @@ waits for. `bench hot-files --variant none --hot-only --rate 400 --think 0 --rep
 
 The noise is as large as the gain, but the change only removes a step. Neither reached the target of 240 on that machine.
 
+## The next holder is handed the file
+
+What remained between two commits was a Raft round of 3 ms, and almost as long for a store to apply the commit and answer a lookup.
+A cache on the worker would help only when the next holder is on the same one. Releasing the next holder before the commit is saved
+would show it a version that may never exist. So the reply that starts it carries the file (be07336), which leaves one call and one
+sync for each commit. The same command for 4 s, alternately, at a load average of 100 to 150:
+
+| the next holder | commits/s |
+| --- | --- |
+| asks a store | 178, 152, 212 |
+| is handed the file | 220, 271, 232 |
+
+An agent that repairs with `submit`, and not `submit_or_restart`, still waits for a second call and for a store, to get its diffs.
+
 ## A repair that does not finish runs the agent again
 
 The first plan aborted a run whose repair left a stale path unread. But `--repair 'go mod tidy'` is written for one kind of
@@ -55,4 +69,7 @@ what that attempt reserved, so the bound of five aborts is untouched.
 
 Keeping a tenth of the sandboxes free leaves a tenant whose share is half waiting for a flood's long runs to end. The shares add
 up to the capacity, so a second capacity's worth of headroom, open only to tenants below their share, always suffices. A worker
-must be sized for twice its `--slots`. This was reasoned, and `internal/worker/slots_test.go` shows it against first come, first served.
+must be sized for twice its `--slots`. That was reasoned, and it was wrong: a fault trial found a tenant at 64% of its share. A flood
+that came first held 12 of 12 slots and the other tenant got 6, but a share is of all 18 that were delivered. Letting a tenant match
+whatever another runs never drains, since each then refills to the other's level. So only slots within the capacity are matched, and a
+third capacity is kept for tenants below their plain share. `internal/worker/slots_test.go` shows both waves.

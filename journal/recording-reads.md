@@ -45,3 +45,15 @@ The default is 100 cases, so a table of fixed conflicts covers the first as well
   Commit ed84aa7 replaced it by `submit_or_restart`, which forgets only as part of a counted abort.
 - `message receive` printed its message as each attempt ran. Ten racing callers got `m1`, `m1m3m4`, `m1m3m5` and so on, though the
   mailbox was right. A built-in agent's output now belongs to its commit.
+
+## Holes that a second reading found
+
+The property tests had no links and no merge rules, and passed with each of these (fixed in aba6002).
+
+- A listing gives each name's type, so `find -type l` looks nothing up. Swapping a file for a link changed no key that it read. Logging
+  a removal and a creation would have broken `apply` and `revert`, and hiding types would make `find` read every file. A mutation now
+  says that it changes a type.
+- A repair carried an edit over by comparing bytes. A key that was set to the value it already had changes no byte, so the repair
+  committed the rival's value as if it were the agent's. A line set by number moved with an insertion above it. Typed edits now keep
+  the entries that they rest on.
+- `append` under the `changelog` rule replaced the file, though the manual said that it merges.
