@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pace"
 )
 
 // A Pipeline carries many concurrent runs over one stream to each gateway, for a few microseconds each.
@@ -189,16 +190,19 @@ func (l *lane) take(tag uint64) *pipelined {
 // send writes whatever has gathered since its last write, so batches grow with the load and an idle lane adds no delay.
 func (l *lane) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults]) {
 	defer func() { _ = stream.CloseRequest() }()
+	var pacer pace.Pacer
 	for {
 		select {
 		case <-l.wake:
 		case <-ctx.Done():
 			return
 		}
+		pacer.Rest()
 		l.mutex.Lock()
 		unsent := l.unsent
 		l.unsent = nil
 		l.mutex.Unlock()
+		pacer.Took(len(unsent), pace.Gap)
 		for len(unsent) > 0 {
 			count, size := 0, 0
 			for ; count < len(unsent) && size < batchBytes; count++ {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const defaultConcurrency = 256
@@ -91,6 +92,7 @@ func scenarioHelp() string {
 }
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
+	tune.Memory()
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
 	if len(args) == 1 {

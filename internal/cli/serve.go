@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/store"
+	"github.com/branchyard/branchyard/internal/tune"
 	"github.com/branchyard/branchyard/internal/worker"
 )
 
@@ -50,6 +51,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
+			tune.Memory()
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {
 				return err

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pace"
 )
 
 // maxUnsent is how many results may wait for a client that does not read, before its requests wait too.
@@ -103,14 +104,19 @@ func resultOfError(tag uint64, id string, err error) *api.RunResult {
 // send writes whatever has gathered since its last write. After a failure it only drains.
 func (s *runStream) send(stream *connect.BidiStream[api.RunRequests, api.RunResults], cancel func()) (err error) {
 	batch, size := &api.RunResults{}, 0
+	var pacer pace.Pacer
 	for result := range s.results {
 		if err != nil {
 			continue
+		}
+		if size == 0 {
+			pacer.Rest()
 		}
 		batch.Results, size = append(batch.Results, result), size+result.SizeVT()
 		if len(s.results) > 0 && size < batchBytes {
 			continue
 		}
+		pacer.Took(len(batch.Results), pace.Gap)
 		if err = stream.Send(batch); err != nil {
 			cancel()
 		}

@@ -162,9 +162,9 @@ func (l *Link) renew(lost *lease) {
 
 func (l *Link) adopt(config *pb.Config) {
 	close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
-	// A worker that went to a sequencer for want of a gateway moves as soon as there is one.
+	// A worker that went to a sequencer moves to a gateway as soon as it should and can.
 	target := l.target.Load()
-	if l.node.Role == folder.Worker && !slices.ContainsFunc(config.Nodes, func(n *pb.Node) bool {
+	if l.relayed() && !slices.ContainsFunc(config.Nodes, func(n *pb.Node) bool {
 		return n.Role == folder.Gateway && n.Address == target.Address()
 	}) {
 		l.replace(target)

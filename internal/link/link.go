@@ -25,6 +25,8 @@ const (
 	retryDelay = 20 * time.Millisecond
 	// patience is how long a node may be silent before the link looks for another.
 	patience = 300 * time.Millisecond
+	// Up to this many workers call the leader themselves, which saves each call two hops.
+	directWorkers = 16
 )
 
 // Link is a node's connection to the leader. It is safe for concurrent use.
@@ -34,7 +36,7 @@ type Link struct {
 	report func(*pb.Heartbeat)
 	poke   chan struct{}
 
-	target atomic.Pointer[wire.Client] // the leader, or on a worker some gateway
+	target atomic.Pointer[wire.Client] // the leader, or on a worker perhaps a gateway
 	view   atomic.Pointer[view]
 	use    atomic.Pointer[[]*pb.TenantUse]
 
@@ -95,7 +97,7 @@ func (l *Link) Relay(request *pb.Request, reply func(*pb.Response, error)) {
 	})
 }
 
-// Leader returns the address that the link last found the leader at. On a worker it is a gateway's.
+// Leader returns the address that the link last found the leader at. On a worker it may be a gateway's.
 func (l *Link) Leader() string { return l.target.Load().Address() }
 
 // replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
@@ -117,20 +119,32 @@ func (l *Link) replace(failed *wire.Client) <-chan struct{} {
 		l.target.Store(target)
 		l.search = nil
 		l.mutex.Unlock()
-		if target != failed && failed.Silence() >= patience {
-			failed.Reset() // moves the calls that wait on it
-		}
 		close(found)
+		if target != failed {
+			l.abandon(failed)
+		}
 	}()
 	return found
+}
+
+// abandon moves the calls that wait on a former target. It may have just spoken and yet hear nothing, and then
+// it never got them. A store or sequencer has other business on that connection, and so waits for silence.
+func (l *Link) abandon(former *wire.Client) {
+	onlyOurs := l.node.Role == folder.Worker || l.node.Role == folder.Gateway
+	for start := time.Now(); time.Since(start) < 3*patience && l.target.Load() != former; time.Sleep(retryDelay) {
+		if onlyOurs || former.Silence() >= patience {
+			former.Reset()
+			return
+		}
+	}
 }
 
 // find asks every candidate for the head, over and over, and returns the first that can give it.
 func (l *Link) find() *wire.Client {
 	answers := make(chan *wire.Client, 1)
 	var asked, hinted sync.Map // by address
-	for {
-		candidates := l.candidates()
+	for start := time.Now(); ; {
+		candidates := l.candidates(time.Since(start))
 		for address := range hinted.Range {
 			candidates = append(candidates, address.(string))
 		}
@@ -163,9 +177,10 @@ func (l *Link) find() *wire.Client {
 	}
 }
 
-// candidates returns who might reach the leader. A worker asks one gateway at a time, chosen at
+// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, chosen at
 // random so that workers spread evenly, and goes to the sequencers only while it knows no live gateway.
-func (l *Link) candidates() []string {
+// Any other worker asks a gateway too, once it has searched for a while.
+func (l *Link) candidates(searched time.Duration) []string {
 	var sequencers, gateways []string
 	for _, member := range l.node.Settings.Sequencers {
 		sequencers = append(sequencers, member.Address)
@@ -178,14 +193,28 @@ func (l *Link) candidates() []string {
 			gateways = append(gateways, known.Address)
 		}
 	}
-	if l.node.Role != folder.Worker {
+	if l.node.Role != folder.Worker || !l.relayed() && searched < patience {
 		return sequencers
 	}
 	gateways = slices.DeleteFunc(gateways, func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
 	if len(gateways) == 0 {
 		return sequencers
 	}
-	return []string{gateways[rand.IntN(len(gateways))]}
+	if l.relayed() {
+		sequencers = nil
+	}
+	return append(sequencers, gateways[rand.IntN(len(gateways))])
+}
+
+// relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
+func (l *Link) relayed() bool {
+	workers := 0
+	for _, known := range l.Config().Nodes {
+		if known.Role == folder.Worker && !known.Lost {
+			workers++
+		}
+	}
+	return l.node.Role == folder.Worker && workers > directWorkers
 }
 
 // watch looks for another target when this one falls silent, long before its connection is given up.

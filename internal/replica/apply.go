@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/big"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,12 +27,12 @@ type feedEntry struct {
 	batch *pb.Batch
 }
 
-// NewFeed decodes a sequencer's reply.
+// NewFeed decodes a sequencer's reply. The feed points into it, so whatever outlives a batch must be a copy.
 func NewFeed(request *pb.FeedRequest, reply *pb.FeedReply) (*Feed, error) {
 	feed := &Feed{shards: request.Shards, from: request.FromIndex, through: reply.ThroughIndex}
 	for _, entry := range reply.Entries {
 		batch := &pb.Batch{}
-		if err := batch.UnmarshalVT(entry.Batch); err != nil {
+		if err := batch.UnmarshalVTUnsafe(entry.Batch); err != nil {
 			return nil, fmt.Errorf("decode log entry %d: %w", entry.Index, err)
 		}
 		feed.entries = append(feed.entries, feedEntry{entry.Index, batch})
@@ -59,7 +60,7 @@ type applier struct {
 	// targets holds, for each shard number, the shard if the entry in hand is new to it.
 	targets []*shard
 	// written holds what the batch sets, for its own later mutations and then for the caches.
-	written map[name]*current
+	written map[name]current
 	order   [][]name // the keys of written, for each shard
 	evicted [][]name
 	// published is the version of the batch's last import, if it has one. That may have changed any cached path.
@@ -73,7 +74,7 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 	count := len(r.shards)
 	a := &applier{
 		Replica: r, moved: make(map[*shard]*position, len(feed.shards)), targets: make([]*shard, count),
-		written: map[name]*current{}, order: make([][]name, count), evicted: make([][]name, count), located: map[pieceID]location{},
+		written: map[name]current{}, order: make([][]name, count), evicted: make([][]name, count), located: map[pieceID]location{},
 	}
 	for _, number := range feed.shards {
 		s := r.shards[number]
@@ -283,9 +284,13 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 			case pb.Mutation_PUT_FILE:
 				row.Entry.BaseVersion = version
 			case pb.Mutation_EDIT_FILE:
-				a.edited = append(a.edited, editedFile{m.Key, row.Entry})
+				a.edited = append(a.edited, editedFile{strings.Clone(m.Key), row.Entry.CloneVT()})
 			}
-			a.written[n] = newCurrent(s.number, row.Entry, a.located[pieceID{m.Body.GetSerial(), s.number, m.Body.GetOrdinal(), 0}])
+			c := newCurrent(n, row.Entry)
+			if piece, staged := c.piece(s.number); staged {
+				c.locate(a.located[piece])
+			}
+			a.written[n] = c
 			a.order[s.number] = append(a.order[s.number], n)
 		}
 	}
@@ -358,9 +363,9 @@ func (a *applier) updateCache(s *shard) {
 		return
 	}
 	for _, n := range a.order[s.number] {
-		s.remember(n, a.written[n])
+		s.remember(n.hash(), a.written[n])
 	}
 	for _, n := range a.evicted[s.number] {
-		s.current.Delete(n)
+		s.current.Delete(n.hash())
 	}
 }

@@ -8,69 +8,22 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
-// A name is a path or a key.
-type name struct {
-	space pb.Space
-	text  string
-}
-
-// current is an entry in the form that lookups send. In a shard's cache it holds from its version up to
-// the shard's position.
-type current struct {
-	version uint64
-	encoded []byte // the Entry, less a file's content
-	small   bool   // a file whose content may be attached: inline, or else the piece
-	inline  []byte
-	piece   pieceID
-	at      location
-}
-
-// neverWritten spells out the kind MISSING, because in a reply no bytes at all stand for the entry that the caller knows.
-var neverWritten = []byte{1 << 3, byte(pb.Entry_MISSING)}
-
-func newCurrent(shard uint32, entry *pb.Entry, at location) *current {
-	c := &current{version: entry.Version, at: at}
-	content, has := entry.Content, entry.HasContent
-	if entry.Kind == pb.Entry_FILE {
-		c.small = isSmall(entry)
-		c.piece = pieceID{entry.Body.GetSerial(), shard, entry.Body.GetOrdinal(), 0}
-		if c.small {
-			c.inline = content
-		}
-		entry.Content, entry.HasContent = nil, false
-	}
-	if c.encoded, _ = entry.MarshalVT(); len(c.encoded) == 0 {
-		c.encoded = neverWritten
-	}
-	entry.Content, entry.HasContent = content, has
-	return c
-}
-
-func isSmall(entry *pb.Entry) bool {
-	return entry.Kind == pb.Entry_FILE && entry.Edits == 0 && entry.Size <= storeapi.SmallFile
-}
-
-func (c *current) entry() (*pb.Entry, error) {
-	entry := &pb.Entry{}
-	return entry, entry.UnmarshalVT(c.encoded)
-}
-
 // remember needs the shard's mutex.
-func (s *shard) remember(n name, c *current) {
-	const overhead = 200
-	s.current.Put(n, c, int64(overhead+len(n.text)+len(c.encoded)+len(c.inline)))
+func (s *shard) remember(hash uint64, c current) {
+	const overhead = 80
+	s.current.Put(hash, c, int64(overhead+len(c)))
 }
 
 // offer caches an entry that was read from the rows at the position that went with losses. Every change
 // since then has been put in the cache, so if nothing was lost and the name is absent, the entry still holds.
-func (s *shard) offer(n name, c *current, losses uint64) {
+func (s *shard) offer(n name, c current, losses uint64) {
+	hash := n.hash()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if _, present := s.current.Get(n); !present && s.current.Losses() == losses {
-		s.remember(n, c)
+	if _, present := s.current.Get(hash); !present && s.current.Losses() == losses {
+		s.remember(hash, c)
 	}
 }
 
@@ -150,35 +103,37 @@ func (r *Replica) entryAt(s *shard, n name, version uint64) (*pb.Entry, error) {
 }
 
 // find returns what a name stands for at a version that the shard has reached, from the cache if it can.
-func (r *Replica) find(s *shard, n name, version uint64) (*current, error) {
+func (r *Replica) find(s *shard, n name, version uint64) (current, error) {
 	s.mutex.Lock()
-	found, cached := s.current.Get(n)
+	found, _ := s.current.Get(n.hash())
 	at, losses := s.at.Load(), s.current.Losses()
 	s.mutex.Unlock()
 	if at == nil {
 		return nil, ErrNotHeld
 	}
-	if !cached {
+	if !found.is(n) {
 		var err error
 		if found, err = r.loadCurrent(s, n, at.version); err != nil {
 			return nil, err
 		}
 		s.offer(n, found, losses)
 	}
-	if found.version <= version {
+	if found.version() <= version {
 		return found, nil
 	}
 	return r.loadCurrent(s, n, version)
 }
 
-func (r *Replica) loadCurrent(s *shard, n name, version uint64) (*current, error) {
+func (r *Replica) loadCurrent(s *shard, n name, version uint64) (current, error) {
 	entry, err := r.entryAt(s, n, version)
 	if err != nil {
 		return nil, err
 	}
-	c := newCurrent(s.number, entry, location{})
-	if c.small && c.piece.serial != 0 {
-		c.at, _, err = r.locateIn(tablePieces, c.piece)
+	c := newCurrent(n, entry)
+	if piece, staged := c.piece(s.number); staged {
+		var at location
+		at, _, err = r.locateIn(tablePieces, piece)
+		c.locate(at)
 	}
 	return c, err
 }

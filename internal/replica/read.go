@@ -80,11 +80,11 @@ func (r *Replica) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 		if err = cmp.Or(s.covers(request.Version, request.Version), err); err != nil {
 			return nil, err
 		}
-		encoded := found.encoded
-		if i < len(request.Known) && request.Known[i] == found.version && found.version != 0 {
+		encoded := found.encoded()
+		if i < len(request.Known) && request.Known[i] == found.version() && found.version() != 0 {
 			encoded = nil
-		} else if request.Content && found.small {
-			encoded = r.withContent(found, scratch[:])
+		} else if request.Content && found.small() {
+			encoded = r.withContent(s, found, scratch[:])
 		}
 		reply.Entries = append(reply.Entries, encoded)
 		if size += len(encoded); size >= storeapi.PageSize {
@@ -96,19 +96,19 @@ func (r *Replica) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
 
 // withContent returns a small file's encoded entry with its content. It leaves out content that is damaged,
 // and the caller then asks for that by itself, here and at other replicas.
-func (r *Replica) withContent(found *current, scratch []byte) []byte {
-	content := found.inline
-	if found.piece.serial != 0 {
+func (r *Replica) withContent(s *shard, found current, scratch []byte) []byte {
+	content := found.inline()
+	if piece, staged := found.piece(s.number); staged {
 		var sound bool
 		var err error
-		if content, sound = r.segments.read(found.piece, found.at, scratch); !sound {
-			if content, err = r.readPiece(found.piece); err != nil {
-				return found.encoded
+		if content, sound = r.segments.read(piece, found.location(), scratch); !sound {
+			if content, err = r.readPiece(piece); err != nil {
+				return found.encoded()
 			}
 		}
 	}
 	const contentField, hasContentField = 9, 10
-	encoded := append(make([]byte, 0, len(found.encoded)+len(content)+8), found.encoded...)
+	encoded := append(make([]byte, 0, len(found.encoded())+len(content)+8), found.encoded()...)
 	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, contentField, protowire.BytesType), content)
 	return protowire.AppendVarint(protowire.AppendTag(encoded, hasContentField, protowire.VarintType), 1)
 }

@@ -100,7 +100,7 @@ type shard struct {
 	durable atomic.Uint64
 
 	mutex     sync.Mutex
-	current   *cache.Cache[name, *current]
+	current   *cache.Cache[uint64, current]
 	cold      []byte            // the key from which Warm goes on, or nil
 	published map[uint64]uint64 // tableImports
 }
@@ -111,7 +111,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	r := &Replica{staged: newStaged(), merged: newMerged(memory / 4)}
 	for number := range options.Shards {
 		r.shards = append(r.shards, &shard{
-			number: uint32(number), published: map[uint64]uint64{}, current: cache.New[name, *current](memory / 2 / int64(options.Shards)),
+			number: uint32(number), published: map[uint64]uint64{}, current: cache.New[uint64, current](memory / 2 / int64(options.Shards)),
 		})
 	}
 	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")

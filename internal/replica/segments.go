@@ -31,9 +31,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A location is where a piece's record starts, and the length of its data. Segments count from 1.
 type location struct{ segment, offset, length uint32 }
 
-func (l location) encode() []byte {
+func (l location) encode() []byte { return l.appendTo(make([]byte, 0, 12)) }
+
+func (l location) appendTo(value []byte) []byte {
 	order := binary.BigEndian
-	return order.AppendUint32(order.AppendUint32(order.AppendUint32(make([]byte, 0, 12), l.segment), l.offset), l.length)
+	return order.AppendUint32(order.AppendUint32(order.AppendUint32(value, l.segment), l.offset), l.length)
 }
 
 func parseLocation(value []byte) location {

@@ -42,12 +42,14 @@ func (r *Replica) warm(s *shard, from []byte, version, losses uint64) (next []by
 			next = bytes.Clone(group)
 			return false
 		}
-		c := newCurrent(s.number, entry, location{})
-		if c.small && c.piece.serial != 0 {
-			c.at, _ = seekCommitted(pieces, c.piece)
-		}
 		_, path := parseGroup(group)
-		s.offer(name{pb.Space_PATHS, path}, c, losses)
+		n := name{pb.Space_PATHS, path}
+		c := newCurrent(n, entry)
+		if piece, staged := c.piece(s.number); staged {
+			at, _ := seekCommitted(pieces, piece)
+			c.locate(at)
+		}
+		s.offer(n, c, losses)
 		return true
 	})
 	return next, errors.Join(err, pieces.Close())

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"unsafe"
 )
 
 // An encoded script is a format byte, the seed, the run id, the repair share (-1 for none) and
@@ -44,9 +45,9 @@ func appendString(out []byte, text string) []byte {
 	return append(binary.AppendVarint(out, int64(len(text))), text...)
 }
 
-// Parse reverses Encode. The script does not refer to data afterwards.
+// Parse reverses Encode. The script points into data, which must not change afterwards.
 func Parse(data []byte) (*Script, error) {
-	in := decoder{data: data, text: string(data)}
+	in := decoder{data: data, text: unsafe.String(unsafe.SliceData(data), len(data))}
 	if format := in.byte(); format != encodingFormat {
 		return nil, fmt.Errorf("%w: its format is %d, and this build reads %d", ErrMalformed, format, encodingFormat)
 	}
@@ -72,7 +73,7 @@ func Parse(data []byte) (*Script, error) {
 	return s, nil
 }
 
-// decoder reads numbers from data and cuts strings from text, its one copy.
+// decoder reads numbers from data and cuts strings from text, which is the same bytes.
 type decoder struct {
 	data   []byte
 	text   string

@@ -55,6 +55,7 @@ type attempt struct {
 	needsDigest bool
 	// fetched holds the contents that the next read and add steps will see.
 	fetched []agent.File
+	written []byte // reused, since WriteFile copies
 }
 
 // execute carries out the first of steps, and looks at the others only to read ahead.
@@ -247,7 +248,8 @@ func (a *attempt) scan(root string) error {
 
 func (a *attempt) write(path, text string, pad int64) error {
 	if pad <= 0 {
-		return a.branch.WriteFile(path, []byte(text))
+		a.written = append(a.written[:0], text...)
+		return a.branch.WriteFile(path, a.written)
 	}
 	if err := limits.Check("a file's padding in lines", pad, limits.FileSize/FillerLineBytes); err != nil {
 		return err

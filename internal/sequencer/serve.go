@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/pace"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/slice"
 	"github.com/branchyard/branchyard/internal/wal"
@@ -115,16 +116,26 @@ func (p *process) loop() {
 	defer ticker.Stop()
 	var events []func()
 	var calls []call
+	var pacer pace.Pacer // of calls, so that flights are few and large; Raft's events never wait
+	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
 		ticked := false
 		select {
 		case <-p.wake:
+		case <-due.C:
 		case <-ticker.C:
 			ticked = true
 		}
 		p.mutex.Lock()
 		events, p.events = p.events, events[:0]
-		calls, p.calls = p.calls, calls[:0]
+		if calls = calls[:0]; len(p.calls) > 0 {
+			if left := pacer.Left(); left > 0 {
+				due.Reset(left)
+			} else {
+				calls, p.calls = p.calls, calls
+				pacer.Took(len(calls), pace.SyncGap)
+			}
+		}
 		p.mutex.Unlock()
 
 		now := time.Now()
@@ -178,15 +189,16 @@ func ask[T any](p *process, question func() T) (answer T, err error) {
 
 func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
 	p.mutex.Lock()
-	room := len(p.calls) < maxWaitingCalls
+	first, room := len(p.calls) == 0, len(p.calls) < maxWaitingCalls
 	if room {
 		p.calls = append(p.calls, call{request, func(response *pb.Response) { reply(response, nil) }})
 	}
 	p.mutex.Unlock()
 	if !room {
 		reply(&pb.Response{Status: pb.Response_NOT_LEADER}, nil)
+	} else if first {
+		p.signal()
 	}
-	p.signal()
 }
 
 // Go implements Host.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,6 +15,8 @@ const (
 	// A read goes to a second replica after hedgeFactor times the usual latency, within these bounds.
 	minHedge, maxHedge = 20 * time.Millisecond, 120 * time.Millisecond
 	hedgeFactor        = 6
+	// Reads go first to one replica for a turn, and then to the next, so that they share its writes.
+	turn = 2 * time.Millisecond
 	// avoidFor is how long a store that failed, or lost to a hedge, is asked last.
 	avoidFor = time.Second
 	// When every replica has failed, the pause before the next round doubles between these.
@@ -52,9 +53,9 @@ func gaveUp(ctx context.Context, last error) error {
 	return fmt.Errorf("waiting for the stores: %w (the last failure: %s)", ctx.Err(), last.Error())
 }
 
-// order returns a group's stores as they should be asked: sound replicas in random rotation, then the rest.
+// order returns a group's stores as they should be asked: sound replicas in rotation, then the rest.
 func (c *Client) order(g *group, now time.Duration) []*store {
-	order, sound, first := make([]*store, 0, len(g.stores)), 0, rand.IntN(max(1, g.replicas))
+	order, sound, first := make([]*store, 0, len(g.stores)), 0, c.phase+int(now/turn)
 	for i := range g.replicas {
 		s := g.stores[(first+i)%g.replicas]
 		if time.Duration(s.avoidUntil.Load()) > now || s.wire.Silence() > maxHedge {

@@ -6,6 +6,7 @@ package snapshot
 
 import (
 	"hash/maphash"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -26,12 +27,13 @@ type Client struct {
 	peers   *wire.Pool
 	config  func() *pb.Config
 	started time.Time
+	phase   int // of its turns among replicas
 
 	routes  atomic.Pointer[routes]
 	stores  sync.Map     // *store by address
 	latency atomic.Int64 // a moving average of reads, in nanoseconds
 
-	files  *shared[string, *pb.Entry] // small files with their content, by path
+	files  *shared[uint64, *file] // small files with their content, by the hash of their path
 	blocks *shared[block, []byte]
 	ropes  *shared[string, *ropes]
 }
@@ -39,8 +41,8 @@ type Client struct {
 // New returns a client of the stores that config names. Its caches hold about cacheBytes.
 func New(peers *wire.Pool, config func() *pb.Config, cacheBytes int64) *Client {
 	return &Client{
-		peers: peers, config: config, started: time.Now(),
-		files:  newShared[string, *pb.Entry](cacheBytes/2, 16),
+		peers: peers, config: config, started: time.Now(), phase: rand.IntN(1 << 16),
+		files:  newShared[uint64, *file](cacheBytes/2, 16),
 		blocks: newShared[block, []byte](cacheBytes/4, 4),
 		ropes:  newShared[string, *ropes](cacheBytes/4, 1),
 	}

@@ -94,23 +94,24 @@ func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, names 
 		request := &pb.LookupRequest{
 			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, Names: make([]string, count), Known: make([]uint64, count),
 		}
-		found := make([]*pb.Entry, 2*count)
-		found, known := found[:count], found[count:]
+		known, fresh := make([]*pb.Entry, count), make([]*file, count)
 		for i, place := range l.places[:count] {
 			if request.Names[i] = names[place]; space == pb.Space_PATHS {
-				known[i] = s.client.files.get(names[place])
+				known[i] = s.client.cached(names[place])
 				request.Known[i] = known[i].GetVersion()
 			}
 		}
 		reply, err := askGroup(ctx, s.client, storeapi.Lookup, l.group, request, func(reply *pb.LookupReply) error {
-			return decodeEntries(reply.Entries, known, found)
+			return decodeEntries(reply.Entries, known, fresh)
 		})
 		if err != nil {
 			return err
 		}
-		for i, entry := range found[:len(reply.Entries)] {
-			if entries[l.places[i]] = entry; entry.HasContent && entry.Version > known[i].GetVersion() {
-				s.client.files.put(request.Names[i], entry, len(request.Names[i])+len(entry.Content))
+		for i, f := range fresh[:len(reply.Entries)] {
+			if f == nil {
+				entries[l.places[i]] = known[i]
+			} else if entries[l.places[i]] = &f.entry; f.entry.Version > known[i].GetVersion() {
+				s.client.keep(request.Names[i], f)
 			}
 		}
 		l.places = l.places[len(reply.Entries):]
@@ -118,16 +119,17 @@ func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, names 
 	return nil
 }
 
-func decodeEntries(encoded [][]byte, known, into []*pb.Entry) error {
+// decodeEntries leaves nil where the known entry holds.
+func decodeEntries(encoded [][]byte, known []*pb.Entry, into []*file) error {
 	if len(encoded) == 0 || len(encoded) > len(into) {
 		return fmt.Errorf("it sent %d entries for %d names", len(encoded), len(into))
 	}
 	for i := range encoded {
-		if into[i] = known[i]; len(encoded[i]) == 0 && known[i] != nil {
+		if into[i] = nil; len(encoded[i]) == 0 && known[i] != nil {
 			continue
 		}
-		into[i] = &pb.Entry{}
-		if err := errors.Join(into[i].UnmarshalVT(encoded[i]), checkContent(into[i])); err != nil {
+		into[i] = &file{}
+		if err := into[i].decode(encoded[i]); err != nil {
 			return err
 		}
 	}
@@ -144,8 +146,7 @@ func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Ent
 	entries, err := s.list(ctx, shard, pb.Space_PATHS, dir, content)
 	for _, entry := range entries {
 		if entry.HasContent {
-			path := strings.TrimPrefix(dir+"/"+entry.Name, "/")
-			s.client.files.put(path, entry, len(path)+len(entry.Content))
+			s.client.keep(strings.TrimPrefix(dir+"/"+entry.Name, "/"), fileOf(entry))
 		}
 	}
 	return entries, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pace"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 )
@@ -105,8 +106,11 @@ func (s *stager) take(calls []stageCall, limit int, open bool) []stageCall {
 
 func (s *stager) run(ctx context.Context, r *replica.Replica) {
 	var calls []stageCall
+	var pacer pace.Pacer
 	for ctx.Err() == nil {
+		pacer.Rest()
 		if calls = s.take(calls[:0], groupBytes, true); len(calls) > 0 {
+			pacer.Took(len(calls), pace.SyncGap)
 			s.sync(r, calls)
 			clear(calls)
 			continue

@@ -45,6 +45,20 @@ func (p *Pool) To(address string) *Client {
 	return client.(*Client)
 }
 
+// dial returns a connection that lasts until ctx ends.
+func (p *Pool) dial(ctx context.Context, address string) (*tls.Conn, error) {
+	soon, cancel := context.WithTimeout(ctx, silentTicks*tick)
+	defer cancel()
+	raw, err := new(net.Dialer).DialContext(soon, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	// Closing the TLS layer would wait to send an alert to a peer that may be gone.
+	context.AfterFunc(ctx, func() { raw.Close() })
+	conn := tls.Client(newSocket(raw), p.tls)
+	return conn, conn.HandshakeContext(soon)
+}
+
 // Close fails every call, now and later.
 func (p *Pool) Close() {
 	p.closed.Store(true)
@@ -141,14 +155,11 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	if via, routed := c.pool.routes[target]; routed {
 		target = via
 	}
-	dialer := tls.Dialer{Config: c.pool.tls, NetDialer: &net.Dialer{Timeout: silentTicks * tick}}
-	conn, err := dialer.DialContext(ctx, "tcp", target)
+	conn, err := c.pool.dial(ctx, target)
 	if err != nil {
 		c.fail(s, err)
 		return
 	}
-	// Closing the TLS layer would wait to send an alert to a peer that may be gone.
-	context.AfterFunc(ctx, func() { conn.(*tls.Conn).NetConn().Close() })
 	c.mutex.Lock()
 	if c.session == s {
 		c.failure = nil

@@ -2,13 +2,13 @@
 //
 // Any number of calls share a connection. Senders encode straight into its buffer, and one goroutine
 // writes out whatever has gathered while the previous write was under way. So a lone call leaves at
-// once, and under load hundreds share a system call, with no timer to tune.
+// once. Under load that goroutine rests between writes (see package pace), so that many share a system call.
 //
 // A failed call may or may not have been carried out. Every method must be safe to repeat.
 package wire
 
 import (
-	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,6 +18,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/branchyard/branchyard/internal/pace"
 )
 
 // Protocol is negotiated in the TLS handshake, so that nodes with different framing never talk.
@@ -80,6 +82,7 @@ func (t text) UnmarshalVT([]byte) error                      { return errors.Err
 type outbox struct {
 	mutex   sync.Mutex
 	pending []byte
+	frames  int           // in pending
 	drained chan struct{} // set while the backlog is over its limit, and closed when it is taken
 	wake    chan struct{}
 	closed  chan struct{}
@@ -102,7 +105,7 @@ func (o *outbox) put(h header, payload Message) error {
 	binary.LittleEndian.PutUint64(frame[start+7:], h.call)
 	_, err := payload.MarshalToSizedBufferVT(frame[start+headerSize:])
 	if err == nil {
-		o.pending = frame
+		o.pending, o.frames = frame, o.frames+1
 		if len(frame) > backlogLimit && o.drained == nil {
 			o.drained = make(chan struct{})
 		}
@@ -129,8 +132,9 @@ func (o *outbox) full() <-chan struct{} {
 }
 
 // writeTo sends frames until the outbox is closed or a write fails.
-func (o *outbox) writeTo(conn net.Conn) error {
+func (o *outbox) writeTo(conn *tls.Conn) error {
 	var spare []byte
+	var pacer pace.Pacer
 	for {
 		select {
 		case <-o.wake:
@@ -139,15 +143,17 @@ func (o *outbox) writeTo(conn net.Conn) error {
 		}
 		// A woken goroutine runs next, ahead of those that are about to add frames. Let them go first.
 		runtime.Gosched()
+		pacer.Rest()
 		o.mutex.Lock()
-		frames := o.pending
-		o.pending = spare[:0]
+		frames, count := o.pending, o.frames
+		o.pending, o.frames = spare[:0], 0
 		if o.drained != nil {
 			close(o.drained)
 			o.drained = nil
 		}
 		o.mutex.Unlock()
-		if _, err := conn.Write(frames); err != nil {
+		pacer.Took(count, pace.Gap)
+		if err := writeBatch(conn, frames); err != nil {
 			return err
 		}
 		if spare = frames; cap(spare) > keptBuffer && len(spare) < cap(spare)/8 {
@@ -157,8 +163,7 @@ func (o *outbox) writeTo(conn net.Conn) error {
 }
 
 // readFrames hands each frame to handle, which must not keep the payload.
-func readFrames(from io.Reader, handle func(header, []byte)) error {
-	in := bufio.NewReaderSize(from, 64<<10)
+func readFrames(in io.Reader, handle func(header, []byte)) error {
 	var raw [headerSize]byte
 	var buffer []byte
 	for {

@@ -3,7 +3,11 @@ package wire
 import (
 	"context"
 	"fmt"
+
+	"github.com/branchyard/branchyard/internal/crew"
 )
+
+var handlers crew.Crew
 
 // Method is one kind of call. Pointers to Request and Reply must implement Message.
 type Method[Request, Reply any] struct {
@@ -92,11 +96,11 @@ func (m Method[Request, Reply]) put(s *session, call uint64, request *Request) e
 func (m Method[Request, Reply]) Handle(s *Server, handle func(context.Context, *Request) (*Reply, error)) {
 	m.register(s, func(c *caller, call uint64, request *Request) {
 		ctx := c.track(call)
-		go func() {
+		handlers.Go(func() {
 			reply, err := handle(ctx, request)
 			c.cancel(call)
 			c.reply(call, any(reply).(Message), err)
-		}()
+		})
 	})
 }
 

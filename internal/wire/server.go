@@ -65,7 +65,7 @@ type caller struct {
 func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	defer raw.Close()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	conn := tls.Server(raw, s.tls)
+	conn := tls.Server(newSocket(raw), s.tls)
 	handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	if conn.HandshakeContext(handshake) != nil {

@@ -60,7 +60,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		Tenant: request.Spec.GetTenant(), Sandbox: len(request.Spec.GetCommand()) > 0, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) { end(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, false) },
 		Start: func(admission *admit.Ticket) {
-			go func() {
+			w.crew.Go(func() {
 				answered := false
 				result := w.carry(request, admission, time.Since(offered), func() {
 					if answered = request.Detach; answered {
@@ -69,7 +69,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 				})
 				settle(admission, result)
 				end(result, answered)
-			}()
+			})
 		},
 	})
 }

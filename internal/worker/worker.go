@@ -16,6 +16,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/crew"
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/link"
@@ -46,6 +47,7 @@ type worker struct {
 	inline    *slots
 	cpu       *cpuShares
 	metrics   *metrics
+	crew      crew.Crew
 
 	branchMemory *memory.Pool
 	diskFull     atomic.Bool

@@ -1,0 +1,72 @@
+// Package pace makes batches larger when a process is busy, and adds no delay when it is not.
+//
+// A loop that sends whatever has gathered since its last send finds one or two items each time, even at
+// full load, because sending is quick. But each send costs system calls and wakes threads at both ends,
+// which is more than the items cost. So a loop that carries many items, in a process that carries many,
+// rests between batches. The rest ends as soon as either rate falls, so it cannot hold a caller below them.
+package pace
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// Rates are counted over windows of this length.
+	window = 20 * time.Millisecond
+	// Items in a window that make a loop busy, and a process: 1,000 and 8,000 a second.
+	busyLoop, busyProcess = 20, 160
+)
+
+// Gap is the time between the batches of a busy loop that sends, and SyncGap of one that also syncs a disk.
+const Gap, SyncGap = time.Millisecond, 2 * time.Millisecond
+
+var (
+	origin  = time.Now()
+	process struct {
+		sync.Mutex
+		rate
+	}
+)
+
+// A rate counts items in this window and the one before.
+type rate struct {
+	window          time.Duration
+	current, before int
+}
+
+// add returns the larger count.
+func (r *rate) add(now time.Duration, items int) int {
+	switch number := now / window; {
+	case number == r.window+1:
+		*r = rate{window: number, before: r.current}
+	case number > r.window:
+		*r = rate{window: number}
+	}
+	r.current += items
+	return max(r.current, r.before)
+}
+
+// A Pacer paces one loop. Its zero value is ready.
+type Pacer struct {
+	rate rate
+	next time.Duration
+}
+
+// Took says that the loop has taken a batch, and how long it should leave before the next if it is busy.
+func (p *Pacer) Took(items int, gap time.Duration) { p.took(time.Since(origin), items, gap) }
+
+func (p *Pacer) took(now time.Duration, items int, gap time.Duration) {
+	process.Lock()
+	all := process.add(now, items)
+	process.Unlock()
+	if p.next = 0; p.rate.add(now, items) >= busyLoop && all >= busyProcess {
+		p.next = now + gap
+	}
+}
+
+// Left returns how long it is until the next batch is due. It is not positive if that is now.
+func (p *Pacer) Left() time.Duration { return p.next - time.Since(origin) }
+
+// Rest waits until the next batch is due.
+func (p *Pacer) Rest() { time.Sleep(p.Left()) }

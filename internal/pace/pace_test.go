@@ -1,0 +1,34 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+// feed gives each pacer items every millisecond for three windows, and reports which then rest.
+func feed(now *time.Duration, pacers []Pacer, items ...int) (rests []bool) {
+	for end := *now + 3*window; *now < end; *now += time.Millisecond {
+		for i := range pacers {
+			pacers[i].took(*now, items[i], Gap)
+		}
+	}
+	for _, p := range pacers {
+		rests = append(rests, p.next > 0)
+	}
+	return rests
+}
+
+func TestOnlyABusyLoopInABusyProcessRests(t *testing.T) {
+	process.rate = rate{}
+	now, pacers := time.Duration(0), make([]Pacer, 2)
+	if rests := feed(&now, pacers, 5, 0); rests[0] || rests[1] {
+		t.Errorf("at 5,000 items a second, resting is %v", rests)
+	}
+	if rests := feed(&now, pacers, 10, 0); !rests[0] || rests[1] {
+		t.Errorf("with one loop at 10,000 a second and one idle, resting is %v", rests)
+	}
+	now += time.Second
+	if pacers[0].took(now, 1, Gap); pacers[0].Left() > 0 {
+		t.Error("the first item after a lull makes the next wait")
+	}
+}
