@@ -1,5 +1,6 @@
 """An agent that repairs: after a conflict it redoes only the pages that changed, and keeps the rest of its work.
 
+    branchyard run -- sh -c 'mkdir pages; echo Hello > pages/first'
     branchyard run -i -- python3 - < examples/python/summarize.py
 """
 

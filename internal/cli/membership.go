@@ -39,8 +39,11 @@ new file there and run "branchyard serve". A new store takes over its part of th
 			if !slices.Contains(folder.Roles, c.args[0]) {
 				return usageError("%q is not a role: use one of %v", c.args[0], folder.Roles)
 			}
-			if cluster.Local == (len(c.args) == 2) {
-				return usageError("a host is needed for a cluster from init, and only for that")
+			switch hasHost := len(c.args) == 2; {
+			case cluster.Local && hasHost:
+				return usageError("this cluster's nodes all run on this machine: leave out the host")
+			case !cluster.Local && !hasHost:
+				return usageError("name the host of the new %s", c.args[0])
 			}
 			add := addRemote
 			if cluster.Local {

@@ -70,7 +70,7 @@ func (o *mergeFileOptions) rule() (merge.Rule, error) {
 	if o.policyFile == "" {
 		return cmp.Or(policy.Suggest(o.name), merge.Rule{Kind: merge.Lines}), nil
 	}
-	text, err := readWithinLimit(o.policyFile, policy.MaxSize)
+	text, err := readWithinLimit(o.policyFile, limits.PolicySize)
 	if err != nil {
 		return merge.Rule{}, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -144,5 +145,15 @@ func TestARefusalTellsPlainHTTPClientsWhenToReturn(t *testing.T) {
 	answer := public(errors.Join(refused{&api.Refusal{Quota: api.QuotaShare, RetryAfterMs: 1001}}))
 	if got := answer.Meta().Get("Retry-After"); got != "2" || answer.Code() != connect.CodeResourceExhausted || len(answer.Details()) != 1 {
 		t.Errorf("got %v with Retry-After %q", answer, got)
+	}
+}
+
+func TestATenantCannotBeAllowedALongerAttemptThanWorkersGive(t *testing.T) {
+	longest := uint32(limits.MaxTimeout.Milliseconds())
+	if err := checkTenant(&api.Tenant{MaxTimeoutMs: longest}); err != nil {
+		t.Errorf("the longest time limit is refused: %v", err)
+	}
+	if err := checkTenant(&api.Tenant{MaxTimeoutMs: longest + 1}); connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("a longer one gives %v", err)
 	}
 }

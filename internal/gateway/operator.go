@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -33,9 +34,6 @@ func (g *gateway) GetPolicy(ctx context.Context, _ *api.Empty) (*api.Policy, err
 func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) (*api.Receipt, error) {
 	who := callerOf(ctx)
 	if err := who.mustBeOperator("set the merge policy"); err != nil {
-		return nil, err
-	}
-	if err := limits.Check("a policy's size", int64(len(request.Text)), limits.ValueSize); err != nil {
 		return nil, err
 	}
 	if _, err := policy.Parse(request.Text); err != nil {
@@ -117,6 +115,9 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 func checkTenant(tenant *api.Tenant) error {
 	if tenant.Weight > maxWeight {
 		return invalid("a weight is from 1 to %d, not %d", maxWeight, tenant.Weight)
+	}
+	if longest := time.Duration(tenant.MaxTimeoutMs) * time.Millisecond; longest > limits.MaxTimeout {
+		return invalid("a time limit is at most %v, not %v", limits.MaxTimeout, longest)
 	}
 	if slices.ContainsFunc(tenant.Secrets, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 || hasNUL(pair) }) {
 		return invalid("each secret must be NAME=VALUE")

@@ -20,7 +20,7 @@ const (
 
 // findRun returns a run's end, or else its live state. Another tenant's run is not found.
 func (g *gateway) findRun(ctx context.Context, who *caller, id string) (end *pb.End, live *api.LiveRun, err error) {
-	if err := checkName("a run's id", id); err != nil {
+	if err := checkRunID(id); err != nil {
 		return nil, nil, err
 	}
 	live, index, err := g.liveRun(ctx, who.tenant, id, false)

@@ -16,10 +16,10 @@ import (
 // maxMessageText bounds a commit message, which is kept in the log.
 const maxMessageText = 64 << 10
 
-// checkName accepts a run's id or a tenant's name: short, and safe to print and to pass as an argument.
-func checkName(what, name string) error {
-	if name == "" || len(name) > limits.NameLength || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
-		return invalid("%s must be 1 to %d bytes of text with no control characters", what, limits.NameLength)
+// checkRunID accepts an id that is short, and safe to print and to pass as an argument.
+func checkRunID(id string) error {
+	if id == "" || len(id) > limits.NameLength || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+		return invalid("a run's id must be 1 to %d bytes of text with no control characters", limits.NameLength)
 	}
 	return nil
 }
@@ -29,7 +29,7 @@ func runID(chosen string) (string, error) {
 	if chosen == "" {
 		return strings.ToLower(rand.Text()[:20]), nil
 	}
-	return chosen, checkName("a run's id", chosen)
+	return chosen, checkRunID(chosen)
 }
 
 func checkMessage(message string) error {

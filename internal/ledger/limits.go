@@ -42,7 +42,7 @@ func (l *Leader) checkSubmit(r *run, submit *pb.Submit) error {
 	return errors.Join(
 		l.checkFork(commit.Fork),
 		limits.Check("the number of keys read", int64(len(commit.Reads)), maxKeys),
-		limits.Check("the policy's size", int64(len(commit.GetPolicy())), limits.ValueSize),
+		limits.Check("the policy's size", int64(len(commit.GetPolicy())), limits.PolicySize),
 		checkBody(r, submit.Output),
 		checkMutations(r, commit.Mutations),
 	)

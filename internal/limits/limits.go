@@ -13,12 +13,13 @@ const (
 	FileSize    = 1 << 30  // one file
 	CommitBytes = 4 << 30  // all the files that one attempt writes
 	PathLength  = 4095     // a whole path
-	NameLength  = 255      // one name in a path, a run id or a tenant's name
+	NameLength  = 255      // one name in a path, or a run id
 	KeyLength   = 1024     // a context key, a counter's or a mailbox's name
 	ValueSize   = 1 << 20  // a message or a context value
 	EditSize    = 1 << 20  // a larger edit to a merged file replaces the file instead
 	LoggedBytes = 16 << 20 // the paths, edits, messages and context values of one commit or chunk
 	SpecSize    = 16 << 20 // a run's command, environment and standard input
+	PolicySize  = 1 << 20 // the merge policy, of which every node has a copy
 	OutputSize  = 8 << 20  // the output kept for one run
 )
 

@@ -14,11 +14,8 @@ import (
 	"github.com/branchyard/branchyard/internal/merge"
 )
 
-// Limits on a policy. Every worker holds it, and tries each wildcard pattern on each file that is changed.
-const (
-	MaxSize      = 4 << 20
-	MaxWildcards = 1000
-)
+// MaxWildcards bounds a policy's wildcard patterns, each of which a worker tries on each file that is changed.
+const MaxWildcards = 1000
 
 // A Declaration is one [[merge]] table.
 type Declaration struct {
@@ -49,7 +46,7 @@ type Policy struct {
 
 // Parse reads a policy's TOML. Empty text is a policy that declares nothing.
 func Parse(text string) (*Policy, error) {
-	if err := limits.Check("a policy's size", int64(len(text)), MaxSize); err != nil {
+	if err := limits.Check("a policy's size", int64(len(text)), limits.PolicySize); err != nil {
 		return nil, err
 	}
 	var parsed document
