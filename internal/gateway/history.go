@@ -6,9 +6,6 @@ import (
 	"errors"
 	"iter"
 	"slices"
-	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
@@ -21,9 +18,8 @@ const (
 	// scanLimit is how many versions one call looks through.
 	scanLimit = 64 * keys.HistoryBlock
 	// maxChanges is how many changes are listed with one commit.
-	maxChanges    = 5000
-	maxLogLimit   = 10_000
-	watchInterval = 25 * time.Millisecond
+	maxChanges  = 5000
+	maxLogLimit = 10_000
 )
 
 // backwards yields ranges that cover up to count versions from newest down, small ones first.
@@ -228,55 +224,4 @@ func changeKind(who *caller, author string, m *pb.Mutation) string {
 		return ""
 	}
 	return kind
-}
-
-// Watch sends a message for each step that it takes, so a client always knows where to resume.
-func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *connect.ServerStream[api.CommitList]) error {
-	v, err := g.viewAt(ctx, request.After)
-	if err != nil {
-		return err
-	}
-	path, err := parsePath(request.Path)
-	if err != nil {
-		return err
-	}
-	who, after := v.caller, v.Version
-	for page := (&commitPage{}); ; {
-		page.Next = after
-		if err := stream.Send(&page.CommitList); err != nil {
-			return err
-		}
-		for who.position.Head == after {
-			if !sleep(ctx, watchInterval) {
-				return ctx.Err()
-			}
-			if who, err = g.refresh(ctx, who.token); err != nil {
-				return err
-			}
-		}
-		if page, err = g.commitsAfter(ctx, who, after, path); err != nil {
-			return err
-		}
-		after = page.Next
-	}
-}
-
-var errPageFull = errors.New("the page is full")
-
-func (g *gateway) commitsAfter(ctx context.Context, who *caller, after uint64, path string) (*commitPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	page := &commitPage{limit: maxLogLimit}
-	page.Next = min(who.position.Head, after+keys.HistoryBlock)
-	err := g.commits(ctx, who, after+1, page.Next, path, func(commit *api.Commit) error {
-		if page.add(commit); page.full() {
-			page.Next = commit.Version
-			return errPageFull
-		}
-		return nil
-	})
-	if errors.Is(err, errPageFull) {
-		err = nil
-	}
-	return page, err
 }

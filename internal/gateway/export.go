@@ -1,0 +1,118 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// walkParallelism is how many directories one walk reads at once.
+const walkParallelism = 16
+
+func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream *connect.ServerStream[api.FileBatch]) error {
+	v, err := g.viewAt(ctx, request.At)
+	if err != nil {
+		return err
+	}
+	path, entry, err := v.find(ctx, request.Path, !request.EntriesOnly)
+	if err != nil {
+		return err
+	}
+	if entry.Kind != pb.Entry_FILE && request.OneFile {
+		return invalid("%q is a directory", path)
+	}
+	if entry.Kind != pb.Entry_FILE || entry.Size > batchBytes {
+		transfers := &g.quotas.of(v.caller.tenant).transfers
+		if err := transfers.enter(); err != nil {
+			return err
+		}
+		defer transfers.leave()
+	}
+	e := &export{view: v, stream: stream, entriesOnly: request.EntriesOnly}
+	if entry.Kind == pb.Entry_FILE {
+		err = e.file(ctx, path, entry)
+	} else {
+		err = walk(ctx, v.Snapshot, path, !request.EntriesOnly, v.shows, e.file)
+	}
+	if err != nil {
+		return err
+	}
+	return e.flush()
+}
+
+// walk visits every file under a directory that shows allows, from several goroutines at once.
+func walk(ctx context.Context, s snapshot.Snapshot, root string, withContent bool,
+	shows func(string, *pb.Entry) bool, visit func(context.Context, string, *pb.Entry) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(walkParallelism)
+	var descend func(dir string) error
+	descend = func(dir string) error {
+		entries, err := list(ctx, s, dir, withContent)
+		for _, entry := range entries {
+			switch path := join(dir, entry.Name); {
+			case err != nil || !shows(path, entry):
+			case entry.Kind == pb.Entry_FILE:
+				err = visit(ctx, path, entry)
+			case !group.TryGo(func() error { return descend(path) }):
+				err = descend(path)
+			}
+		}
+		return err
+	}
+	group.Go(func() error { return descend(root) })
+	return group.Wait()
+}
+
+// An export packs files into a stream's messages.
+type export struct {
+	view
+	stream      *connect.ServerStream[api.FileBatch]
+	entriesOnly bool
+
+	mutex sync.Mutex
+	files []*api.File
+	bytes int
+}
+
+func (e *export) file(ctx context.Context, path string, entry *pb.Entry) (err error) {
+	file := &api.File{Entry: publicEntry(path, entry)}
+	switch {
+	case e.entriesOnly:
+		file.Entry.Sha256, err = hashOf(ctx, e.Snapshot, path, entry)
+	case entry.Size <= batchBytes:
+		file.Data, err = content(ctx, e.Snapshot, path, entry)
+	}
+	if err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := e.add(file); err != nil || e.entriesOnly || entry.Size <= batchBytes {
+		return err
+	}
+	return streamFile(ctx, e.Snapshot, path, entry, func(data []byte) error {
+		e.files = append(e.files, &api.File{Data: data})
+		return e.flush()
+	})
+}
+
+func (e *export) add(file *api.File) error {
+	e.files = append(e.files, file)
+	if e.bytes += len(file.Entry.Path) + len(file.Data) + 64; e.bytes < batchBytes {
+		return nil
+	}
+	return e.flush()
+}
+
+func (e *export) flush() error {
+	batch := &api.FileBatch{Version: e.Version, Files: e.files}
+	e.files, e.bytes = nil, 0
+	return e.stream.Send(batch)
+}

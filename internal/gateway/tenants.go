@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/pki"
+)
+
+const (
+	maxWeight = 10_000
+	maxTokens = 100
+)
+
+// A tenant's name is also that of a cgroup, a folder and a mailbox.
+var tenantName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,127}$`)
+
+func (g *gateway) ListTenants(ctx context.Context, _ *api.Empty) (*api.TenantList, error) {
+	who, tenants := callerOf(ctx), &api.TenantList{}
+	for _, tenant := range who.roster.config.Tenants {
+		if who.owns(tenant.Name) {
+			tenants.Tenants = append(tenants.Tenants, publicTenant(tenant))
+		}
+	}
+	return tenants, nil
+}
+
+func publicTenant(tenant *api.Tenant) *api.Tenant {
+	tenant = tenant.CloneVT()
+	tenant.TokenHashes = nil
+	for i, secret := range tenant.Secrets {
+		tenant.Secrets[i], _, _ = strings.Cut(secret, "=")
+	}
+	return tenant
+}
+
+func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) (*api.Tenant, error) {
+	if !tenantName.MatchString(request.Tenant.GetName()) {
+		return nil, invalid("%q is not a tenant's name: use up to 128 letters, digits, dots, dashes, underscores and @", request.Tenant.GetName())
+	}
+	given := request.Tenant.ProtoReflect()
+	var fields []protoreflect.FieldDescriptor
+	for _, name := range request.Fields {
+		field := given.Descriptor().Fields().ByName(protoreflect.Name(name))
+		if field == nil {
+			return nil, invalid("a tenant has no field %q", name)
+		}
+		fields = append(fields, field)
+	}
+	if len(fields) == 0 {
+		for field := range given.Range {
+			fields = append(fields, field)
+		}
+	}
+	// Pausing or resuming a misspelt name must not look as if it had worked.
+	create := !slices.Contains(request.Fields, "paused")
+	tenant, err := g.changeTenant(ctx, request.Tenant.Name, create, func(tenant *api.Tenant) error {
+		for _, field := range fields {
+			switch {
+			case field.Name() == "token_hashes":
+				return invalid("tokens are changed with CreateToken and RevokeTokens")
+			case field.Name() == "name":
+			case given.Has(field):
+				tenant.ProtoReflect().Set(field, given.Get(field))
+			default:
+				tenant.ProtoReflect().Clear(field)
+			}
+		}
+		tenant.Weight = max(tenant.Weight, 1)
+		return checkTenant(tenant)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return publicTenant(tenant), nil
+}
+
+func checkTenant(tenant *api.Tenant) error {
+	if tenant.Weight > maxWeight {
+		return invalid("a weight is from 1 to %d, not %d", maxWeight, tenant.Weight)
+	}
+	if longest := time.Duration(tenant.MaxTimeoutMs) * time.Millisecond; longest > limits.MaxTimeout {
+		return invalid("a time limit is at most %v, not %v", limits.MaxTimeout, longest)
+	}
+	if slices.ContainsFunc(tenant.Secrets, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 || hasNUL(pair) }) {
+		return invalid("each secret must be NAME=VALUE")
+	}
+	for _, prefix := range slices.Concat(tenant.ReadPrefixes, tenant.WritePrefixes) {
+		if err := limits.CheckPath(strings.TrimSuffix(prefix, "/")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// changeTenant reads, changes and writes a tenant, and starts over if someone else wrote it in between.
+func (g *gateway) changeTenant(ctx context.Context, name string, create bool, change func(*api.Tenant) error) (*api.Tenant, error) {
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("change tenants"); err != nil {
+		return nil, err
+	}
+	for {
+		previous, next := who.roster.tenants[name], &api.Tenant{Name: name}
+		if previous != nil {
+			next = previous.CloneVT()
+		} else if !create {
+			return nil, notFound("there is no tenant %q", name)
+		}
+		if err := change(next); err != nil {
+			return nil, err
+		}
+		if next.EqualVT(previous) {
+			return next, nil
+		}
+		failed := g.configure(ctx, &pb.Configure{PreviousTenant: previous, SetTenant: next})
+		if failed == nil {
+			return next, nil
+		}
+		var err error
+		if who, err = g.refresh(ctx, who.token); err != nil {
+			return nil, err
+		}
+		if who.roster.tenants[name].EqualVT(previous) {
+			return nil, failed
+		}
+	}
+}
+
+func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*api.Token, error) {
+	token := g.node.Settings.Credentials.NewToken()
+	_, err := g.changeTenant(ctx, request.Tenant, false, func(tenant *api.Tenant) error {
+		tenant.TokenHashes = append(withoutToken(tenant.TokenHashes, token), pki.HashToken(token))
+		return limits.Check("the number of a tenant's tokens", int64(len(tenant.TokenHashes)), maxTokens)
+	})
+	return &api.Token{Token: token}, err
+}
+
+func (g *gateway) RevokeTokens(ctx context.Context, request *api.TokenRequest) (*api.Empty, error) {
+	_, err := g.changeTenant(ctx, request.Tenant, false, func(tenant *api.Tenant) error {
+		if tenant.TokenHashes = withoutToken(tenant.TokenHashes, request.Token); request.Token == "" {
+			tenant.TokenHashes = nil
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if owner := g.currentRoster().tokens[string(pki.HashToken(request.Token))]; owner != nil && owner.Name != request.Tenant {
+		return nil, invalid("that token is for the tenant %q, and is still valid", owner.Name)
+	}
+	return &api.Empty{}, nil
+}
+
+func withoutToken(hashes [][]byte, token string) [][]byte {
+	return slices.DeleteFunc(hashes, func(hash []byte) bool { return bytes.Equal(hash, pki.HashToken(token)) })
+}
