@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pace"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 // A Pipeline carries many concurrent runs over one stream to each gateway, for a few microseconds each.
@@ -54,7 +55,7 @@ func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
 		l := &lane{wake: make(chan struct{}, 1)}
 		p.lanes = append(p.lanes, l)
 		p.group.Go(func() {
-			for again := true; again; again = sleep(p.ctx, 200*time.Millisecond) {
+			for again := true; again; again = sleep.For(p.ctx, 200*time.Millisecond) {
 				if _, err := gateway.Ping(p.ctx, &api.Empty{}); err == nil {
 					p.carry(gateway, l)
 				}

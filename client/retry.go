@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api/apiconnect"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 // A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.
@@ -90,18 +91,9 @@ func (r *retrier) do(ctx context.Context, try func(apiconnect.BranchyardClient) 
 		if !again {
 			return err
 		}
-		if !sleep(ctx, delay) {
+		if !sleep.For(ctx, delay) {
 			return ctx.Err()
 		}
-	}
-}
-
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

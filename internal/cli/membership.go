@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/sequencer"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/wire"
 )
 
@@ -194,9 +195,7 @@ func drain(c call, member folder.Member) error {
 			return err
 		}
 		meter.show("draining %s: %s and %s left", member.Name, count(shards, "shard"), count(runs, "run"))
-		select {
-		case <-time.After(500 * time.Millisecond):
-		case <-c.ctx.Done():
+		if !sleep.For(c.ctx, 500*time.Millisecond) {
 			return c.ctx.Err()
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/sandbox"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 // Run tells its story on out, and returns the checked report. It leaves no process or file behind.
@@ -83,9 +83,7 @@ func perform(ctx context.Context, out io.Writer, cluster *local.Cluster, socketO
 
 func killLeader(ctx context.Context, out io.Writer, cluster *local.Cluster, api *client.Client) error {
 	for wait := duration / 3; ; wait = duration / 100 {
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
+		if !sleep.For(ctx, wait) {
 			return ctx.Err()
 		}
 		status, err := api.Status(ctx)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 const (
@@ -40,7 +41,7 @@ func keepContact(ctx context.Context, leader *link.Link) *contact {
 				connected, cutOff = context.WithCancel(ctx)
 			}
 			c.renew(connected)
-			sleep(ctx, probeInterval)
+			sleep.For(ctx, probeInterval)
 		}
 	}()
 	return c
@@ -57,7 +58,7 @@ func reaches(ctx context.Context, leader *link.Link) bool {
 	defer cancel()
 	_, err := leader.Call(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
 	if err != nil {
-		sleep(ctx, retryDelay)
+		sleep.For(ctx, retryDelay)
 	}
 	return err == nil
 }

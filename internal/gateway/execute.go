@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/wire"
 	"github.com/branchyard/branchyard/internal/workerapi"
 )
@@ -147,7 +148,7 @@ func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.request.Spec.Tenant
 	target := g.placer.place(time.Now(), tenant)
 	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant) {
-		if !sleep(ctx, retryDelay) || soon.Err() != nil {
+		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
 	}
@@ -203,15 +204,6 @@ func (g *gateway) liveRun(ctx context.Context, tenant, id string, waitForEnd boo
 		case !waitForEnd && len(response.Runs) > 0:
 			return response.Runs[0], 0, nil
 		}
-	}
-}
-
-func sleep(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
@@ -56,7 +57,7 @@ func walk(ctx context.Context, s snapshot.Snapshot, root string, withContent boo
 	descend = func(dir string) error {
 		entries, err := list(ctx, s, dir, withContent)
 		for _, entry := range entries {
-			switch path := join(dir, entry.Name); {
+			switch path := keys.Child(dir, entry.Name); {
 			case err != nil || !shows(path, entry):
 			case entry.Kind == pb.Entry_FILE:
 				err = visit(ctx, path, entry)

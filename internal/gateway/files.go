@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
@@ -46,7 +47,7 @@ func (g *gateway) List(ctx context.Context, request *api.PathRequest) (*api.List
 		if err != nil {
 			return nil, err
 		}
-		if path := join(dir, entry.Name); v.shows(path, entry) {
+		if path := keys.Child(dir, entry.Name); v.shows(path, entry) {
 			listing.Entries = append(listing.Entries, publicEntry(path, entry))
 			if size += len(path) + 64; size >= pageBytes/4 {
 				listing.Next = api.QuotePath(entry.Name)

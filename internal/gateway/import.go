@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
 
@@ -174,7 +175,7 @@ func (i *importer) send(ctx context.Context, p *part, call func() (*pb.Response,
 		if err := i.gateway.awaitConfig(response.ConfigEpoch); err != nil {
 			return err
 		}
-		sleep(ctx, retryDelay)
+		sleep.For(ctx, retryDelay)
 		if err := i.stage(ctx, p); err != nil {
 			return err
 		}

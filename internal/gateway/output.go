@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/workerapi"
 )
 
@@ -81,7 +82,7 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for ; sleep(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
+		for ; sleep.For(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
 			if live, _, _ := o.gateway.liveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Tenant) {
 				o.tail(ctx, live)
 			}

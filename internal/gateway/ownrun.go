@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 // ownRunLimit ends an import whose client has stalled. Each chunk starts it anew.
@@ -139,7 +140,7 @@ func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
 		switch response.Status {
 		case pb.Response_WAITING:
 		case pb.Response_REFUSED:
-			sleep(r.lease, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
+			sleep.For(r.lease, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
 		case pb.Response_INVALID:
 			return nil, invalid("%s", response.Error)
 		case pb.Response_FENCED:

@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -39,7 +40,7 @@ func smallTree(ctx context.Context, v view, top string) ([]lastChange, error) {
 			if err != nil || len(newest) > smallTreeNames || len(dirs) > smallTreeDirs {
 				return nil, err
 			}
-			path := join(dirs[i], entry.Name)
+			path := keys.Child(dirs[i], entry.Name)
 			if entry.Kind == pb.Entry_DIRECTORY || entry.Mode == syscall.S_IFDIR {
 				dirs = append(dirs, path)
 			}

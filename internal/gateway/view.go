@@ -72,13 +72,6 @@ func parsePath(text string) (string, error) {
 	return path, limits.CheckPath(path)
 }
 
-func join(dir, name string) string {
-	if dir == "" {
-		return name
-	}
-	return dir + "/" + name
-}
-
 // find returns the file or directory that a request names.
 func (v view) find(ctx context.Context, text string, withContent bool) (string, *pb.Entry, error) {
 	path, err := parsePath(text)

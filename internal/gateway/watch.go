@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 const watchInterval = 25 * time.Millisecond
@@ -30,7 +31,7 @@ func (g *gateway) Watch(ctx context.Context, request *api.WatchRequest, stream *
 			return err
 		}
 		for who.position.Head == after {
-			if !sleep(ctx, watchInterval) {
+			if !sleep.For(ctx, watchInterval) {
 				return ctx.Err()
 			}
 			if who, err = g.refresh(ctx, who.token); err != nil {

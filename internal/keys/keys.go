@@ -58,6 +58,14 @@ func Policy() Key { return hash(12, "") }
 // Parent returns the directory that holds path.
 func Parent(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
 
+// Child returns the path of a name in a directory. The root is "".
+func Child(dir, name string) string {
+	if dir == "" {
+		return name
+	}
+	return dir + "/" + name
+}
+
 // Changed calls yield for each key that m changes, perhaps more than once. A blind change
 // commutes with other blind changes of that key, and conflicts only with its readers.
 func Changed(m *pb.Mutation, yield func(key Key, blind bool)) {
