@@ -28,14 +28,6 @@ type footprint struct {
 	holds map[keys.Key]branch.Hold
 	order []keys.Key
 	names []string
-	lost  map[keys.Key]bool // by the last attempt
-}
-
-func (f *footprint) noteLosses(stale []*pb.Stale) {
-	f.lost = make(map[keys.Key]bool, len(stale))
-	for _, s := range stale {
-		f.lost[s.Key] = true
-	}
 }
 
 func (f *footprint) add(key keys.Key, hold branch.Hold, name string) {
@@ -118,14 +110,7 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	}
 	for _, stale := range conflict.Stale {
 		s.footprint.name(s.Output.secrets.mask(names[stale.Key])) // before the rest, which may not be shown
-		// An attempt that was stopped early has not shown its writes. If several runs held a file shared and
-		// then all wrote it, all but one would lose again, so a file that is lost twice is taken to be written.
-		// One loss is no such sign: it is most often of a file that everyone reads, and they would all queue.
-		if !s.finished && stale.Key == keys.File(names[stale.Key]) && s.footprint.lost[stale.Key] {
-			s.footprint.add(stale.Key, branch.Write, "")
-		}
 	}
-	s.footprint.noteLosses(conflict.Stale)
 	s.remember(s.branch)
 	s.Output.flush()
 	s.effects = nil
