@@ -61,34 +61,35 @@ func (l *Leader) placeFirstShards() {
 	l.reconfigure(&pb.Reconfigured{Shards: shards})
 }
 
-func (l *Leader) durableIndex(store string, shard int) uint64 {
+// progress returns what a store last said of a shard, or nil.
+func (l *Leader) progress(store string, shard int) *pb.ShardProgress {
 	if m := l.members[store]; m != nil {
 		for _, progress := range m.heartbeat.GetShards() {
 			if int(progress.GetShard()) == shard {
-				return progress.GetDurableIndex()
+				return progress
 			}
 		}
 	}
-	return 0
+	return nil
 }
 
-// trimmable returns how far a majority of every shard's replicas has made the log durable,
-// or less while another replica has grace.
+// trimmable returns how far a majority of every shard's replicas has made the log durable, or less while
+// another replica has grace. One that is copying has it for as long as that takes, or it might never finish.
 func (l *Leader) trimmable() uint64 {
 	index, forLost, forLaggard := l.state.index, l.indexAgo(lostGrace), l.indexAgo(laggardGrace)
-	for _, node := range l.state.config.Nodes {
-		if node.Role == roleSequencer && l.members[node.Name].heartbeat.GetDiskLow() {
-			forLaggard = forLost
-		}
-	}
+	cramped := slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool {
+		return node.Role == roleSequencer && l.members[node.Name].heartbeat.GetDiskLow()
+	})
 	for i, shard := range l.state.config.Shards {
 		var indexes []uint64
 		for _, name := range slices.Concat(shard.Replicas, shard.Joining) {
-			durable, grace := l.durableIndex(name, i), forLaggard
-			if l.state.nodes[name].Lost {
+			progress, grace := l.progress(name, i), forLaggard
+			if cramped || l.state.nodes[name].Lost {
 				grace = forLost
+			} else if copied := progress.GetCopiedIndex(); copied > 0 {
+				grace = copied
 			}
-			index, indexes = min(index, max(durable, grace)), append(indexes, durable)
+			index, indexes = min(index, max(progress.GetDurableIndex(), grace)), append(indexes, progress.GetDurableIndex())
 		}
 		if indexes = indexes[:len(shard.Replicas)]; len(indexes) == 0 {
 			return 0
@@ -141,7 +142,7 @@ func (p placement) next(i int, shard *pb.Shard, replaced string) *pb.Shard {
 	if p.moves[i].shard != shard {
 		p.moves[i] = move{shard, p.state.index}
 	}
-	behind := func(name string) bool { return p.durableIndex(name, i) < p.moves[i].index }
+	behind := func(name string) bool { return p.progress(name, i).GetDurableIndex() < p.moves[i].index }
 	switch {
 	case len(shard.Joining) > 0:
 		joiner := shard.Joining[0]

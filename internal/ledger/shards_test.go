@@ -113,3 +113,21 @@ func TestTrimmingFollowsAQuorumOfEveryShard(t *testing.T) {
 	c.follow(20*time.Minute, "s2")
 	same(t, c.follower.TrimBelow() >= committed, false)
 }
+
+func TestTheLogIsKeptForACopyHoweverLongItTakes(t *testing.T) {
+	c := withStores(t, 3)
+	c.start("a").submit(nil).commits()
+	c.follow(time.Second)
+	copied := c.index
+	for _, beat := range c.beats {
+		if beat.Node.Name == "s1" {
+			beat.Shards = []*pb.ShardProgress{{Shard: 5, CopiedIndex: copied}}
+		}
+	}
+	c.start("b").submit(nil).commits()
+	c.follow(time.Hour, "s1")
+	same(t, c.follower.TrimBelow(), copied)
+	c.stop("s1")
+	c.follow(2 * time.Minute)
+	same(t, c.follower.TrimBelow() > copied, true)
+}

@@ -1617,7 +1617,9 @@ type ShardProgress struct {
 	AppliedIndex   uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	AppliedVersion uint64                 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// Everything up to here would survive power loss, bodies included.
-	DurableIndex  uint64 `protobuf:"varint,4,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	DurableIndex uint64 `protobuf:"varint,4,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
+	// Set while the replica makes headway in copying the shard and then catching up. It needs the log after this index.
+	CopiedIndex   uint64 `protobuf:"varint,5,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1676,6 +1678,13 @@ func (x *ShardProgress) GetAppliedVersion() uint64 {
 func (x *ShardProgress) GetDurableIndex() uint64 {
 	if x != nil {
 		return x.DurableIndex
+	}
+	return 0
+}
+
+func (x *ShardProgress) GetCopiedIndex() uint64 {
+	if x != nil {
+		return x.CopiedIndex
 	}
 	return 0
 }
@@ -2201,12 +2210,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\bdisk_low\x18\x06 \x01(\bR\adiskLow\x12/\n" +
 	"\x03use\x18\a \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x15\n" +
 	"\x06cpu_us\x18\b \x01(\x04R\x05cpuUs\x12\x14\n" +
-	"\x05first\x18\t \x01(\bR\x05first\"\x98\x01\n" +
+	"\x05first\x18\t \x01(\bR\x05first\"\xbb\x01\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12#\n" +
-	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\"\xc2\x01\n" +
+	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12!\n" +
+	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\"\xc2\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +

@@ -622,6 +622,7 @@ func (m *ShardProgress) CloneVT() *ShardProgress {
 	r.AppliedIndex = m.AppliedIndex
 	r.AppliedVersion = m.AppliedVersion
 	r.DurableIndex = m.DurableIndex
+	r.CopiedIndex = m.CopiedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1856,6 +1857,9 @@ func (this *ShardProgress) EqualVT(that *ShardProgress) bool {
 		return false
 	}
 	if this.DurableIndex != that.DurableIndex {
+		return false
+	}
+	if this.CopiedIndex != that.CopiedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3630,6 +3634,11 @@ func (m *ShardProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CopiedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiedIndex))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DurableIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DurableIndex))
 		i--
@@ -4716,6 +4725,9 @@ func (m *ShardProgress) SizeVT() (n int) {
 	}
 	if m.DurableIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DurableIndex))
+	}
+	if m.CopiedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CopiedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8622,6 +8634,25 @@ func (m *ShardProgress) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurableIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13287,6 +13318,25 @@ func (m *ShardProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DurableIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopiedIndex", wireType)
+			}
+			m.CopiedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CopiedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

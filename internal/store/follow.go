@@ -69,8 +69,9 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			}
 			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
 				sleep(ctx, 10*retryDelay)
+			} else {
+				f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			}
-			f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
 				f.next()
 			}

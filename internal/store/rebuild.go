@@ -31,6 +31,8 @@ const (
 	farEntries, farPart = 1024, 4
 	// copyPatience is how long a copy waits for some peer to give its next page, before it is given up.
 	copyPatience = 30 * time.Second
+	// stuckAfter is how long a shard may make no headway and still have the log kept for it.
+	stuckAfter = 5 * time.Minute
 )
 
 // A standing is how one shard is getting on.
@@ -39,6 +41,15 @@ type standing struct {
 	tried   atomic.Bool   // a copy was ordered since the shard was last current
 	current atomic.Bool   // it has caught up, so a read that is ahead of it will not wait long
 	copied  atomic.Uint64 // the index of the copy, until the shard has caught up
+	movedAt atomic.Int64  // when it last made headway before that, in Unix nanoseconds
+}
+
+// wantedLog returns ShardProgress.CopiedIndex.
+func (s *standing) wantedLog() uint64 {
+	if time.Since(time.Unix(0, s.movedAt.Load())) > stuckAfter {
+		return 0
+	}
+	return s.copied.Load()
 }
 
 func (s *standing) forget() {
@@ -76,13 +87,17 @@ func (s *server) copyFarBehind(r *replica.Replica, request *pb.FeedRequest, comm
 	return ordered
 }
 
-// noteCurrent marks the shards that have reached a commit index which a sequencer has just given.
+// noteCurrent follows an applied stretch of the log. It marks the shards that have reached its commit index.
 func (s *server) noteCurrent(r *replica.Replica, shards []uint32, committed uint64) {
 	if !slices.ContainsFunc(shards, func(shard uint32) bool { return !s.shards[shard].current.Load() }) {
 		return
 	}
 	for _, shard := range r.Progress() {
-		if standing := &s.shards[shard.Shard]; shard.AppliedIndex >= committed && slices.Contains(shards, shard.Shard) {
+		if !slices.Contains(shards, shard.Shard) {
+			continue
+		}
+		standing := &s.shards[shard.Shard]
+		if standing.movedAt.Store(time.Now().UnixNano()); shard.AppliedIndex >= committed {
 			standing.tried.Store(false)
 			standing.copied.Store(0)
 			standing.current.Store(true)
@@ -138,6 +153,7 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 			for err = nil; err == nil && !done; {
 				if done, err = s.copyPage(ctx, r, rebuild, order.index, peer, i == len(peers)-1); err == nil {
 					advanced = time.Now()
+					s.shards[order.shard].movedAt.Store(advanced.UnixNano())
 					s.shards[order.shard].copied.Store(rebuild.Target())
 				}
 			}

@@ -174,6 +174,9 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 func (s *server) report(heartbeat *pb.Heartbeat) {
 	_ = s.with(func(r *replica.Replica) error {
 		heartbeat.Shards = r.Progress()
+		for _, shard := range heartbeat.Shards {
+			shard.CopiedIndex = s.shards[shard.Shard].wantedLog()
+		}
 		return nil
 	})
 	heartbeat.Ready, heartbeat.DiskLow = s.ready.Load(), s.room() != disk.Fine
