@@ -11,6 +11,7 @@ that all traffic between nodes is copied through one process, so rates measured 
 **One fault at a time.** Overlapping faults would need a model of which combinations the promises cover. Instead each
 fault is healed, and the next waits until every replica has caught up. A fault is not healed before a run sent during it
 has committed, which checks that the majority goes on without timing anything.
+`--overlap` came later, with the simplest such model: at most one node of each role.
 
 **A pulse.** `tidewater` runs think for seconds, so their acknowledgements cannot time a recovery. Forty one-step runs a
 second can, to about 25 ms.

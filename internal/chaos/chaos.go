@@ -39,6 +39,8 @@ type Options struct {
 	// Only and Count select the faults: kinds, actions or targets, and how many to inject. Zero means each once.
 	Only  []string
 	Count int
+	// Overlap strikes one node of each role at once.
+	Overlap bool
 	// Scale is tidewater's, and Pace multiplies its think times.
 	Scale, Pace float64
 	// Agents is bench.Process or bench.Inline.
@@ -77,7 +79,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	report = &Report{Seed: options.Seed, Faults: []*Fault{}}
-	recording, stuck, err := t.offer(ctx, load, faults, report)
+	recording, stuck, err := t.offer(ctx, load, together(faults, options.Overlap), report)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +118,7 @@ func (t *trial) connect(ctx context.Context) error {
 }
 
 // offer keeps up the load until the faults are over, or until the cluster is stuck.
-func (t *trial) offer(ctx context.Context, load *bench.Bench, faults []*Fault, report *Report) (recording *bench.Recording, stuck, err error) {
+func (t *trial) offer(ctx context.Context, load *bench.Bench, groups [][]*Fault, report *Report) (recording *bench.Recording, stuck, err error) {
 	var cancel context.CancelFunc
 	t.ctx, cancel = context.WithCancel(ctx)
 	defer cancel()
@@ -134,10 +136,11 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, faults []*Fault, r
 		if faultErr = t.sleep(time.Until(t.start) + calm); faultErr == nil {
 			faultErr = t.settle()
 		}
-		for i := 0; i < len(faults) && faultErr == nil; i++ {
-			report.Faults = append(report.Faults, faults[i])
-			if err := t.strike(faults[i]); err != nil {
-				faultErr = fmt.Errorf("fault %d, %s of %s: %w", i+1, faults[i].Kind, faults[i].Nodes, err)
+		for i := 0; i < len(groups) && faultErr == nil; i++ {
+			first, number := groups[i][0], len(report.Faults)+1
+			report.Faults = append(report.Faults, groups[i]...)
+			if err := t.strike(groups[i]); err != nil {
+				faultErr = fmt.Errorf("fault %d, %s of %s: %w", number, first.Kind, first.Nodes, err)
 			}
 		}
 		fmt.Fprintln(t.progress, "waiting for the last runs")

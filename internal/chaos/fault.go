@@ -25,6 +25,8 @@ const (
 	minority = "minority"
 )
 
+const oldDisk = "old-disk"
+
 // longHold outlasts every lease, so that the cluster gives a node up for lost.
 const longHold = 13 * time.Second
 
@@ -68,7 +70,7 @@ var actions = []action{
 	{"empty-disk", anyNode, false, func(t *trial, f *Fault) error {
 		return errors.Join(t.kill(f), os.RemoveAll(t.cluster.DataDir(f.Nodes[0])))
 	}},
-	{"old-disk", anyNode, false, (*trial).restoreOldDisk},
+	{oldDisk, anyNode, false, (*trial).restoreOldDisk},
 	{"damage", withDisk, false, func(t *trial, f *Fault) error { return t.harm(f, invert) }},
 	{"truncate", withDisk, false, func(t *trial, f *Fault) error { return t.harm(f, (*os.File).Truncate) }},
 }
@@ -130,6 +132,33 @@ func plan(seed int64, only []string, count int) ([]*Fault, error) {
 		faults[i] = &fault
 	}
 	return faults, nil
+}
+
+// together splits faults into those that strike at once. With overlap, each joins the first group that has none on
+// its role. So every role keeps its majority, and no two disks with the same data are lost at once.
+func together(faults []*Fault, overlap bool) (groups [][]*Fault) {
+	for _, f := range faults {
+		clashes := func(other *Fault) bool {
+			return !overlap || f.role() == "" || other.role() == "" || f.role() == other.role()
+		}
+		if i := slices.IndexFunc(groups, func(group []*Fault) bool { return !slices.ContainsFunc(group, clashes) }); i >= 0 {
+			groups[i] = append(groups[i], f)
+		} else {
+			groups = append(groups, []*Fault{f})
+		}
+	}
+	return groups
+}
+
+// role returns the one role that a fault touches, or "" if it needs the whole cluster to itself.
+func (f *Fault) role() string {
+	switch {
+	case f.target == everyone || f.target == minority || f.action.name == oldDisk:
+		return ""
+	case f.target == leader || f.target == follower:
+		return folder.Sequencer
+	}
+	return f.target
 }
 
 // hold is how long the fault lasts, at least.

@@ -80,24 +80,33 @@ func (t *trial) awaitCommit(after time.Duration) error {
 	})
 }
 
-// strike takes one fault from its start until the cluster is whole again.
-// Faults never overlap, so no two disks are ever lost at once.
-func (t *trial) strike(f *Fault) error {
-	f.Nodes, f.StartedS = t.choose(f, t.leading), t.now().Seconds()
-	fmt.Fprintf(t.progress, "%.0fs: %s %s\n", f.StartedS, f.Kind, strings.Join(f.Nodes, " "))
-	err := f.action.inject(t, f)
+// strike takes some faults from their start until the cluster is whole again.
+func (t *trial) strike(faults []*Fault) (err error) {
+	var hold time.Duration
+	for _, f := range faults {
+		f.Nodes, f.StartedS = t.choose(f, t.leading), t.now().Seconds()
+		fmt.Fprintf(t.progress, "%.0fs: %s %s\n", f.StartedS, f.Kind, strings.Join(f.Nodes, " "))
+		err = errors.Join(err, f.action.inject(t, f))
+		hold = max(hold, f.hold())
+	}
 	injected := t.now()
 	if err == nil {
-		err = t.sleep(f.hold())
+		err = t.sleep(hold)
 	}
-	if err == nil && f.target != everyone {
-		err = t.awaitCommit(injected) // The majority must go on while the fault lasts.
+	if err == nil && faults[0].target != everyone {
+		err = t.awaitCommit(injected) // The majority must go on while the faults last.
 	}
-	f.HealedS = t.now().Seconds()
-	if err = errors.Join(err, t.heal(f)); err == nil {
+	for _, f := range faults {
+		f.HealedS = t.now().Seconds()
+		err = errors.Join(err, t.heal(f))
+	}
+	if err == nil {
 		err = t.settle()
 	}
-	if f.SettledS = t.now().Seconds(); err != nil {
+	for _, f := range faults {
+		f.SettledS = t.now().Seconds()
+	}
+	if err != nil {
 		return err
 	}
 	return t.sleep(calm)

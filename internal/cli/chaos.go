@@ -66,6 +66,7 @@ A fault is ACTION:TARGET.
 	flags.Int64Var(&options.Seed, "seed", 1, "determines the load and the order of the faults")
 	flags.StringSliceVar(&options.Only, "only", nil, "faults, actions or targets to choose from, separated by commas")
 	flags.IntVar(&options.Count, "faults", 0, "how many faults to inject (default: each once)")
+	flags.BoolVar(&options.Overlap, "overlap", false, "strike up to one node of each role at once")
 	flags.Float64Var(&options.Scale, "scale", 0.005, "tidewater's scale")
 	flags.Float64Var(&options.Pace, "pace", 1, "multiplies think times, so that the last runs end sooner")
 	flags.StringVar(&options.Agents, "agents", bench.Process, "process or inline")

@@ -90,7 +90,7 @@ func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.Fee
 	}
 	for _, shard := range r.Progress() {
 		if f.trimmed && shard.AppliedIndex < request.FromIndex && slices.Contains(request.Shards, shard.Shard) {
-			f.orderCopy(shard.Shard, shard.AppliedIndex+1)
+			f.orderCopy(copyOrder{shard.Shard, shard.AppliedIndex + 1, copyRest})
 		}
 	}
 	sleep(ctx, retryDelay)
@@ -199,7 +199,7 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 		} else if len(lacking) == len(missing) {
 			// Peers that are far ahead may have collected it, and then their rows are the way forward.
 			piece := lacking[0]
-			f.orderCopy(piece.Shard, request.FromIndex)
+			f.orderCopy(copyOrder{piece.Shard, request.FromIndex, copyRest})
 			return fmt.Errorf("no store that answers has body %d.%d of shard %d", piece.Serial, piece.Ordinal, piece.Shard)
 		}
 	}

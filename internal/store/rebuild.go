@@ -31,6 +31,7 @@ const (
 	farEntries, farPart = 1024, 4
 	// copyPatience is how long a copy waits for some peer to give its next page, before it is given up.
 	copyPatience = 30 * time.Second
+	copyRest     = 500 * time.Millisecond
 	// stuckAfter is how long a shard may make no headway and still have the log kept for it.
 	stuckAfter = 5 * time.Minute
 )
@@ -62,13 +63,16 @@ func (s *standing) forget() {
 type copyOrder struct {
 	shard uint32
 	index uint64
+	// rest is how long the shard is left alone if the copy fails. One that the log cannot help either
+	// would otherwise keep the follower from the shards that it can.
+	rest time.Duration
 }
 
-func (s *server) orderCopy(shard uint32, index uint64) {
-	if standing := &s.shards[shard]; !standing.copying.Swap(true) {
+func (s *server) orderCopy(order copyOrder) {
+	if standing := &s.shards[order.shard]; !standing.copying.Swap(true) {
 		standing.tried.Store(true)
 		standing.current.Store(false)
-		s.copies <- copyOrder{shard, index}
+		s.copies <- order
 	}
 }
 
@@ -80,7 +84,7 @@ func (s *server) copyFarBehind(r *replica.Replica, request *pb.FeedRequest, comm
 	for _, shard := range r.Progress() {
 		far := shard.AppliedIndex + max(farEntries, shard.AppliedIndex/farPart)
 		if far < committed && slices.Contains(request.Shards, shard.Shard) && !s.shards[shard.Shard].tried.Load() {
-			s.orderCopy(shard.Shard, far)
+			s.orderCopy(copyOrder{shard.Shard, far, 0})
 			ordered = true
 		}
 	}
@@ -125,7 +129,7 @@ func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 					if err := s.copyShard(ctx, r, order); err != nil {
 						s.shards[order.shard].copied.Store(0)
 						s.complain(fmt.Sprint("copying shard ", order.shard), err)
-						sleep(ctx, retryDelay)
+						sleep(ctx, order.rest)
 					} else {
 						s.node.Log.Info("copied a shard", "shard", order.shard, "took", time.Since(started))
 						s.metrics.rebuilds.Inc()

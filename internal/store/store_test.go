@@ -211,6 +211,34 @@ func TestAStoreFarBehindCopiesThoughTheLogIsThere(t *testing.T) {
 	checkReplicas(t, c, 12)
 }
 
+func TestAShardThatCannotBeCopiedHoldsBackNoOther(t *testing.T) {
+	t.Parallel()
+	const lost = 0
+	c := storetest.NewCluster(t, 8)
+	c.Grow(40)
+	c.Configure(func(config *pb.Config) { config.Shards[lost].Replicas = []string{"store0"} })
+	c.AwaitShards(1, storetest.Shards-1)
+	c.AwaitShards(2, storetest.Shards-1)
+	c.Stop(0)
+	c.Trim()
+	ok(t, os.RemoveAll(c.Dir(0)))
+	c.Start(0)
+	config := c.Config().CloneVT()
+	for _, shard := range config.Shards {
+		shard.Replicas = []string{"store0"}
+	}
+	onlyFirst := snapshot.New(c.Peers, func() *pb.Config { return config }, 1<<20)
+	c.Grow(5)
+	for run := range c.Log.Outputs {
+		if keys.ShardOfName(run, storetest.Shards) != lost {
+			end, _, err := onlyFirst.Receipt(c.Context, "tenant", run, uint64(len(c.Log.Entries)))
+			if ok(t, err); end.GetReceipt().GetId() != run {
+				t.Fatalf("%s has the end %v", run, end)
+			}
+		}
+	}
+}
+
 func TestDamagedBodiesAreNotServedAndAreRepaired(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 4)
