@@ -175,7 +175,7 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 		os.MkdirAll(s.path(memory, ""), 0o755),
 		os.MkdirAll(s.path(pids, ""), 0o755),
 		writeNumber(s.path(memory, version.memoryLimit), limit),
-		writeNumber(s.path(pids, pidsLimit), tasks),
+		writeNumber(s.path(pids, pidsLimit), min(tasks, mostTasks)),
 	)
 	if version == &version2 {
 		limit = 0 // its limit is on swap alone, where version 1's is on memory and swap together
@@ -183,6 +183,8 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 	// The file is missing where the kernel does not account for swap.
 	if swapErr := writeNumber(s.path(memory, version.swapLimit), limit); !errors.Is(swapErr, os.ErrNotExist) {
 		err = errors.Join(err, swapErr)
+	} else if version == &version1 {
+		err = errors.Join(err, write(s.path(memory, "memory.swappiness"), "0")) // or it would swap past its limit
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Remove())

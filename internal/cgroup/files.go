@@ -24,6 +24,8 @@ var controllers = []string{cpu, cpuacct, memory, pids}
 const (
 	subtreeControl = "cgroup.subtree_control"
 	pidsLimit      = "pids.max"
+	// mostTasks is the largest limit that the kernel takes there.
+	mostTasks = 1 << 22
 )
 
 // version names the files of one version of cgroups.

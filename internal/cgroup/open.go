@@ -57,9 +57,13 @@ func (t *Tree) open() error {
 		t.tops[controller] = made[parent]
 	}
 	if t.version == &version2 {
-		if err := write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids"); err != nil {
-			return err
-		}
+		err = write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids")
+	} else {
+		// Groups inherit oom_kill_disable, under which a program at its limit would hang instead of dying.
+		err = write(filepath.Join(t.tops[memory], version1.memoryEvents), "0")
+	}
+	if err != nil {
+		return err
 	}
 	return t.limitAll()
 }

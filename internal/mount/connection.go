@@ -100,6 +100,9 @@ func (c *connection) answerAll(device uintptr) bool {
 }
 
 func (c *connection) answer(device int, b *buffers, size int) {
+	if node := b.request[nodeOffset:]; binary.NativeEndian.Uint64(node) == fuse.FUSE_ROOT_ID {
+		binary.NativeEndian.PutUint64(node, rootAlias)
+	}
 	size, status := c.protocol.HandleRequest([][]byte{b.request[:size]}, [][]byte{b.reply[:]})
 	if !status.Ok() {
 		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(b.request[8:])}
@@ -116,7 +119,14 @@ func (c *connection) close() {
 	<-c.done
 }
 
-const outHeaderBytes = 16
+const (
+	outHeaderBytes = 16
+	// nodeOffset is where a request names its node.
+	nodeOffset = 16
+	// rootAlias stands for the root in requests. In the root that it knows, go-fuse itself answers for
+	// the name .go-fuse-epoll-hack, with a file that is not the branch's and a look that is not recorded.
+	rootAlias = 2
+)
 
 // dropEntry makes the kernel forget a name.
 func (c *connection) dropEntry(dir *node, name string) {

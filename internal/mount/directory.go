@@ -26,7 +26,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 			return nil
 		}
 		if err == nil {
-			m.enter(r.node, name, info, out)
+			m.enter(r, name, info, out)
 		}
 		return err
 	})
@@ -35,10 +35,10 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 // Forget hears that the kernel has dropped a node.
 func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 
-func (m *Mount) enter(dir *node, name string, info agent.Info, out *fuse.EntryOut) {
-	n := m.nodes.reference(dir, name, info.Mode&agent.ModeType)
+func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) {
+	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
 	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
-	if n.pushBytes = 0; m.planPush(n, info) {
+	if m.planPush(request{fs: dir.fs, node: n, path: join(dir.path, name)}, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}
 	n.seen = true
@@ -57,7 +57,7 @@ func (m *Mount) create(header *fuse.InHeader, name string, out *fuse.EntryOut, a
 		}
 		m.nodes.remove(r.node, name, nil)
 		m.nodes.touch(r.node)
-		m.enter(r.node, name, info, out)
+		m.enter(r, name, info, out)
 		return nil
 	})
 }
@@ -144,8 +144,8 @@ func (m *Mount) displace(r request, name string, change func(path string) error)
 	return nil
 }
 
-// ReadDir lists names and types.
-func (m *Mount) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+// ReadDirPlus lists names and types. It gives no true attributes, since nobody has recorded them.
+func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return m.dispatch(&in.InHeader, func(r request) error {
 		if r.removed {
 			return syscall.ENOENT
@@ -160,9 +160,11 @@ func (m *Mount) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryLi
 			rest, _ = m.nodes.listingAfter(r.node, in.Offset)
 		}
 		for _, entry := range rest {
-			if !out.AddDirEntry(entry) {
+			place := out.AddDirLookupEntry(entry)
+			if place == nil {
 				break
 			}
+			m.offerPlaceholder(r.node, entry, place)
 		}
 		return nil
 	})

@@ -84,7 +84,7 @@ func (m *Mount) describe(r request, out *fuse.AttrOut) error {
 func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return m.dispatch(&in.InHeader, func(r request) error {
 		if r.node.pushBytes > 0 && !r.removed {
-			m.push(r)
+			m.push(r, 0)
 		}
 		return m.describe(r, out)
 	})
@@ -126,7 +126,7 @@ func (m *Mount) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 
 // Read reads part of a file.
 func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	m.pushes = pushesPerRead
+	m.appetite.sawRead()
 	var count int
 	status := m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)

@@ -12,7 +12,9 @@ import (
 //
 // It holds no lock, because the kernel makes a notification wait for the requests in progress. That wait
 // is also what makes it exact: once a name's entry is dropped, any lookup that saw the old state has been
-// answered and its node is in the tree. Notifications fail only if the kernel has nothing to drop.
+// answered and its node is in the tree. A placeholder's lookup is not waited for, but its node is in the tree
+// already, and dropping its content makes the kernel ignore the attributes in that answer.
+// Notifications fail only if the kernel has nothing to drop.
 func (m *Mount) invalidate(path string) {
 	m.changes.Add(1)
 	dir, walked := m.nodes.root, ""

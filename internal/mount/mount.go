@@ -3,8 +3,8 @@
 // Each command gets a mount of its own, so the kernel's caches start empty and the first lookup of every
 // name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
-// need not tell of opens, closes or syncs. Listings carry only names and types: READDIRPLUS would hand out
-// attributes that nobody recorded. Writes go straight through to the branch, and locks stay in the kernel.
+// need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
+// that nobody recorded. Writes go straight through to the branch, and locks stay in the kernel.
 // Changes that do not come through the mount are pushed to the kernel as invalidations.
 package mount
 
@@ -51,8 +51,8 @@ type Mount struct {
 	kernel  *connection
 	nodes   *tree
 
-	// pushes is how many more files may be pushed, and changes counts the invalidations begun.
-	pushes  int
+	appetite appetite
+	// changes counts the invalidations begun.
 	changes atomic.Uint64
 }
 
@@ -63,7 +63,6 @@ func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
 		Name:                     "branchyard",
 		MaxWrite:                 transferBytes,
 		MaxBackground:            backgroundRequests,
-		DisableReadDirPlus:       true,
 		DisableXAttrs:            true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,

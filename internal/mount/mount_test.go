@@ -199,6 +199,11 @@ func TestEveryLookIsRecorded(t *testing.T) {
 		{"cat d/b", []keys.Key{keys.File("d/b")}, []keys.Key{keys.Names("d"), keys.Names(""), keys.File("a")}},
 		{"test -s a", []keys.Key{keys.File("a")}, nil},
 		{"test ! -e d/gone", []keys.Key{keys.File("d/gone"), keys.Dir("d/gone")}, []keys.Key{keys.Names("d")}},
+		{"test ! -e .go-fuse-epoll-hack", []keys.Key{keys.File(".go-fuse-epoll-hack")}, nil},
+		// After a read, listings make placeholders.
+		{"cat a; echo d/*", []keys.Key{keys.Names("d")}, []keys.Key{keys.File("d/b")}},
+		{"cat a; echo d/*; test -e d/b", []keys.Key{keys.File("d/b")}, nil},
+		{"cat a; echo d/*; test $(stat --cached=always -c %s d/b) = 5", []keys.Key{keys.File("d/b")}, nil},
 		{"echo d/*", []keys.Key{keys.Names("d")}, []keys.Key{keys.File("d/b"), keys.Names("d/e")}},
 		{"ls -l d", []keys.Key{keys.Names("d"), keys.File("d/b"), keys.Dir("d/e")}, []keys.Key{keys.File("d/e/c")}},
 		{"grep -r a .", []keys.Key{keys.File("a"), keys.File("d/e/c"), keys.Names("d/e")}, nil},
@@ -241,6 +246,27 @@ func TestWalkingAheadRecordsAndShowsOnlyTheTruth(t *testing.T) {
 	for name := range files {
 		if read := slices.Contains(effects.Reads, keys.File(name)); read != (name <= "f101") {
 			t.Errorf("%s counts as read: %v", name, read)
+		}
+	}
+}
+
+func TestPlaceholdersShowOnlyTheTruth(t *testing.T) {
+	files := map[string]string{"a": "alpha\n"}
+	sizes := []int{0, 1, 4095, 4096, 4097, 128 << 10, 128<<10 + 1}
+	for _, size := range sizes {
+		files[fmt.Sprint("d/", size)] = strings.Repeat("x", size)
+	}
+	for script, want := range map[string]string{
+		`for f in $(ls d); do head -c $f /dev/zero | tr '\0' x | cmp - d/$f; done`: "",
+		`stat -c '%s %a' d/1 d/4097; ls d >/dev/null; stat -c %s d/1`:              "1 644 4097 644 1",
+		`truncate -s 3 d/1; od -An -tx1 d/1; echo y >>d/0; cat d/0`:                "78 00 00 y",
+		`branchyard typed write d/1 new; cat d/1`:                                  "new",
+		`branchyard typed remove d/1; test ! -e d/1`:                               "",
+		`mv d/1 d/4096; mv d e; cat e/4096; echo; rm -r e; ls`:                     "x a",
+	} {
+		b := branchtest.New(t, files).Branch(branch.Options{})
+		if got := run(t, b, "cat a >/dev/null; : d/*; "+script); got != want {
+			t.Errorf("%s\ngot %q, want %q", script, got, want)
 		}
 	}
 }

@@ -35,10 +35,10 @@ type node struct {
 	lookups int
 	fetched bool
 
-	// Only the goroutine that serves requests uses these two. seen is set once the kernel has had the
-	// node, and pushBytes is the size of a push that is planned.
-	seen      bool
-	pushBytes int
+	// Only the goroutine that serves requests uses these. placeholder is set once a listing has made the
+	// inode, seen once the kernel has looked it up, and pushBytes is the size of a push that is planned.
+	placeholder, seen bool
+	pushBytes         int
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle
@@ -55,7 +55,7 @@ type tree struct {
 func newTree() *tree {
 	root := &node{id: fuse.FUSE_ROOT_ID, kind: agent.ModeDir, references: 1}
 	// Ids serve as offsets in listings too, where 1 and 2 stand for "." and "..".
-	return &tree{root: root, byID: map[uint64]*node{root.id: root}, lastID: 2}
+	return &tree{root: root, byID: map[uint64]*node{root.id: root, rootAlias: root}, lastID: 2}
 }
 
 // resolve returns a node and its path.
