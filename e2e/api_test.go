@@ -179,6 +179,29 @@ func TestAnImportIsAllOrNothing(t *testing.T) {
 	}
 }
 
+func TestAnImportAgainstABaseThatTheLedgerHasForgotten(t *testing.T) {
+	c := up(t)
+	cluster, ctx := c.client(nil), t.Context()
+	c.put("edited", "1", "deleted", "1", "still", "1")
+	c.sh("echo 2 > edited; rm deleted; mkdir new; echo 2 > new/file")
+	c.sh("sleep 3") // the ledger sweeps every second, and forgets what came before this run
+	against := func(path, text string) *api.Receipt {
+		return succeeds(cluster.Import(ctx, &api.ImportHeader{Base: new(uint64(1))}, filesOf(
+			client.File{Path: path, Data: []byte(text)}, client.File{Path: "other-" + text, Data: []byte(text)})))(t).Receipt
+	}
+	for _, path := range []string{"edited", "deleted", "new/file"} {
+		if lost := against(path, "3"); lost.Reason != api.ReasonConflict || lost.Conflicts[0].Path != path || lost.Conflicts[0].Version != 2 {
+			t.Errorf("importing %s gave %v", path, lost)
+		}
+	}
+	for path, text := range map[string]string{"still": "4", "edited": "1"} {
+		if landed := against(path, text); landed.Outcome != api.Committed {
+			t.Errorf("importing %s gave %v", path, landed)
+		}
+	}
+	c.prints("2\n", "cat", "edited")
+}
+
 func TestATenantSeesOnlyWhatIsItsOwn(t *testing.T) {
 	c := up(t)
 	operator, ctx := c.client(nil), t.Context()

@@ -33,7 +33,9 @@ const (
 // part publishes them all, so an import that fails at any point leaves nothing.
 type importer struct {
 	*ownRun
-	base     snapshot.Snapshot
+	base snapshot.Snapshot
+	// seen is the client's base, if that is before the fork. The ledger forgets what changed before every live fork.
+	seen     *snapshot.Snapshot
 	ordinals atomic.Uint32
 	chunks   uint32
 	// held is the part that goes in the commit itself.
@@ -80,12 +82,12 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 
 	result := &api.ImportResult{}
 	result.Receipt, err = g.execute(who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
-		if header.Base != nil {
-			run.fork = *header.Base
-		}
 		i := &importer{
 			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result,
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
+		}
+		if header.Base != nil && *header.Base < run.fork {
+			i.seen = new(g.stores.At(tenant.Name, *header.Base))
 		}
 		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir})
 	})

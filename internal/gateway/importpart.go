@@ -46,13 +46,21 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
+	seen, err := i.lookupSeen(ctx, p.files, present)
+	if err != nil {
+		return err
+	}
 	var unexpected []string
 	now := time.Now().UnixNano()
 	for n, file := range p.files {
-		old := present[n]
+		old, at := present[n], i.base
+		moved := seen[n] != old
+		if moved {
+			old, at = seen[n], *i.seen
+		}
 		var oldHash []byte
 		if old.GetKind() == pb.Entry_FILE {
-			if oldHash, err = hashOf(ctx, i.base, file.path, old); err != nil {
+			if oldHash, err = hashOf(ctx, at, file.path, old); err != nil {
 				return err
 			}
 		}
@@ -61,7 +69,7 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		switch {
 		case m == nil:
 			continue
-		case file.expect != nil && !bytes.Equal(file.expect, oldHash):
+		case moved || file.expect != nil && !bytes.Equal(file.expect, oldHash):
 			unexpected = append(unexpected, file.path)
 		case old.GetKind() == pb.Entry_DIRECTORY:
 			p.late = append(p.late, m)
@@ -76,6 +84,24 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		return i.nameLastWriters(ctx, unexpected[:min(len(unexpected), namedConflicts)])
 	}
 	return i.stage(ctx, p)
+}
+
+// lookupSeen returns present, with what the client's base had in place of each entry that has changed since.
+func (i *importer) lookupSeen(ctx context.Context, files []*uploaded, present []*pb.Entry) ([]*pb.Entry, error) {
+	if i.seen == nil {
+		return present, nil
+	}
+	paths := make([]string, len(files))
+	for n, file := range files {
+		paths[n] = file.path
+	}
+	seen, err := lookup(ctx, *i.seen, paths, false)
+	for n, entry := range seen {
+		if entry.GetKind() == present[n].GetKind() && (entry.GetKind() != pb.Entry_FILE || entry.Version == present[n].Version) {
+			seen[n] = present[n]
+		}
+	}
+	return seen, err
 }
 
 // nameLastWriters makes conflicts of paths that do not have the content that the client expects.
