@@ -12,7 +12,7 @@ import (
 
 // Imports
 //
-// An import of any size is logged as chunks, and published by one commit. The sequencer keeps only each
+// A large import is logged as chunks, and published by one commit. The sequencer keeps only each
 // chunk's keys and directory counts. A chunk is validated when it is logged, and again from there when it
 // is published, so a commit that gets in between dooms the import and never waits for it.
 

@@ -1,0 +1,36 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what went wrong on the way.
+The figures are those of the time. [docs/](../docs) describes the system as it is.
+
+| entry | question |
+| --- | --- |
+| [research](research.md) | What was settled before any code, and where was it measured again? |
+| [baseline](baseline.md) | How fast was the first version that was right? |
+| **Ordering** | |
+| [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
+| [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
+| [validator-table](validator-table.md) | How are last-changed versions kept? |
+| [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
+| [calls](calls.md) | How do nodes call each other? |
+| **Storage** | |
+| [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
+| [store-reads](store-reads.md) | How are lookups kept off the disk? |
+| [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
+| [what-grows](what-grows.md) | What grew faster than its job? |
+| **Runs** | |
+| [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
+| [attempts](attempts.md) | What does an attempt do to avoid losing? |
+| [admission](admission.md) | Where is a flood held back? |
+| [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
+| [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
+| [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
+| **Merging** | |
+| [edits-are-splices](edits-are-splices.md) | How is an edit logged and rebased? |
+| [lockfile-integrity](lockfile-integrity.md) | How much of a lockfile may merge? |
+| **Checks** | |
+| [witnesses](witnesses.md) | How does the checker know what an agent saw? |
+| [judging-fairness](judging-fairness.md) | How are shares judged from clients' records? |
+| [simulation](simulation.md) | What does the simulation run, and what did it find? |
+| [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
+| [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
