@@ -32,5 +32,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [witnesses](witnesses.md) | How does the checker know what an agent saw? |
 | [judging-fairness](judging-fairness.md) | How are shares judged from clients' records? |
 | [simulation](simulation.md) | What does the simulation run, and what did it find? |
+| [contract-audit](contract-audit.md) | Does the code keep to what Raft, Pebble and the kernel promise? |
+| [full-disks](full-disks.md) | What does a node do when its disk is really full? |
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |

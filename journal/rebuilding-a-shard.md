@@ -20,5 +20,33 @@ ready (load average 150). With six shards fetched at once, 4 MiB of log per requ
 the two faults settled in 16 and 30 seconds (load average 90). We had guessed that the disk would be the limit; the
 catching-up store used about half a core, and was waiting on round trips.
 
-**Still open.** The sequencers keep the log for a laggard for a minute, and 512 MiB more. A shard whose rows take longer
-than that to copy under load is copied again, and might never catch up.
+**That was not enough.** A store copied a peer only when the log was trimmed, and otherwise replayed all of it. At 185,000
+commits that passed the trial's 90 seconds. Since 4799de9 a shard that is far behind is copied though the log is there.
+These are the times until an emptied store was `up`, on an idle cluster after `bench commit-path`, measured once each at a
+load average of 160 to 250:
+
+| commits | data on a store | replaying the log | copying the shards | `cp` and `sync` of the same files |
+| ---: | ---: | ---: | ---: | ---: |
+| 31,000 | 0.4 GiB | 5.1 s | 3.2 s | 0.5 s |
+| 312,000 | 4.0 GiB | 101 s | 27 s | 6.2 s |
+
+Under the trial's load, rebuilds took 11 s at 69 s into it, and 33 and 48 s at about 290 and 330 s. A copy is still
+four to seven times slower than `cp`. A profile put a quarter of the receiver's time in writing bodies, a quarter in
+receiving them and a seventh in Pebble's compactions, so ingesting tables was not tried.
+
+The first threshold, an eighth of the shard's position, had a store copy everything after a pause of 13 s, which took 10 s.
+It is now a quarter.
+
+**Making it end.** The log was kept for a laggard for a fixed time, so a longer copy would start again for ever.
+
+| option | verdict |
+| --- | --- |
+| follow the log during the copy | edits and counters need the rows before them |
+| copy again, only what is new | the peer still scans every row, so nothing makes the rounds shrink |
+| the store names the index that it needs, for as long as it makes headway | built. The log grows meanwhile, until a sequencer's disk is low |
+
+A copy also used to start again when its peer failed. Any peer past the target can give any page, which
+`TestARebuildTakesEachPageFromAnyPeer` checks while both peers collect.
+
+**Still open.** Nothing slows commits for a store that applies the log more slowly than it grows. A store that restarts in
+the middle of a copy keeps the bodies, and reads the rows again.
