@@ -5,13 +5,10 @@ package link
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
@@ -20,7 +17,12 @@ import (
 // Sequence is served by sequencers, and by gateways, which pass it on for workers.
 var Sequence = wire.Method[pb.Request, pb.Response]{ID: 1, Name: "sequence"}
 
+// Forward is served by sequencers, for nodes that are cut off from a leader which still has its majority.
+var Forward = wire.Method[pb.Request, pb.Response]{ID: 2, Name: "forward"}
+
 const (
+	// detourAfter is how long a search lasts before it tries going through followers.
+	detourAfter = time.Second
 	// retryDelay paces calls while there is no leader.
 	retryDelay = 20 * time.Millisecond
 	// patience is how long a node may be silent before the link looks for another.
@@ -36,13 +38,27 @@ type Link struct {
 	report func(*pb.Heartbeat)
 	poke   chan struct{}
 
-	target atomic.Pointer[wire.Client] // the leader, or on a worker perhaps a gateway
+	target atomic.Pointer[route]
 	view   atomic.Pointer[view]
 	use    atomic.Pointer[[]*pb.TenantUse]
 
 	mutex  sync.Mutex
 	search chan struct{} // closed when the search under way finds a target
 	lease  *lease
+}
+
+// A route leads to the leader: directly, through a gateway, or by a detour through a follower.
+type route struct {
+	*wire.Client
+	detour bool
+	leader string // its address, or a gateway's
+}
+
+func (r *route) method() wire.Method[pb.Request, pb.Response] {
+	if r.detour {
+		return Forward
+	}
+	return Sequence
 }
 
 // A view is one configuration, and a channel that is closed when the next replaces it.
@@ -57,7 +73,7 @@ func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link 
 	l := &Link{node: n, done: ctx.Done(), report: report, poke: make(chan struct{}, 1), lease: newLease(n.Incarnation)}
 	l.view.Store(&view{&pb.Config{}, make(chan struct{})})
 	l.use.Store(new([]*pb.TenantUse))
-	l.target.Store(n.Peers.To(n.Settings.Sequencers[0].Address))
+	l.target.Store(&route{Client: n.Peers.To(n.Settings.Sequencers[0].Address), leader: n.Settings.Sequencers[0].Address})
 	go l.beat(ctx)
 	go l.watch(ctx)
 	return l
@@ -67,7 +83,7 @@ func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link 
 func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	for {
 		target := l.target.Load()
-		response, err := Sequence.Call(ctx, target, request)
+		response, err := target.method().Call(ctx, target.Client, request)
 		if err == nil && response.Status != pb.Response_NOT_LEADER {
 			return response, nil
 		}
@@ -87,8 +103,11 @@ func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, err
 // Relay passes on a worker's request without blocking. When the leader is in doubt it answers
 // NOT_LEADER, so that the worker can turn to another gateway if this one is cut off.
 func (l *Link) Relay(request *pb.Request, reply func(*pb.Response, error)) {
-	target := l.target.Load()
-	Sequence.Go(target, request, func(response *pb.Response, err error) {
+	l.relay(l.target.Load(), request, reply)
+}
+
+func (l *Link) relay(target *route, request *pb.Request, reply func(*pb.Response, error)) {
+	target.method().Go(target.Client, request, func(response *pb.Response, err error) {
 		if err != nil || response.Status == pb.Response_NOT_LEADER {
 			l.replace(target)
 			response = &pb.Response{Status: pb.Response_NOT_LEADER}
@@ -97,138 +116,20 @@ func (l *Link) Relay(request *pb.Request, reply func(*pb.Response, error)) {
 	})
 }
 
+// Forward serves the method of that name. A request takes one detour at most, so none can go round in a circle.
+func (l *Link) Forward(request *pb.Request, reply func(*pb.Response, error)) {
+	target := l.target.Load()
+	if target.detour {
+		reply(&pb.Response{Status: pb.Response_NOT_LEADER}, nil)
+		return
+	}
+	l.relay(target, request, func(response *pb.Response, err error) {
+		if response.Status != pb.Response_NOT_LEADER {
+			response.LeaderAddress = target.leader
+		}
+		reply(response, err)
+	})
+}
+
 // Leader returns the address that the link last found the leader at. On a worker it may be a gateway's.
-func (l *Link) Leader() string { return l.target.Load().Address() }
-
-// replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
-func (l *Link) replace(failed *wire.Client) <-chan struct{} {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.search != nil {
-		return l.search
-	}
-	found := make(chan struct{})
-	if l.target.Load() != failed {
-		close(found)
-		return found
-	}
-	l.search = found
-	go func() {
-		target := l.find()
-		l.mutex.Lock()
-		l.target.Store(target)
-		l.search = nil
-		l.mutex.Unlock()
-		close(found)
-		if target != failed {
-			l.abandon(failed)
-		}
-	}()
-	return found
-}
-
-// abandon moves the calls that wait on a former target. It may have just spoken and yet hear nothing, and then
-// it never got them. A store or sequencer has other business on that connection, and so waits for silence.
-func (l *Link) abandon(former *wire.Client) {
-	onlyOurs := l.node.Role == folder.Worker || l.node.Role == folder.Gateway
-	for start := time.Now(); time.Since(start) < 3*patience && l.target.Load() != former; time.Sleep(retryDelay) {
-		if onlyOurs || former.Silence() >= patience {
-			former.Reset()
-			return
-		}
-	}
-}
-
-// find asks every candidate for the head, over and over, and returns the first that can give it.
-func (l *Link) find() *wire.Client {
-	answers := make(chan *wire.Client, 1)
-	var asked, hinted sync.Map // by address
-	for start := time.Now(); ; {
-		candidates := l.candidates(time.Since(start))
-		for address := range hinted.Range {
-			candidates = append(candidates, address.(string))
-		}
-		for _, address := range candidates {
-			if _, waiting := asked.LoadOrStore(address, true); waiting {
-				continue
-			}
-			client := l.node.Peers.To(address)
-			Sequence.Go(client, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
-				asked.Delete(address)
-				switch {
-				case err != nil:
-				case response.Status != pb.Response_NOT_LEADER:
-					select {
-					case answers <- client:
-					default:
-					}
-				case response.LeaderAddress != "":
-					hinted.Store(response.LeaderAddress, true)
-				}
-			})
-		}
-		select {
-		case client := <-answers:
-			return client
-		case <-l.done:
-			return l.target.Load()
-		case <-time.After(retryDelay):
-		}
-	}
-}
-
-// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, chosen at
-// random so that workers spread evenly, and goes to the sequencers only while it knows no live gateway.
-// Any other worker asks a gateway too, once it has searched for a while.
-func (l *Link) candidates(searched time.Duration) []string {
-	var sequencers, gateways []string
-	for _, member := range l.node.Settings.Sequencers {
-		sequencers = append(sequencers, member.Address)
-	}
-	for _, known := range l.Config().Nodes {
-		switch {
-		case known.Role == folder.Sequencer && !slices.Contains(sequencers, known.Address):
-			sequencers = append(sequencers, known.Address)
-		case known.Role == folder.Gateway && !known.Lost:
-			gateways = append(gateways, known.Address)
-		}
-	}
-	if l.node.Role != folder.Worker || !l.relayed() && searched < patience {
-		return sequencers
-	}
-	gateways = slices.DeleteFunc(gateways, func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
-	if len(gateways) == 0 {
-		return sequencers
-	}
-	if l.relayed() {
-		sequencers = nil
-	}
-	return append(sequencers, gateways[rand.IntN(len(gateways))])
-}
-
-// relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
-func (l *Link) relayed() bool {
-	workers := 0
-	for _, known := range l.Config().Nodes {
-		if known.Role == folder.Worker && !known.Lost {
-			workers++
-		}
-	}
-	return l.node.Role == folder.Worker && workers > directWorkers
-}
-
-// watch looks for another target when this one falls silent, long before its connection is given up.
-func (l *Link) watch(ctx context.Context) {
-	ticker := time.NewTicker(patience / 3)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			if target := l.target.Load(); target.Silence() >= patience {
-				l.replace(target)
-			}
-		case <-ctx.Done():
-			return
-		}
-	}
-}
+func (l *Link) Leader() string { return l.target.Load().leader }

@@ -82,11 +82,11 @@ func Serve(ctx context.Context, n *node.Node) error {
 	slice.Feed.Handle(n.Server, p.serveFeed)
 	Group.Handle(n.Server, p.serveGroup)
 	p.servePeers()
+	link.Forward.HandleAsync(n.Server, link.Start(p.ctx, n, p.report).Forward)
 	if err := n.Listen(); err != nil {
 		return err
 	}
 	p.work.Go(p.sendLoop)
-	link.Start(p.ctx, n, p.report)
 	defer context.AfterFunc(ctx, p.handOver)()
 
 	p.loop()

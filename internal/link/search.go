@@ -1,0 +1,162 @@
+package link
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/wire"
+)
+
+// replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
+func (l *Link) replace(failed *route) <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.search != nil {
+		return l.search
+	}
+	found := make(chan struct{})
+	if l.target.Load() != failed {
+		close(found)
+		return found
+	}
+	l.search = found
+	go func() {
+		target := l.find()
+		l.mutex.Lock()
+		l.target.Store(target)
+		l.search = nil
+		l.mutex.Unlock()
+		close(found)
+		if target.Client != failed.Client {
+			l.abandon(failed.Client)
+		}
+	}()
+	return found
+}
+
+// abandon moves the calls that wait on a former target. It may have just spoken and yet hear nothing, and then
+// it never got them. A store or sequencer has other business on that connection, and so waits for silence.
+func (l *Link) abandon(former *wire.Client) {
+	onlyOurs := l.node.Role == folder.Worker || l.node.Role == folder.Gateway
+	for start := time.Now(); time.Since(start) < 3*patience && l.target.Load().Client != former; time.Sleep(retryDelay) {
+		if onlyOurs || former.Silence() >= patience {
+			former.Reset()
+			return
+		}
+	}
+}
+
+// find asks every candidate for the head, over and over, and returns the first route that can give it.
+func (l *Link) find() *route {
+	answers := make(chan *route, 1)
+	var asked, hinted sync.Map // routes, and addresses
+	ask := func(way route) {
+		if _, waiting := asked.LoadOrStore(way, true); waiting {
+			return
+		}
+		way.method().Go(way.Client, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
+			asked.Delete(way)
+			switch {
+			case err != nil:
+			case response.Status != pb.Response_NOT_LEADER:
+				select {
+				case answers <- &route{way.Client, way.detour, cmp.Or(response.LeaderAddress, way.Address())}:
+				default:
+				}
+			case response.LeaderAddress != "":
+				hinted.Store(response.LeaderAddress, true)
+			}
+		})
+	}
+	for start := time.Now(); ; {
+		for _, address := range l.candidates(time.Since(start)) {
+			ask(route{Client: l.node.Peers.To(address)})
+		}
+		for address := range hinted.Range {
+			ask(route{Client: l.node.Peers.To(address.(string))})
+		}
+		if time.Since(start) >= detourAfter {
+			for _, address := range l.sequencers() {
+				ask(route{Client: l.node.Peers.To(address), detour: true})
+			}
+		}
+		select {
+		case found := <-answers:
+			return found
+		case <-l.done:
+			return l.target.Load()
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// sequencers returns the addresses of those in the node's settings, and of any that have joined since.
+func (l *Link) sequencers() (addresses []string) {
+	for _, member := range l.node.Settings.Sequencers {
+		addresses = append(addresses, member.Address)
+	}
+	for _, known := range l.Config().Nodes {
+		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	return addresses
+}
+
+// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, chosen at
+// random so that workers spread evenly, and goes to the sequencers only while it knows no live gateway.
+// Any other worker asks a gateway too, once it has searched for a while.
+func (l *Link) candidates(searched time.Duration) []string {
+	sequencers := l.sequencers()
+	var gateways []string
+	for _, known := range l.Config().Nodes {
+		if known.Role == folder.Gateway && !known.Lost {
+			gateways = append(gateways, known.Address)
+		}
+	}
+	if l.node.Role != folder.Worker || !l.relayed() && searched < patience {
+		return sequencers
+	}
+	gateways = slices.DeleteFunc(gateways, func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
+	if len(gateways) == 0 {
+		return sequencers
+	}
+	if l.relayed() {
+		sequencers = nil
+	}
+	return append(sequencers, gateways[rand.IntN(len(gateways))])
+}
+
+// relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
+func (l *Link) relayed() bool {
+	workers := 0
+	for _, known := range l.Config().Nodes {
+		if known.Role == folder.Worker && !known.Lost {
+			workers++
+		}
+	}
+	return l.node.Role == folder.Worker && workers > directWorkers
+}
+
+// watch looks for another target when this one falls silent, long before its connection is given up,
+// and for the direct way while it is on a detour.
+func (l *Link) watch(ctx context.Context) {
+	ticker := time.NewTicker(patience / 3)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			if target := l.target.Load(); target.detour || target.Silence() >= patience {
+				l.replace(target)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
