@@ -35,7 +35,7 @@ func (v *verdict) print(w io.Writer) {
 	for _, rule := range slices.Sorted(maps.Keys(v.violations)) {
 		cases := v.violations[rule]
 		fmt.Fprintf(w, "VIOLATION %s, %d times:\n", rule, len(cases))
-		for _, text := range cases[:min(len(cases), 8)] {
+		for _, text := range cases[:min(len(cases), 20)] {
 			fmt.Fprintf(w, "    %.600s\n", text)
 		}
 	}

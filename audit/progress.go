@@ -111,10 +111,10 @@ func (c *checker) faultsAt(from, to time.Time) string {
 	var names []string
 	for _, fault := range c.byKind[kindFault] {
 		if fault.Sent.Before(to) && fault.Got.After(from) {
-			names = append(names, fmt.Sprint(fault.Fault, fault.Nodes))
+			names = append(names, fmt.Sprintf("%s %.60s", fault.Fault, strings.Join(fault.Nodes, ",")))
 		}
 	}
-	return fmt.Sprint(names)
+	return strings.Join(names, "; ")
 }
 
 // checkShares compares the two tenants of equal weight, whose runs are alike. In every window, faults or not, each is
@@ -137,7 +137,7 @@ func (c *checker) checkShares() {
 	if len(asked[floodTenant]) == 0 {
 		return
 	}
-	worst := 1.0
+	worst, lastShort := 1.0, time.Time{}
 	for from := asked[floodTenant][0].Add(-window); from.Add(window).Before(c.end.Sent); from = from.Add(100 * time.Millisecond) {
 		within := func(times []time.Time) float64 {
 			before := func(t time.Time) int { return sort.Search(len(times), func(i int) bool { return !times[i].Before(t) }) }
@@ -150,7 +150,11 @@ func (c *checker) checkShares() {
 		c.counts["windows judged for shares"]++
 		got := within(landed[steadyTenant])
 		if worst = min(worst, got/share); got < 0.8*share {
-			c.fail("4 share", "%s: the steady tenant got %.0f commits of a share of %.0f, under %s", clock(from), got, share, c.faultsAt(from, from.Add(window)))
+			c.counts["windows with too small a share"]++
+			if from.Sub(lastShort) > time.Second { // neighbouring windows tell the same story
+				c.fail("4 share", "%s: the steady tenant got %.0f commits of a share of %.0f, under %s", clock(from), got, share, c.faultsAt(from, from.Add(window)))
+			}
+			lastShort = from
 		}
 	}
 	c.notes = append(c.notes, fmt.Sprintf("smallest part of its share that the steady tenant got: %.0f%%", 100*worst))

@@ -17,14 +17,13 @@ import (
 type fault func(b *testBed, victims []*host) (mend func())
 
 var faults = map[string]fault{
-	"kill":    onEach(func(_ *testBed, h *host) func() { h.kill(); return func() { h.start() } }),
-	"power":   onEach(func(_ *testBed, h *host) func() { h.cutPower(); return h.reboot }),
-	"pause":   onEach(pause),
-	"isolate": func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), true) },
-	"mute":    func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), false) },
-	"deafen":  func(b *testBed, v []*host) func() { return b.sever(b.others(v), v, false) },
-	// The victim loses half of its peers, who still reach the other half.
-	"half-cut": func(b *testBed, v []*host) func() { return b.sever(v, b.shuffled(b.others(v))[:len(b.hosts)/2], true) },
+	"kill":     onEach(func(_ *testBed, h *host) func() { h.kill(); return func() { h.start() } }),
+	"power":    onEach(func(_ *testBed, h *host) func() { h.cutPower(); return h.reboot }),
+	"pause":    onEach(pause),
+	"isolate":  func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), true) },
+	"mute":     func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), false) },
+	"deafen":   func(b *testBed, v []*host) func() { return b.sever(b.others(v), v, false) },
+	"half-cut": halfCut,
 	"loss": onEach(func(b *testBed, h *host) func() {
 		return h.drop(b.newTable(), fmt.Sprint("numgen random mod 100 < ", 5+b.random.IntN(35)))
 	}),
@@ -75,6 +74,13 @@ func (b *testBed) sever(senders, receivers []*host, both bool) func() {
 		mends = append(mends, b.sever(receivers, senders, false))
 	}
 	return together(mends)
+}
+
+// halfCut parts the victims from half of their peers, who still reach the other half.
+func halfCut(b *testBed, victims []*host) func() {
+	half := b.shuffled(b.others(victims))[:len(b.hosts)/2]
+	fmt.Println("    from", names(half))
+	return b.sever(victims, half, true)
 }
 
 func fillDisk(_ *testBed, h *host) func() {

@@ -89,7 +89,9 @@ func trial() error {
 	time.Sleep(20 * time.Second) // the flood starts on a sound cluster
 	for done := 0; done < *count && err == nil; {
 		blows := b.plan(b.leader)
-		err = b.round(blows)
+		if err = b.round(blows); err != nil {
+			fmt.Println(err) // reading back from such a cluster can take minutes
+		}
 		done += len(blows)
 		fmt.Println(time.Now().Format("15:04:05.000"), "faults so far:", done)
 		time.Sleep(time.Second)
@@ -169,4 +171,12 @@ func addresses(hosts []*host) string {
 		list = append(list, h.address)
 	}
 	return strings.Join(list, ",")
+}
+
+func names(hosts []*host) []string {
+	var list []string
+	for _, h := range hosts {
+		list = append(list, h.name)
+	}
+	return list
 }

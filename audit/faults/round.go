@@ -73,10 +73,7 @@ func (b *testBed) plan(leader string) []*blow {
 func (b *testBed) round(blows []*blow) error {
 	var mends []func()
 	for _, blow := range blows {
-		for _, h := range blow.victims {
-			blow.Nodes = append(blow.Nodes, h.name)
-		}
-		blow.Sent = time.Now()
+		blow.Nodes, blow.Sent = names(blow.victims), time.Now()
 		fmt.Println(blow.Sent.Format("15:04:05.000"), blow.Fault, blow.Nodes)
 		mends = append(mends, faults[blow.Fault](b, blow.victims))
 		time.Sleep(time.Duration(b.random.IntN(600)) * time.Millisecond)
