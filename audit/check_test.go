@@ -44,7 +44,7 @@ func soundStory() story {
 	s.run("b", 4, &job{Steps: []step{add}}, committed(3), "6")
 	s.run("lost", 4.5, &job{Label: "wide_read"}, &api.Receipt{Outcome: api.Killed, Reason: api.ReasonWorkerLost}, "x", "x")
 	s["fault"] = &event{Kind: kindFault, Sent: at(4), Got: at(5), Nodes: []string{"worker-1"}}
-	s["refused"] = &event{Kind: kindRun, Sent: at(4), Got: at(4.1), ID: "refused", Job: &job{Label: "press", Steps: []step{{}}}, Refused: true, Quota: "share", RetryAfter: 1}
+	s["refused"] = &event{Kind: kindRun, Sent: at(4), Got: at(4.1), ID: "refused", Job: &job{Label: "press", Steps: []step{{Op: "sleep"}}}, Refused: true, Quota: "share", RetryAfter: 1}
 	s["read"] = &event{Kind: kindSnapshot, Sent: at(5), Got: at(6), Area: "hot", Version: 3, Values: map[string]string{"hot/0": "7\n"}}
 	s["lookup"] = &event{Kind: kindLookup, Sent: at(6), Got: at(7), ID: "a", Receipt: s["a"].Receipt}
 	return s
@@ -52,6 +52,8 @@ func soundStory() story {
 
 // flood adds 20 s in which two tenants each ask ten times a second, and the steady one gets one commit in every so many.
 func (s story) flood(every int) {
+	end := s["end"].Sent
+	s["outage"] = &event{Kind: kindFault, Sent: end, Got: at(30), Outage: true} // excuses the main tenant's silence
 	for i := range 200 {
 		second, winner, loser := 8+float64(i)/10, floodTenant, steadyTenant
 		if i%every == 0 {
@@ -59,7 +61,7 @@ func (s story) flood(every int) {
 		}
 		s.run(fmt.Sprint("won", i), second, &job{Label: "press", Tenant: winner, Steps: []step{{Op: "sleep"}}}, committed(uint64(4+i)))
 		refused := *s["refused"]
-		refused.ID, refused.Sent, refused.Job = fmt.Sprint("refused", i), at(second), &job{Label: "press", Tenant: loser, Steps: []step{{}}}
+		refused.ID, refused.Sent, refused.Job = fmt.Sprint("refused", i), at(second), &job{Label: "press", Tenant: loser, Steps: []step{{Op: "sleep"}}}
 		s[refused.ID] = &refused
 	}
 }

@@ -78,11 +78,12 @@ func (c *checker) checkRefusals(r *run) {
 	}
 }
 
-// checkStalls finds the times in which no commit was acknowledged, leaving out declared outages.
+// checkStalls finds the times in which no commit was acknowledged, leaving out declared outages. The busy tenants'
+// commits do not count, since their backlog can drain while nothing new gets in.
 func (c *checker) checkStalls() {
 	times := []time.Time{c.end.Sent}
 	for _, r := range c.commits {
-		if r.answered.Before(c.end.Sent) {
+		if r.job.Label != "press" && r.answered.Before(c.end.Sent) {
 			times = append(times, r.answered)
 		}
 	}
