@@ -126,13 +126,6 @@ func newTenantPause(name, short string, paused bool) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NAME", Short: short, Example: "  branchyard tenant " + name + " red", Args: cobra.ExactArgs(1),
 		RunE: connected(func(c call) error {
-			tenants, err := c.cluster.Tenants(c.ctx)
-			if err != nil {
-				return err
-			}
-			if !slices.ContainsFunc(tenants, func(t *api.Tenant) bool { return t.Name == c.args[0] }) {
-				return fmt.Errorf("no tenant is named %q", c.args[0])
-			}
 			return setTenant(c, &api.Tenant{Name: c.args[0], Paused: paused}, "paused")
 		}),
 	}
