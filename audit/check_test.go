@@ -110,10 +110,10 @@ func TestModelAgreesWithShell(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, s := range []step{
-		{"write", "d/0", "5", 0}, {"add", "d/0", "", -7}, {"read", "d/0", "", 0}, {"wander", "d", "2", 2},
-		{"write", "d/k", "a=1", 0}, {"append", "d/k", "b=2", 0}, {"bump", "d/k", "b", 0}, {"hash", "d/k", "", 0},
-		{"fill", "d/f", "x", 3}, {"hash", "d/f", "", 0}, {"toggle", "d/t", "x", 0}, {"toggle", "d/t", "x", 0},
-		{"claim", "d", "n", 3}, {"claim", "d", "m", 3}, {"claim", "d", "m", 3},
+		{"write", "d/0", "5", 0, 0}, {"add", "d/0", "", -7, 0}, {"read", "d/0", "", 0, 0}, {"wander", "d", "2", 2, 0},
+		{"write", "d/k", "a=1", 0, 0}, {"append", "d/k", "b=2", 0, 0}, {"bump", "d/k", "b", 0, 0}, {"hash", "d/k", "", 0, 0},
+		{"fill", "d/f", "x", 3, 0}, {"hash", "d/f", "", 0, 0}, {"toggle", "d/t", "x", 0, 0}, {"toggle", "d/t", "x", 0, 0},
+		{"add", "d/0", "", 1, 1}, {"add", "d/0", "", 1, 2}, {"claim", "d", "n", 3, 0}, {"claim", "d", "m", 3, 0}, {"claim", "d", "m", 3, 0},
 	} {
 		line := command([]step{s})
 		agent := exec.Command(line[0], line[1:]...)

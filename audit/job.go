@@ -55,7 +55,7 @@ func firstFiles() []step {
 	steps = append(steps, each(accounts, step{Op: "write", Key: "bank/%d", Text: strconv.Itoa(balance)})...)
 	steps = append(steps, each(wideFiles, step{Op: "write", Key: "wide/%d/file", Text: "0"})...)
 	steps = append(steps, each(rooms, step{Op: "write", Key: "maze/%d", Text: "0"})...)
-	for _, family := range []string{"list/%d", "slots/%d/z", "blob/%d/file", "hot/%d", "flood/%d", "steady/%d"} {
+	for _, family := range []string{"list/%d", "slots/%d/z", "blob/%d/file", "hot/%d", "hot/duel%d", "flood/%d", "steady/%d"} {
 		steps = append(steps, each(spread, step{Op: "write", Key: family, Text: "0"})...)
 	}
 	return steps
@@ -89,6 +89,7 @@ func randomJob(random *rand.Rand, id string) *job {
 		{2, "twice", []step{debit, credit, count, send}},
 		{2, "total", each(accounts, step{Op: "read", Key: "bank/%d"})},
 		{3, "wander", maze},
+		{1, "duel", duel(0)},
 		{1, "slow", []step{{Op: "context_get", Key: context}, {Op: "sleep", N: 1500}, news}},
 		{4, "list", []step{{Op: "hash", Key: list}, think, {Op: "append", Key: list, Text: id}}},
 		{4, "claim", []step{{Op: "claim", Key: pick("slots/%d", spread), Text: id, N: 3}, think}},
@@ -119,13 +120,28 @@ func randomJob(random *rand.Rand, id string) *job {
 	}
 }
 
+// duel returns the steps of one of two runs that drive each other to a sixth attempt. Each loses four times to
+// increments of the counters that it reads in turn. Then they take two files in opposite orders, so one has to lose again.
+func duel(side int) []step {
+	take := func(file, attempt int) step {
+		return step{Op: "add", Key: fmt.Sprint("hot/duel", file%2), N: 1, Attempt: attempt}
+	}
+	var steps []step
+	for attempt := 1; attempt <= 4; attempt++ {
+		steps = append(steps, step{Op: "counter_get", Key: fmt.Sprint("counter/duel", attempt%2), Attempt: attempt})
+	}
+	return append(steps, take(side, 5), take(side, 6), step{Op: "sleep", N: 300}, take(side+1, 5), take(side+1, 6))
+}
+
 // spec returns the request for a job. An import has none.
 func (j *job) spec(id string) *api.RunSpec {
 	spec := &api.RunSpec{Id: id, Tenant: j.Tenant, Command: command(j.Steps)}
 	switch j.Label {
 	case "pulse":
 		spec.Command = nil
-		spec.Effects = []*api.Effect{{Kind: api.Effect_KIND_COUNTER_ADD, Key: j.Steps[0].Key, Amount: int64(j.Steps[0].N)}}
+		for _, s := range j.Steps {
+			spec.Effects = append(spec.Effects, &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: s.Key, Amount: int64(s.N)})
+		}
 	case "apply":
 		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies}
 	case "reserve":

@@ -132,6 +132,17 @@ func (l *load) play(id string, j *job) {
 	switch j.Label {
 	case "twice":
 		beside.Go(func() { l.run(id, j) })
+	case "duel":
+		rival, stop := context.WithCancel(context.Background())
+		beside.Go(func() {
+			l.run(l.newID(), &job{Label: j.Label, Tenant: j.Tenant, Steps: duel(1)})
+			stop()
+		})
+		beside.Go(func() {
+			for ; rival.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				l.run(l.newID(), &job{Label: "pulse", Tenant: j.Tenant, Steps: each(2, step{Op: "counter_add", Key: "counter/duel%d", N: 1})})
+			}
+		})
 	case "kill":
 		beside.Go(func() {
 			time.Sleep(rand.N(400 * time.Millisecond))

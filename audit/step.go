@@ -17,6 +17,8 @@ type step struct {
 	Key  string `json:"key,omitempty"`
 	Text string `json:"text,omitempty"`
 	N    int    `json:"n,omitempty"`
+	// Attempt, if set, is the only attempt that takes this step.
+	Attempt int `json:"attempt,omitempty"`
 }
 
 const (
@@ -67,7 +69,11 @@ func command(steps []step) []string {
 	lines := []string{"echo " + beginLine}
 	for _, s := range steps {
 		words := strings.NewReplacer("KEY", s.Key, "TEXT", s.Text, "NUMBER", strconv.Itoa(s.N))
-		lines = append(lines, fmt.Sprintf("{ %s; } || exit %d", words.Replace(operations[s.Op].shell), exitFailed))
+		line := fmt.Sprintf("{ %s; } || exit %d", words.Replace(operations[s.Op].shell), exitFailed)
+		if s.Attempt != 0 {
+			line = fmt.Sprintf("[ $BRANCHYARD_ATTEMPT != %d ] || %s", s.Attempt, line)
+		}
+		lines = append(lines, line)
 	}
 	return []string{"sh", "-c", strings.Join(lines, "\n")}
 }
@@ -92,8 +98,8 @@ type execution struct {
 func (w workspace) execute(steps []step, attempt int) *execution {
 	x := &execution{base: w, attempt: attempt, changes: map[string]string{}}
 	for _, s := range steps {
-		if operations[s.Op].model(x, s); x.exit != 0 {
-			break
+		if x.exit == 0 && (s.Attempt == 0 || s.Attempt == attempt) {
+			operations[s.Op].model(x, s)
 		}
 	}
 	return x
