@@ -399,11 +399,12 @@ func (x *Revert) GetSince() uint64 {
 
 // Effect is one typed call made on the head, with no agent.
 type Effect struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Effect_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=branchyard.v1.Effect_Kind" json:"kind,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Amount        int64                  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Effect_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=branchyard.v1.Effect_Kind" json:"kind,omitempty"`
+	// A path, a key or a mailbox's name, quoted like any path.
+	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Amount        int64  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

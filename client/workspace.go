@@ -180,6 +180,7 @@ func (c *Client) Messages(ctx context.Context, mailbox string, at *uint64) ([][]
 }
 
 // Mailboxes returns the full names of the mailboxes that have messages, and that the caller may read.
+// They are in the text form of api.QuotePath.
 func (c *Client) Mailboxes(ctx context.Context, at *uint64) ([]string, error) {
 	return pages(ctx, c, service.ListMailboxes, "", at, func(page *api.MailboxList) ([]string, uint64, string) {
 		return page.Mailboxes, page.Version, page.Next

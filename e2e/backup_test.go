@@ -15,6 +15,13 @@ func TestRestoreMakesTheSameWorkspace(t *testing.T) {
 		branchyard context put k v; branchyard message send red one; branchyard message send red two
 		branchyard counter add big 9223372036854775807`)
 	c.sh("branchyard append NEWS b; branchyard counter add big 9223372036854775807")
+	const odd = "\"odd\xff"
+	c.sh(`odd=$(printf '"odd\377'); branchyard context put $odd w; branchyard counter add $odd 1; branchyard message send $odd three`)
+	c.ok("counter", "add", odd, "1")
+	keys := c.ok("context", "list")
+	if inside := c.sh("branchyard context list"); inside != keys {
+		t.Errorf("a run lists %q, and the head %q", inside, keys)
+	}
 	file := filepath.Join(t.TempDir(), "backup")
 	c.ok("backup", file)
 	contains(t, c.exits(1, "restore", file).stderr, "only into a new one")
@@ -39,6 +46,9 @@ func TestRestoreMakesTheSameWorkspace(t *testing.T) {
 	restored.prints(policy, "policy", "show")
 	restored.prints("v\n", "context", "get", "k")
 	restored.prints("18446744073709551614\n", "counter", "get", "big")
+	restored.prints(keys, "context", "list")
+	restored.prints("2\n", "counter", "get", odd)
+	restored.prints("three\n", "message", "list", odd)
 	restored.as("red").prints("one\ntwo\n", "message", "list", "red")
 	contains(t, restored.ok("tenant", "list", "--json"), `"weight":3`)
 	restored.ok("verify")

@@ -87,3 +87,12 @@ func TestEffectsLandTogetherOrNotAtAll(t *testing.T) {
 	c.prints("hello\n", "message", "receive", "box")
 	c.exits(1, "message", "receive", "box")
 }
+
+func TestARunCannotAskForAnotherVersionOrTenant(t *testing.T) {
+	c := up(t)
+	for _, command := range []string{"counter get n --at 0", "context put --tenant red k v", "context put k v --tenant red"} {
+		if receipt := c.run("branchyard " + command); receipt.ExitCode != 2 {
+			t.Errorf("%s gave %v", command, receipt)
+		}
+	}
+}

@@ -151,7 +151,8 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
 		return err
 	}
 	for _, mailbox := range mailboxes {
-		messages, err := cluster.Messages(ctx, mailbox, &w.Version)
+		name, _ := api.UnquotePath(mailbox) // the gateway quoted it
+		messages, err := cluster.Messages(ctx, name, &w.Version)
 		if err != nil {
 			return err
 		}

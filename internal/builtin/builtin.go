@@ -79,28 +79,28 @@ func (j *Job) Effects(effects []*api.Effect) error {
 }
 
 func (j *Job) effect(effect *api.Effect) error {
+	key, err := api.UnquotePath(effect.Key)
+	if err != nil {
+		return err
+	}
 	switch effect.Kind {
 	case api.Effect_KIND_APPEND:
-		path, err := api.UnquotePath(effect.Key)
-		if err != nil {
-			return err
-		}
-		return j.Branch.Append(path, effect.Value)
+		return j.Branch.Append(key, effect.Value)
 	case api.Effect_KIND_COUNTER_ADD:
-		return j.Branch.CounterAdd(effect.Key, effect.Amount)
+		return j.Branch.CounterAdd(key, effect.Amount)
 	case api.Effect_KIND_CONTEXT_PUT:
-		return j.Branch.ContextPut(effect.Key, effect.Value)
+		return j.Branch.ContextPut(key, effect.Value)
 	case api.Effect_KIND_CONTEXT_DELETE:
-		return j.Branch.ContextDelete(effect.Key)
+		return j.Branch.ContextDelete(key)
 	case api.Effect_KIND_MESSAGE_SEND:
-		return j.Branch.Send(effect.Key, effect.Value)
+		return j.Branch.Send(key, effect.Value)
 	case api.Effect_KIND_MESSAGE_RECEIVE:
-		message, found, err := j.Branch.Receive(effect.Key)
+		message, found, err := j.Branch.Receive(key)
 		if err != nil {
 			return err
 		}
 		if !found {
-			return fmt.Errorf("the mailbox %q is empty", effect.Key)
+			return fmt.Errorf("the mailbox %q is empty", key)
 		}
 		_, err = j.Stdout.Write(message)
 		return err

@@ -10,9 +10,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
 )
 
 const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
+
+var errHeadOnly = usageError("--at and --tenant work only outside a run: inside, this acts on the run's own branch")
 
 // effect returns a command that works through the agent's socket inside a run, and through a gateway outside.
 func effect(use, short, example string, args cobra.PositionalArgs, run func(*cobra.Command, target, []string) error) *cobra.Command {
@@ -26,6 +29,9 @@ func effect(use, short, example string, args cobra.PositionalArgs, run func(*cob
 				return err
 			}
 			defer branch.Close()
+			if flags := command.Flags(); flags.Changed("at") || flags.Changed("tenant") {
+				return errHeadOnly
+			}
 			return run(command, branch, args)
 		},
 	}
@@ -41,6 +47,9 @@ func change(use, short, example string, run func(to target, key, value string) e
 		}
 		if err := command.Flags().Parse(args[2:]); err != nil {
 			return usageError("%w", err)
+		}
+		if _, outside := to.(head); !outside && command.Flags().Changed("tenant") {
+			return errHeadOnly
 		}
 		if command.Flags().NArg() > 0 {
 			return usageError("%s takes 2 arguments: quote a text that has spaces", command.Name())
@@ -71,7 +80,7 @@ func newCounter() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return report(command, map[string]any{"key": args[0], "value": json.Number(value)}, func(out io.Writer) { row(out, value) })
+			return report(command, map[string]any{"key": api.QuotePath(args[0]), "value": json.Number(value)}, func(out io.Writer) { row(out, value) })
 		})),
 	)
 }
@@ -96,7 +105,7 @@ func getContext(command *cobra.Command, from target, args []string) error {
 	} else if !found {
 		return fmt.Errorf("the context has no key %q", args[0])
 	}
-	return printValue(command, map[string]any{"key": args[0]}, "value", value)
+	return printValue(command, map[string]any{"key": api.QuotePath(args[0])}, "value", value)
 }
 
 func listContext(command *cobra.Command, from target, args []string) error {
@@ -106,7 +115,7 @@ func listContext(command *cobra.Command, from target, args []string) error {
 	}
 	entries := make([]map[string]any, len(pairs))
 	for i, pair := range pairs {
-		entries[i] = withContent(map[string]any{"key": pair.Key}, "value", pair.Value)
+		entries[i] = withContent(map[string]any{"key": api.QuotePath(pair.Key)}, "value", pair.Value)
 	}
 	return report(command, map[string]any{"entries": entries}, func(out io.Writer) {
 		for _, pair := range pairs {
@@ -147,7 +156,7 @@ func receiveMessage(command *cobra.Command, from target, args []string) error {
 	} else if !found {
 		return fmt.Errorf("the mailbox %q is empty", args[0])
 	}
-	return printValue(command, map[string]any{"mailbox": args[0]}, "text", message)
+	return printValue(command, map[string]any{"mailbox": api.QuotePath(args[0])}, "text", message)
 }
 
 // printValue prints bytes as they are, with a newline, or adds them to a JSON object.

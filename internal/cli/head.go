@@ -31,7 +31,9 @@ func (h head) tenant() string {
 	return tenant
 }
 
+// spec takes an effect whose key is still plain bytes.
 func (h head) spec(effect *api.Effect) *api.RunSpec {
+	effect.Key = api.QuotePath(effect.Key)
 	return &api.RunSpec{Tenant: h.tenant(), Effects: []*api.Effect{effect}}
 }
 
@@ -45,7 +47,7 @@ func (h head) commit(effect *api.Effect) error {
 }
 
 func (h head) Append(path string, data []byte) error {
-	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: api.QuotePath(path), Value: data})
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: path, Value: data})
 }
 
 func (h head) CounterAdd(key string, amount int64) error {
@@ -94,7 +96,8 @@ func (h head) ContextList(prefix string) ([]agent.Pair, error) {
 	entries, err := h.cluster.ListContext(h.ctx, prefix, h.version("at"))
 	pairs := make([]agent.Pair, len(entries))
 	for i, entry := range entries {
-		pairs[i] = agent.Pair{Key: entry.Key, Value: entry.Value}
+		key, _ := api.UnquotePath(entry.Key) // the gateway quoted it
+		pairs[i] = agent.Pair{Key: key, Value: entry.Value}
 	}
 	return pairs, err
 }

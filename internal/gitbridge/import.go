@@ -73,7 +73,7 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 	}
 	// If this is lost, importing the same revision again finds every file unchanged, and records it.
 	noted, err := cluster.Run(ctx, &api.RunSpec{Tenant: options.Tenant, Message: "Note the imported revision", Effects: []*api.Effect{
-		{Kind: api.Effect_KIND_CONTEXT_PUT, Key: marker, Value: []byte(revision)},
+		{Kind: api.Effect_KIND_CONTEXT_PUT, Key: api.QuotePath(marker), Value: []byte(revision)},
 	}})
 	if err == nil && noted.Receipt.Outcome != api.Committed {
 		err = errors.New(noted.Receipt.Detail)
