@@ -30,8 +30,17 @@ An attempt that is stopped early has not shown its writes, so its footprint is a
 | shared | 1, 2, 3, and 4 seven times | 48 s |
 | exclusively, until some attempt has finished | 1, 2, and 3 eight times | 47 s |
 
-Exclusive saves an attempt each, and keeps runs away from the token. It is wrong for a run that only reads the file, which
-then holds back other reserving readers.
+Exclusive saves an attempt each, so it was chosen. That was a serious mistake, which only a long soak showed. Most losses are of a
+file that everyone reads and nobody in the line writes. Its readers queued for it one at a time, and the line drew in more. The
+ledger's model has no such guess, so it stayed level. `bench tidewater --agents inline --scale 0.1`, at a load average of 100 to 280:
+
+| the file is reserved exclusively | live runs at 2, 5 and 8 minutes | in `reservations` |
+| --- | --- | --- |
+| after one loss (before 501da9f) | 2,287, 2,665, 3,033 | 1,612 at 12 minutes |
+| after two losses running (501da9f) | 2,129, 2,428, 2,437 | rising to 370 at 8 minutes |
+| only once an attempt has written it (ff48a87) | 2,121, 2,234, 2,252 | about 130 for 10 minutes, with brief peaks of up to 570 |
+
+The guess is gone. The ten runs above take up to four attempts again, and still 47 s.
 
 ## Small files of a reserving attempt go through the log
 

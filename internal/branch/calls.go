@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
 )
 
@@ -147,7 +148,7 @@ func (b *Branch) listTyped(dir string) ([]agent.DirEntry, error) {
 	for _, name := range names {
 		isDir, hollow := name.Type == agent.ModeDir, false
 		if isDir {
-			if hollow, err = b.hollow(join(dir, name.Name)); err != nil {
+			if hollow, err = b.hollow(keys.Child(dir, name.Name)); err != nil {
 				return nil, err
 			}
 		}

@@ -75,13 +75,6 @@ func (e *entry) bare() bool { return e != nil && e.base != nil && e.base.Kind !=
 
 func baseName(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
 
-func join(dir, name string) string {
-	if dir == "" {
-		return name
-	}
-	return dir + "/" + name
-}
-
 // entryAt returns the entry for a path, adding an empty one if need be.
 func (b *Branch) entryAt(path string) *entry {
 	e := b.paths[path]
@@ -346,7 +339,7 @@ func (b *Branch) list(dir string) ([]Entry, error) {
 		}
 	}
 	if !b.rules.CanRead(dir) {
-		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.rules.CanSee(join(dir, name.Name)) })
+		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.rules.CanSee(keys.Child(dir, name.Name)) })
 	}
 	return names, nil
 }
@@ -367,7 +360,7 @@ func (b *Branch) hollow(dir string) (bool, error) {
 		return false, err
 	}
 	for _, name := range names {
-		if hollow, err := b.hollow(join(dir, name.Name)); !hollow {
+		if hollow, err := b.hollow(keys.Child(dir, name.Name)); !hollow {
 			return false, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -119,7 +120,7 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 			}
 			names, err := b.list(path)
 			for i := 0; err == nil && i < len(names); i++ {
-				err = visit(join(path, names[i].Name), names[i].Type == agent.ModeDir, inside)
+				err = visit(keys.Child(path, names[i].Name), names[i].Type == agent.ModeDir, inside)
 			}
 			return err
 		}

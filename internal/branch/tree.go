@@ -134,7 +134,7 @@ func (b *Branch) walk(top *entry) ([]*entry, error) {
 		}
 		paths := make([]string, len(names))
 		for j, name := range names {
-			paths[j] = join(all[i].path, name.Name)
+			paths[j] = keys.Child(all[i].path, name.Name)
 		}
 		if err := b.fetch(paths, strict); err != nil {
 			return nil, err

@@ -99,7 +99,7 @@ func (r *Run) remember(b *branch.Branch) {
 // retry reports a conflict, and waits until the next attempt may start. After the last one it returns the run's ending.
 func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	defer s.watch.pause()()
-	s.longest = max(s.longest, s.watch.lap())
+	s.watch.restart()
 	names := s.branch.Names()
 	conflicts, err := s.nameConflicts(conflict.Stale, names)
 	if err != nil {
@@ -114,7 +114,7 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	s.remember(s.branch)
 	s.Output.flush()
 	s.effects = nil
-	return s.sendRetry(&pb.Retry{Conflicts: conflicts, ElapsedMs: uint32(s.longest.Milliseconds()), Finished: s.finished, Repair: repair})
+	return s.sendRetry(&pb.Retry{Conflicts: conflicts, Repair: repair})
 }
 
 func (r *Run) sendRetry(retry *pb.Retry) error {

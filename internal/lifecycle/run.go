@@ -40,11 +40,9 @@ type Run struct {
 
 	// Only whoever drives the run uses the rest.
 	footprint footprint
-	longest   time.Duration // of its attempts
-	finished  bool          // some attempt ran to its end
-	repairs   uint32        // of the current branch
-	ordinal   uint32        // of the last body staged
-	fork      uint64        // what the last attempt saw
+	repairs   uint32 // of the current branch
+	ordinal   uint32 // of the last body staged
+	fork      uint64 // what the last attempt saw
 	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
 	result   bytes.Buffer
 	receipt  *api.Receipt

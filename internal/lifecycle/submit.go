@@ -37,7 +37,7 @@ func (s *session) submit() error {
 	if err != nil {
 		return err
 	}
-	s.effects, s.finished = effects, true
+	s.effects = effects
 	if s.spec.DryRun {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}

@@ -67,13 +67,11 @@ func (w *watch) resume() {
 	}
 }
 
-// lap returns how long the attempt has run, and starts the next one's clock.
-func (w *watch) lap() time.Duration {
+// restart starts the next attempt's clock.
+func (w *watch) restart() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	used := w.elapsedLocked()
 	w.used, w.since = 0, w.session.host.Clock.Now()
-	return used
 }
 
 func (w *watch) elapsedLocked() time.Duration {

@@ -1272,9 +1272,6 @@ type Retry struct {
 	Conflicts []*api.Conflict        `protobuf:"bytes,1,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Everything that the run's attempts touched.
 	Footprint *Footprint `protobuf:"bytes,2,opt,name=footprint,proto3" json:"footprint,omitempty"`
-	// How long the run's longest attempt ran, waits left out, and whether any attempt ran to its end.
-	ElapsedMs uint32 `protobuf:"varint,3,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
-	Finished  bool   `protobuf:"varint,4,opt,name=finished,proto3" json:"finished,omitempty"`
 	// The next attempt is a repair.
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	// The tenant asks for more than its share, so that its new runs wait on this worker.
@@ -1325,20 +1322,6 @@ func (x *Retry) GetFootprint() *Footprint {
 		return x.Footprint
 	}
 	return nil
-}
-
-func (x *Retry) GetElapsedMs() uint32 {
-	if x != nil {
-		return x.ElapsedMs
-	}
-	return 0
-}
-
-func (x *Retry) GetFinished() bool {
-	if x != nil {
-		return x.Finished
-	}
-	return false
 }
 
 func (x *Retry) GetRepair() bool {
@@ -2181,13 +2164,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xed\x01\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xb2\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
-	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x1d\n" +
-	"\n" +
-	"elapsed_ms\x18\x03 \x01(\rR\telapsedMs\x12\x1a\n" +
-	"\bfinished\x18\x04 \x01(\bR\bfinished\x12\x16\n" +
+	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x1d\n" +
 	"\n" +
 	"over_share\x18\x06 \x01(\bR\toverShare\"\xe1\x01\n" +

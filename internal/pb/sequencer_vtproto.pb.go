@@ -486,8 +486,6 @@ func (m *Retry) CloneVT() *Retry {
 	}
 	r := new(Retry)
 	r.Footprint = m.Footprint.CloneVT()
-	r.ElapsedMs = m.ElapsedMs
-	r.Finished = m.Finished
 	r.Repair = m.Repair
 	r.OverShare = m.OverShare
 	if rhs := m.Conflicts; rhs != nil {
@@ -1644,12 +1642,6 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		}
 	}
 	if !this.Footprint.EqualVT(that.Footprint) {
-		return false
-	}
-	if this.ElapsedMs != that.ElapsedMs {
-		return false
-	}
-	if this.Finished != that.Finished {
 		return false
 	}
 	if this.Repair != that.Repair {
@@ -3284,21 +3276,6 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Finished {
-		i--
-		if m.Finished {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.ElapsedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElapsedMs))
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.Footprint != nil {
 		size, err := m.Footprint.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4584,12 +4561,6 @@ func (m *Retry) SizeVT() (n int) {
 	if m.Footprint != nil {
 		l = m.Footprint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ElapsedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ElapsedMs))
-	}
-	if m.Finished {
-		n += 2
 	}
 	if m.Repair {
 		n += 2
@@ -7789,45 +7760,6 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
-			}
-			m.ElapsedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Finished", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Finished = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Repair", wireType)
@@ -12469,45 +12401,6 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ElapsedMs", wireType)
-			}
-			m.ElapsedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ElapsedMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Finished", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Finished = bool(v != 0)
 		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Repair", wireType)
