@@ -22,7 +22,8 @@ import (
 // listing makes inodes for its files, with made-up attributes and entries that have already expired. No path
 // leads past such an entry without a lookup, and that one request records the file, pushes it and describes it.
 const (
-	fetchWindow = 64
+	// The wider window is for a program that has kept reading, which also need not wait for fetchAfter.
+	fetchWindow, readingWindow = 64, 256
 	// fetchAfter is how many of a directory's files are looked up before any are fetched ahead.
 	fetchAfter = 2
 	// One READ earns minPushes pushes, and twice as many each time that a READ follows the last of them.
@@ -31,7 +32,11 @@ const (
 
 // fetchAhead is called before a name is looked up.
 func (m *Mount) fetchAhead(r request, name string) {
-	names := m.nodes.following(r.node, name)
+	after, window := fetchAfter, fetchWindow
+	if m.appetite.reading() && m.appetite.granted > minPushes {
+		after, window = 0, readingWindow
+	}
+	names := m.nodes.following(r.node, name, after, window)
 	for i, name := range names {
 		names[i] = join(r.path, name)
 	}
@@ -41,19 +46,19 @@ func (m *Mount) fetchAhead(r request, name string) {
 }
 
 // following returns a listed name and the next ones, unless it is too early or they were returned before.
-func (t *tree) following(dir *node, name string) []string {
+func (t *tree) following(dir *node, name string, after, window int) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := dir.children[name]
 	if n == nil || n.fetched || n.seen {
 		return nil
 	}
-	if dir.lookups++; dir.lookups <= fetchAfter {
+	if dir.lookups++; dir.lookups <= after {
 		return nil
 	}
 	var names []string
 	rest := dir.listingAfter(n.id - 1)
-	for _, entry := range rest[:min(len(rest), fetchWindow)] {
+	for _, entry := range rest[:min(len(rest), window)] {
 		if next := dir.children[entry.Name]; next != nil && !next.fetched {
 			next.fetched, names = true, append(names, entry.Name)
 		}
