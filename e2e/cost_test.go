@@ -114,7 +114,7 @@ func measureScriptedRuns(c *cluster) {
 			noteCPU(used, worker, 2)
 		}
 	})
-	report := c.bench("commit-path", "--agents", "process", "--concurrency", "24", "--scale", "0.02", "--duration", "5s")
+	report := c.bench("commit-path", "--agents", "process", "--concurrency", "24", "--scale", "0.5", "--duration", "8s")
 	stop()
 	watching.Wait()
 	noteCPU(used, worker, 2)
