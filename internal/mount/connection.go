@@ -7,7 +7,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -39,7 +38,6 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 type connection struct {
 	device   *os.File
 	raw      syscall.RawConn
-	bell     *bell
 	protocol *fuse.ProtocolServer
 	charge   func(time.Duration)
 	done     chan struct{}
@@ -49,14 +47,10 @@ type connection struct {
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
-	// The device still blocks, so NewFile keeps it out of Go's poller.
-	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, charge: charge, done: make(chan struct{})}
 	err := syscall.SetNonblock(device, true)
+	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, charge: charge, done: make(chan struct{})}
 	if err == nil {
 		c.raw, err = c.device.SyscallConn()
-	}
-	if err == nil {
-		c.bell, err = newBell(device)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
@@ -69,16 +63,16 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 func (c *connection) serve() {
 	defer close(c.done)
 	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
-	c.bell.listen(func() bool { return c.answerAll(c.bell.device) })
+	_ = c.raw.Read(c.answerAll)
 }
 
 // answerAll answers requests until there are none, and reports whether the connection has ended.
-func (c *connection) answerAll(device int) bool {
+func (c *connection) answerAll(device uintptr) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
 	var lingering time.Time
 	for {
-		size, err := transfer(syscall.SYS_READ, device, b.request[:])
+		size, err := syscall.Read(int(device), b.request[:])
 		switch {
 		case err == nil:
 			cost := requestCost
@@ -86,7 +80,7 @@ func (c *connection) answerAll(device int) bool {
 				cost, c.rest = max(cost, time.Since(lingering)), 0
 			}
 			c.charge(cost)
-			c.answer(device, b, size)
+			c.answer(int(device), b, size)
 			if lingering = (time.Time{}); c.resting > 0 {
 				c.resting--
 			} else {
@@ -115,23 +109,13 @@ func (c *connection) answer(device int, b *buffers, size int) {
 		size, _ = binary.Encode(b.reply[:], binary.NativeEndian, header) // there is room
 	}
 	if size > 0 {
-		_, _ = transfer(syscall.SYS_WRITE, device, b.reply[:size]) // it fails if the caller has died
+		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
 	}
-}
-
-// transfer reads a request or writes a reply. Neither waits, so Go's scheduler is not told: it would hand
-// the processor to another thread whenever the program ran first, and keep its monitor polling.
-func transfer(call uintptr, device int, message []byte) (int, error) {
-	size, _, errno := syscall.RawSyscall(call, uintptr(device), uintptr(unsafe.Pointer(&message[0])), uintptr(len(message)))
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(size), nil
 }
 
 // close ends the connection, and waits for the request in progress.
 func (c *connection) close() {
-	c.bell.Close()
+	c.device.Close()
 	<-c.done
 }
 
