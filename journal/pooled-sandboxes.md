@@ -50,7 +50,12 @@ Go initialises ready packages in order of import path, so one late name such as 
 
 About half of the CPU is the agent itself, mostly its start.
 
+`TestCost` in `e2e` repeats the CPU figure, new sandboxes included. With a load average of 130 to 285 it gave 10.4, 11.7 and 12.8 ms for the file that the linker wrote, and 10.0, 11.0 and 11.1 ms for a `cp` of that file. The copy starts about 2 ms sooner, probably because the kernel caches it in larger pages: mapping the file's pages is a ninth of the original's start. A worker could copy its own binary, but that would fail on a `noexec` folder, so it does not.
+
+The same start is what keeps `run -- true` over 20 ms from the command line. Through package `client` it takes 11 to 15 ms, and `branchyard --version` alone 17 to 22 ms, on that busy machine. No initialiser stands out now that patterns are compiled lazily, and neither `GOGC=off` nor `GOMAXPROCS=1` made a clear difference. A plain `go build` cannot be made static without needing a static libc wherever it is built, so the install instructions set `CGO_ENABLED=0`.
+
 ## What went wrong
+- The first `TestCost` said 8.4 ms. It summed the live processes at the end, and an init's time vanishes when it exits.
 - The first version let programs inherit descriptors that the worker had itself inherited from its shell. A test that lists `/proc/self/fd` found it.
 - Signal 0 succeeds on a zombie, so a dead init looked alive. The pool now polls the pidfd.
 - Planted bugs: allowing every system call, sharing the IPC namespace and keeping a used network each fail a test.

@@ -1,7 +1,7 @@
 # Serving the mount from one loop
 
 ## The problem
-`grep -r` over 20,000 files of 4 KiB should take at most 10 times as long as on a local disk (0.16 to 0.19 s here), and a second one twice as long. Every name must reach the branch once, to be recorded, so READDIRPLUS is out and the first pass costs at least a lookup and a read for each file.
+`grep -r` over 20,000 files of 4 KiB should take at most 10 times as long as on a local disk (0.16 to 0.19 s here), and a second one twice as long. Every name must reach the branch once, to be recorded, so a listing cannot carry attributes, and the first pass costs at least a lookup for each file.
 
 ## What was tried
 Three runs each on a branch in memory, on 32 virtual cores with a load average of 11 to 16.
@@ -16,16 +16,34 @@ Three runs each on a branch in memory, on 32 virtual cores with a load average o
 - **The wrong guess** was that no-open mode alone makes the second pass free, as it did in [the research](research.md). That mount was read-only. On a writable one the kernel distrusts the access time after every READ, even with `noatime`, so the next `fstat` is a request. Storing the content from a GETATTR takes the READ's place and avoids that.
 - **Fetching ahead.** On a cluster, each lookup was also a call to a store. The branch now fetches 64 listed names in one call, and records each only when it is asked for.
 
+## One request for each file
+That left two round trips a file, and 13 to 27 times the local disk's time. In a profile the handlers were 15% of the worker's time, so only fewer round trips could help. Content can be pushed only into an inode that exists, so a listing now makes placeholder inodes whose entries have already expired. The lookup still arrives, and records, pushes and describes the file at once.
+
+A placeholder with size 0 would not do: the push grows the file, and the kernel then discards the lookup's attributes. The true size has not been recorded. So a placeholder claims 128 KiB, the push is padded to a whole page, and the lookup cuts the file to size.
+
+Four clusters side by side, taking turns, five greps each, with a load average of 240:
+
+| server | first `grep -r`, median (range) | the worker's CPU, median |
+| --- | ---: | ---: |
+| a lookup and a GETATTR for each file | 2.65 s (2.24 to 2.99) | 1.58 s |
+| placeholders: 22,220 replies in all (cde4d96) | 2.02 s (1.88 to 2.51) | 1.22 s |
+| also a wider fetch, one-shot polling and raw system calls (06ea484) | 2.15 s (1.91 to 2.43) | 1.26 s |
+| the same, lingering for 400 µs | 2.39 s (2.37 to 2.75) | 1.53 s |
+
+Go's poller and monitor thread were 30% of the profile, so keeping the device away from them looked like a sure gain. It gave none, and was removed. The wider fetch stayed, because it makes one call to the stores for a directory of 100 files instead of four.
+
 ## Where it stands
-On a local cluster, with a load average of 65 to 245 from other work:
+`TestCost` in `e2e`, nine greps each, with a load average of 165 to 287 from other work:
 
-| | mount | local disk | ratio | target |
+| | before | now | ratio to local disk now, median (range) | target |
 | --- | ---: | ---: | ---: | ---: |
-| first `grep -r`, warm worker | 2.8 to 4.3 s | 0.16 to 0.21 s | 13 to 27 | 10 |
-| second | 0.19 to 0.36 s | the same | 1.1 to 2.2 | 2 |
-| `go build` of this module, vendored, with a warm cache (2 pairs) | 6.0 s | 4.7 and 5.3 s | 1.28 and 1.15 | 1.3 |
+| first `grep -r`, warm worker | 2.3 to 3.1 s | 1.4 to 2.1 s | 10.8 (5.7 to 13.7) | 10 |
+| second | 0.22 to 0.49 s | 0.19 to 0.29 s | 1.2 (0.8 to 2.3) | 2 |
 
-The first pass misses its target. In a profile the handlers are 15% of the worker's time, and the rest is system calls, lingering and wake-ups, so only fewer round trips would help. The untried way is READDIRPLUS with entries that have already expired: lookups would still arrive and be recorded, but the inode would exist, so one request could both record a file and push it.
+The local disk's own time varied from 0.12 to 0.33 s, so the first pass is at about its target and not shown to be within it. Before placeholders, `go build` of this module, vendored and with a warm cache, took 6.0 s against 4.7 and 5.3 s; it was not measured again.
+
+## A name that go-fuse keeps
+go-fuse answers for `.go-fuse-epoll-hack` in the root by itself, so that name showed a file that no branch held, and the look was not recorded. Reading its source found it. Requests now name the root by another id.
 
 ## A deadlock on SIGKILL
 A worker can be killed while one thread holds a program's request and another waits, inside an invalidation, for a lock that this program holds. The waiting thread keeps the FUSE device open, so neither process ever dies. It did not happen on Linux 7.3, and did on 6.1. The launcher now aborts its sandboxes' connections when the worker dies. Without that, `TestWorkerCanDieInTheMiddleOfAnInvalidation` hangs on 6.1.
