@@ -48,4 +48,4 @@ go-fuse answers for `.go-fuse-epoll-hack` in the root by itself, so that name sh
 ## A deadlock on SIGKILL
 A worker can be killed while one thread holds a program's request and another waits, inside an invalidation, for a lock that this program holds. The waiting thread keeps the FUSE device open, so neither process ever dies. It did not happen on Linux 7.3, and did on 6.1. The launcher now aborts its sandboxes' connections when the worker dies. Without that, `TestWorkerCanDieInTheMiddleOfAnInvalidation` hangs on 6.1.
 
-Planted bugs: skipping either kind of invalidation, and recording what is fetched ahead, each fail a test.
+Planted bugs: skipping either kind of invalidation, recording what is fetched ahead, a placeholder that never expires and leaving the root its own id each fail a test. Placeholders were tested only on Linux 7.3.
