@@ -196,6 +196,20 @@ func TestSharesOutrankReservations(t *testing.T) {
 		}
 		same(t, c.reason("hog"), "")
 	})
+	t.Run("arrivals stop while old waiters remain", func(t *testing.T) {
+		c := setUp(t, keys.Names("d"))
+		for i := range 60 {
+			c.start(fmt.Sprint("thinking", i))
+		}
+		for i := range 600 {
+			if c.start(fmt.Sprint("meanwhile", i)).submit(nil).commits(); i%24 == 0 {
+				c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("d/", i))).waits()
+			}
+			c.pass(time.Second / 40)
+		}
+		c.pass(time.Minute)
+		same(t, c.reason("hog"), "")
+	})
 	t.Run("a scramble for a few files", func(t *testing.T) {
 		c := setUp(t, keys.Tree(""))
 		c.pass(time.Minute)
