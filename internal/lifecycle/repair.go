@@ -134,7 +134,7 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	s.willRepair.Store(true)
 	for err == nil && !repairing {
 		if err = s.runChecks(); err == nil {
-			err = s.submit()
+			err = s.submit(func() {})
 		}
 		if conflict, lost := errors.AsType[*branch.Conflict](err); lost && s.ctx.Err() == nil {
 			if err = s.retry(conflict, true); err == nil {

@@ -25,6 +25,8 @@ type refusing struct {
 	exitCode  int
 	finish    *pb.Finish
 	charged   time.Duration
+	// Whether the run holds its slot, and whether it ever staged while it did.
+	inSlot, stagedInSlot bool
 }
 
 func (r *refusing) Call(_ context.Context, request *pb.Request) (*pb.Response, error) {
@@ -37,7 +39,13 @@ func (r *refusing) Call(_ context.Context, request *pb.Request) (*pb.Response, e
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: r.finish.Receipt}, nil
 }
 
-func (*refusing) Stage(context.Context, string, []snapshot.Upload) ([]*pb.StageProof, error) {
+func (r *refusing) Enter(context.Context, bool) (func(), error) {
+	r.inSlot = true
+	return func() { r.inSlot = false }, nil
+}
+
+func (r *refusing) Stage(context.Context, string, []snapshot.Upload) ([]*pb.StageProof, error) {
+	r.stagedInSlot = r.stagedInSlot || r.inSlot
 	return nil, errors.New("the stores refuse")
 }
 
@@ -52,7 +60,6 @@ func (r *refusing) Settings(context.Context, uint64) (*branch.Settings, error) {
 
 func (r *refusing) At(_ string, version uint64) branch.Snapshot { return r.workspace.At(version) }
 func (*refusing) Shards() int                                   { return 1 }
-func (*refusing) Enter(context.Context, bool) (func(), error)   { return func() {}, nil }
 func (*refusing) Now() time.Time                                { return time.Unix(1, 0) }
 func (*refusing) NewLock() sync.Locker                          { return new(sync.Mutex) }
 func (*refusing) AfterFunc(time.Duration, func()) func() bool   { return func() bool { return true } }
@@ -68,6 +75,9 @@ func TestARunGetsItsReceiptEvenIfItsOutputIsRefused(t *testing.T) {
 		receipt := run.Execute(1, func() {}).Receipt
 		if receipt.GetOutcome() != outcome || !strings.Contains(receipt.Detail, "could not be stored") || ports.finish.Output != nil {
 			t.Errorf("after exit code %d the run ended with %v", exitCode, ports.finish)
+		}
+		if ports.inSlot || exitCode == 0 && !ports.stagedInSlot {
+			t.Error("a run must hold its slot while it stages a commit, and not after its end")
 		}
 		if ports.charged == 0 {
 			t.Error("hashing its output cost nothing")

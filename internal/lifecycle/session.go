@@ -66,8 +66,9 @@ func (r *Run) play() error {
 			err = s.runChecks()
 		}
 		if err == nil {
-			s.leaveSlot()
-			err = s.submit()
+			// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
+			// would pile up finished runs, and commit them all at once past its share.
+			err = s.submit(s.leaveSlot)
 		}
 		conflict, lost := errors.AsType[*branch.Conflict](s.because(err))
 		if !lost {

@@ -29,8 +29,8 @@ const (
 	byteCost = 3 * time.Nanosecond
 )
 
-// submit seals the branch and asks to commit it. The error is an *over if it did.
-func (s *session) submit() error {
+// submit seals the branch and asks to commit it, calling staged just before. The error is an *over if it did.
+func (s *session) submit(staged func()) error {
 	defer s.watch.pause()()
 	exited := s.host.Clock.Now()
 	effects, err := s.branch.Seal()
@@ -66,7 +66,7 @@ func (s *session) submit() error {
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
-	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
 		return err
@@ -116,7 +116,7 @@ func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snaps
 
 // stageAndCall stages bodies and sends the request that refers to them, again whenever the stores
 // that vouched for them no longer count.
-func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proofs *[]*pb.StageProof, request *pb.Request) (*pb.Response, error) {
+func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proofs *[]*pb.StageProof, staged func(), request *pb.Request) (*pb.Response, error) {
 	for {
 		var err error
 		if len(uploads) > 0 {
@@ -124,6 +124,7 @@ func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proof
 				return nil, err
 			}
 		}
+		staged()
 		response, err := r.call(ctx, request)
 		if err != nil || response.Status != pb.Response_STAGE_AGAIN {
 			return response, err
@@ -164,7 +165,7 @@ func (r *Run) sendFinish(e *ending) error {
 	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
 	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
-	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, request)
+	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
 	if _, ended := errors.AsType[*over](err); ended || len(uploads) == 0 {
 		return err
 	}
