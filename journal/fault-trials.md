@@ -25,11 +25,19 @@ second can, to about 25 ms.
 | seed 3, inline agents, scale 0.02, pace 0.3 | 48 | 72,906 | No violation |
 | seed 4, ten kills of the leader, inline agents, scale 0.02 | 10 | 7,684 | No violation; commits resumed in 421 ms at the median and 657 ms at worst |
 | seed 2 again at c4b731f, after fixes to the stores and the ledger | 23 | 244,308 | No wrong answer, and two failures |
+| seed 2, once stores copied shards that are far behind | 32 | 288,885 | No violation |
+| seed 5, `--overlap`, inline agents, scale 0.02, pace 0.1 | 48 | 46,921 | No violation |
+| seed 2 again at c77ba17 | 32 | 264,497 | No wrong answer, and two failures |
 
 In the second, an emptied store had not caught up after 90 s, since it replayed the log barely faster than the log grew.
 And three long runs were killed for fairness when they had held back only one or two commits. Neither showed at the
 small scale. After the fixes that store caught up in 46 s, but a later rebuild at 185,000 commits still passed 90 s, and
 three short runs were killed for fairness in the backlog that followed the death of every node.
+
+**Still open, from the last trial.** Two runs were killed for fairness just after the leader was cut off with a minority.
+And `verify` failed on a store whose segments had been cut short four minutes before. The store repaired the bodies as
+`verify` read them, but its scrub had not reached them. A store could find that at its start, by comparing each piece's
+place with its segment's size. A rebuild in that trial also took 70 s of the 90 allowed.
 
 **Mistakes in the tool.** The first fault began before the load did, because "a run sent after now has committed" was
 true of the time before the start. Damage was often spent on files that a node had already set aside. And `bench` at
