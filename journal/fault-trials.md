@@ -43,3 +43,9 @@ place with its segment's size. A rebuild in that trial also took 70 s of the 90 
 true of the time before the start. Damage was often spent on files that a node had already set aside. And `bench` at
 first abandoned runs that outlasted its drain, so those that then committed showed as false differences of state; it now
 kills them and waits for their receipts.
+
+**A rule of the trial that was wrong.** At c77ba17 the second trial killed two runs for fairness, 3.4 and 4.9 s after a
+worker was cut off, each for holding back 20 commits of another tenant. The trial counted every such kill as a lost run.
+But a holder on a cut-off worker cannot release anything for the 10 s of its lease, and the promises put shares first. The
+history did not say which worker those two were on, so it does now. The trial accepts a fairness kill only for a run on
+the very worker that the fault struck, and now asks the same of `worker_lost`, which any fault of a worker used to excuse.

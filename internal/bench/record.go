@@ -66,6 +66,9 @@ func shared(word string) string { return unique.Make(word).Value() }
 func complete(record *checker.Record, result *api.RunResult) {
 	receipt := result.Receipt
 	record.Outcome, record.Reason, record.ExitCode = shared(receipt.Outcome), shared(receipt.Reason), receipt.ExitCode
+	if receipt.Outcome == api.Killed {
+		record.Worker = shared(receipt.Worker)
+	}
 	record.Attempts, record.ConflictAborts, record.Cost = receipt.Attempts, receipt.ConflictAborts, receipt.Cost
 	record.Fork, record.Version, record.ReceiptHash = receipt.Fork, receipt.Version, receiptHash(receipt)
 	record.CommitUs, record.ParkedUs = int64(result.CommitUs), int64(receipt.ParkedUs)

@@ -78,7 +78,8 @@ func (f *Fault) measure(records []*checker.Record) {
 	f.CommitP99, f.PulseP99 = bench.QuantilesOf(commits).P99, bench.QuantilesOf(pulses).P99
 }
 
-// judge measures each fault, and blames each run that did not land on one that may lose runs.
+// judge measures each fault, and blames each run that did not land on one that struck its own worker. If such a
+// run holds a reservation, fair shares may need it killed before its worker's lease ends.
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
 		lost := record.Reason == api.ReasonWorkerLost
@@ -87,11 +88,11 @@ func (r *Report) judge(records []*checker.Record) {
 		}
 		var cause *Fault
 		for _, f := range r.Faults {
-			if f.mayLoseRuns() && f.during(record) {
+			if f.mayLoseRuns() && f.during(record) && slices.Contains(f.Nodes, record.Worker) {
 				cause = f
 			}
 		}
-		if cause == nil || !lost {
+		if cause == nil || !lost && record.Reason != api.ReasonFairness {
 			r.Add(kindLostRun, record.ID, "it was %s (%s) at %.1f s, which no lost worker explains: %s", record.Outcome, record.Reason, float64(record.EndedUs)/1e6, record.Detail)
 			continue
 		}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -13,16 +14,23 @@ func TestOnlyALostWorkerMayLoseRuns(t *testing.T) {
 		Report: &bench.Report{Verdict: &checker.Verdict{Counts: map[string]int{}}},
 		Faults: []*Fault{
 			{Kind: "kill:leader", target: leader, StartedS: 1, SettledS: 4},
-			{Kind: "kill:worker", target: "worker", StartedS: 10, SettledS: 25},
+			{Kind: "kill:worker", target: "worker", Nodes: []string{"worker-1"}, StartedS: 10, SettledS: 25},
 		},
 	}
 	report.judge([]*checker.Record{
 		{ID: "in flight", Outcome: api.Committed, SentUs: 0.9e6, EndedUs: 1.1e6},
 		{ID: "first after", Outcome: api.Committed, SentUs: 1.2e6, EndedUs: 1.5e6},
 		{ID: "lost with the leader", Outcome: api.Killed, Reason: api.ReasonWorkerLost, SentUs: 2e6, EndedUs: 3e6},
-		{ID: "lost with its worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, SentUs: 9e6, EndedUs: 20e6},
+		{ID: "lost with its worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", SentUs: 9e6, EndedUs: 20e6},
+		{ID: "held on a dead worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-1", SentUs: 9e6, EndedUs: 13e6},
+		{ID: "held on a sound worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-2", SentUs: 9e6, EndedUs: 13e6},
+		{ID: "lost on a sound worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-2", SentUs: 9e6, EndedUs: 20e6},
 	})
-	if len(report.Violations) != 1 || report.Violations[0].Run != "lost with the leader" {
+	var blamed []string
+	for _, violation := range report.Violations {
+		blamed = append(blamed, violation.Run)
+	}
+	if !slices.Equal(blamed, []string{"lost with the leader", "held on a sound worker", "lost on a sound worker"}) {
 		t.Errorf("got %+v", report.Violations)
 	}
 	if report.LeaderResume.Max != 500 || report.LostWorkerReceipts != 10_000 {

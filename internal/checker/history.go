@@ -46,6 +46,8 @@ type Record struct {
 	Outcome string `json:"outcome"`
 	// Reason is the receipt's, or the quota that a refusal names.
 	Reason string `json:"reason,omitempty"`
+	// Worker is set for a run that was killed.
+	Worker string `json:"worker,omitempty"`
 	// Detail is kept only where something unexpected happened.
 	Detail         string `json:"detail,omitempty"`
 	RetryAfterUs   int64  `json:"retry_after_us,omitempty"`
