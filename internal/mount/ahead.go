@@ -6,6 +6,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/keys"
 )
 
 // Three guesses make a walk over many files fast. None changes what is recorded.
@@ -38,7 +39,7 @@ func (m *Mount) fetchAhead(r request, name string) {
 	}
 	names := m.nodes.following(r.node, name, after, window)
 	for i, name := range names {
-		names[i] = join(r.path, name)
+		names[i] = keys.Child(r.path, name)
 	}
 	if len(names) > 1 {
 		r.fs.Prefetch(names)

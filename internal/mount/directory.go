@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/keys"
 )
 
 // Lookup describes a name, or tells the kernel to remember that it is missing.
@@ -38,7 +39,7 @@ func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) {
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
 	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
-	if m.planPush(request{fs: dir.fs, node: n, path: join(dir.path, name)}, info); n.pushBytes > 0 {
+	if m.planPush(request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}
 	n.seen = true

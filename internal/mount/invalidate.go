@@ -5,6 +5,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/keys"
 )
 
 // invalidate makes the kernel forget what it knows of a path that changed behind its back, and of the
@@ -19,7 +20,7 @@ func (m *Mount) invalidate(path string) {
 	m.changes.Add(1)
 	dir, walked := m.nodes.root, ""
 	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
-		walked = join(walked, name)
+		walked = keys.Child(walked, name)
 		child := m.invalidateName(dir, name, walked)
 		m.invalidateListing(dir)
 		if dir = child; dir == nil {

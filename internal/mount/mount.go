@@ -21,6 +21,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/keys"
 )
 
 const (
@@ -112,12 +113,5 @@ func (r request) child(name string) (string, error) {
 	if r.removed {
 		return "", syscall.ENOENT
 	}
-	return join(r.path, name), nil
-}
-
-func join(dir, name string) string {
-	if dir == "" {
-		return name
-	}
-	return dir + "/" + name
+	return keys.Child(r.path, name), nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/sandbox"
+	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
 var runner *sandbox.Runner
@@ -26,7 +27,7 @@ var runner *sandbox.Runner
 var unavailable string
 
 func TestMain(m *testing.M) {
-	sandbox.Main()
+	confine.Main()
 	if len(os.Args) > 1 && os.Args[1] == "typed" {
 		os.Exit(askTyped(os.Args[2:]))
 	}

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
 // roles are jobs that the test binary does instead of testing, when its first argument names one.
@@ -18,7 +20,7 @@ import (
 var roles = map[string]func(args []string) error{}
 
 func TestMain(m *testing.M) {
-	Main()
+	confine.Main()
 	if len(os.Args) < 2 || roles[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}

@@ -28,10 +28,6 @@ const (
 	sweepInterval = 250 * time.Millisecond
 )
 
-// Main must be the first call in main and in TestMain. In a process that this package started as its
-// launcher or as a sandbox's init, it does that job and never returns.
-func Main() { confine.Main() }
-
 // Options configures a Runner.
 type Options struct {
 	// Dir is a folder of the worker's own, for the tenants' build caches.

@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/slice"
 )
 
@@ -68,7 +69,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 				continue
 			}
 			if f.complain("applying the log", f.apply(ctx, r, request, reply)) {
-				sleep(ctx, 10*retryDelay)
+				sleep.For(ctx, 10*retryDelay)
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			}
@@ -93,7 +94,7 @@ func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.Fee
 			f.orderCopy(copyOrder{shard.Shard, shard.AppliedIndex + 1, copyRest})
 		}
 	}
-	sleep(ctx, retryDelay)
+	sleep.For(ctx, retryDelay)
 	f.failures, f.trimmed = 0, false
 }
 

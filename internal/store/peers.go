@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/storeapi"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -50,7 +51,7 @@ func callPeer[Request, Reply any](ctx context.Context, method wire.Method[Reques
 	defer cancel()
 	if !last {
 		go func() {
-			for sleep(ctx, peerPatience/3) && peer.Silence() < peerPatience {
+			for sleep.For(ctx, peerPatience/3) && peer.Silence() < peerPatience {
 				continue
 			}
 			cancel()

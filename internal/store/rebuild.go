@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/storeapi"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -129,7 +130,7 @@ func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 					if err := s.copyShard(ctx, r, order); err != nil {
 						s.shards[order.shard].copied.Store(0)
 						s.complain(fmt.Sprint("copying shard ", order.shard), err)
-						sleep(ctx, order.rest)
+						sleep.For(ctx, order.rest)
 					} else {
 						s.node.Log.Info("copied a shard", "shard", order.shard, "took", time.Since(started))
 						s.metrics.rebuilds.Inc()
@@ -166,7 +167,7 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 			}
 			hopeless = hopeless && errors.Is(err, replica.ErrOvertaken)
 		}
-		if hopeless || rebuild.Target() == 0 || errors.Is(err, replica.ErrNotHeld) || time.Since(advanced) > copyPatience || !sleep(ctx, retryDelay) {
+		if hopeless || rebuild.Target() == 0 || errors.Is(err, replica.ErrNotHeld) || time.Since(advanced) > copyPatience || !sleep.For(ctx, retryDelay) {
 			return err
 		}
 	}

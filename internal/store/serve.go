@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
@@ -96,7 +97,7 @@ func (s *server) run(parent context.Context) error {
 	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
-	for !r.Broken() && sleep(ctx, 250*time.Millisecond) {
+	for !r.Broken() && sleep.For(ctx, 250*time.Millisecond) {
 		s.measureDisk()
 	}
 	cancel()
@@ -210,14 +211,6 @@ func (s *server) complain(doing string, err error) bool {
 }
 
 // sleep reports whether ctx is still live afterwards.
-func sleep(ctx context.Context, length time.Duration) bool {
-	select {
-	case <-time.After(length):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // A signal wakes everyone who waits for the next event of some kind. Take next before looking at the state.
 type signal struct {

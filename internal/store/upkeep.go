@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *server) measureDisk() {
 
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
-	for synced, replaced := time.Now(), false; sleep(ctx, movingSyncInterval); {
+	for synced, replaced := time.Now(), false; sleep.For(ctx, movingSyncInterval); {
 		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
 		whole := s.ready.Load() && len(r.Progress()) > 0
 		if time.Since(synced) < syncInterval && !moving || s.room() == disk.Full || s.complain("syncing", r.Sync()) {
@@ -81,7 +82,7 @@ func (s *server) deleteSetAside() error {
 
 // repair replaces damaged pieces from peers, and writes the checkpoints of merged files.
 func (s *server) repair(ctx context.Context, r *replica.Replica) {
-	for sleep(ctx, repairInterval) {
+	for sleep.For(ctx, repairInterval) {
 		if s.room() == disk.Full {
 			continue
 		}
@@ -103,7 +104,7 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 
 // warm fills the cache of current entries after a start, an import or a rebuild.
 func (s *server) warm(ctx context.Context, r *replica.Replica) {
-	for sleep(ctx, warmInterval) {
+	for sleep.For(ctx, warmInterval) {
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			more, err = r.Warm()
@@ -115,7 +116,7 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 // tidy collects garbage and scrubs the disk, slowly.
 func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time
-	for sleep(ctx, tidyInterval) {
+	for sleep.For(ctx, tidyInterval) {
 		if !s.ready.Load() && s.room() == disk.Fine {
 			continue // catching up comes first
 		}
@@ -148,7 +149,7 @@ func (s *server) pace(ctx context.Context, step func() (bool, error)) error {
 		if s.config().KeepVersions > 0 || s.room() != disk.Fine {
 			rest = busyRest
 		}
-		if !sleep(ctx, min(rest*time.Since(started), time.Second)) {
+		if !sleep.For(ctx, min(rest*time.Since(started), time.Second)) {
 			return ctx.Err()
 		}
 	}
