@@ -48,5 +48,20 @@ It is now a quarter.
 A copy also used to start again when its peer failed. Any peer past the target can give any page, which
 `TestARebuildTakesEachPageFromAnyPeer` checks while both peers collect.
 
+**Damage that nobody read.** Under `chaos --seed 2`, a store whose segments had been cut short called itself ready, and four
+minutes later its scrub had not reached them. `verify` did, and the store then repaired 100,388 pieces. We had guessed
+that a slow scrub was enough, since no damaged piece is served. But all that time those pieces had one copy fewer.
+
+| option | verdict |
+| --- | --- |
+| read everything before reporting ready | the only one that sees flipped bits at once, but every restart takes time in proportion to the data |
+| compare each piece's place with its segment's size | still one row for each piece |
+| record each segment's size with the rows | built. One row and one `stat` for 256 MiB |
+| scrub without rest after any finding, and not be ready until a pass finds nothing new | built |
+| rest less in the first scrub after a restart | built, for flipped bits. Until it meets them the store still reports ready |
+
+These too were weighed on paper. A piece that is listed already does not count as a finding, or one that no peer has
+would keep a core busy for ever.
+
 **Still open.** Nothing slows commits for a store that applies the log more slowly than it grows. A store that restarts in
 the middle of a copy keeps the bodies, and reads the rows again.

@@ -1920,8 +1920,10 @@ type StoreState struct {
 	// Pieces before this place in the segments have rows, if they are still wanted.
 	IndexedSegment uint32 `protobuf:"varint,4,opt,name=indexed_segment,json=indexedSegment,proto3" json:"indexed_segment,omitempty"`
 	IndexedOffset  uint32 `protobuf:"varint,5,opt,name=indexed_offset,json=indexedOffset,proto3" json:"indexed_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Damage was found, and the search for more or its repair has not ended.
+	Damaged       bool `protobuf:"varint,6,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreState) Reset() {
@@ -1987,6 +1989,13 @@ func (x *StoreState) GetIndexedOffset() uint32 {
 		return x.IndexedOffset
 	}
 	return 0
+}
+
+func (x *StoreState) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
+	}
+	return false
 }
 
 // CopyRequest reads one page of a shard's rows for a peer that is rebuilding it.
@@ -2577,7 +2586,7 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12,\n" +
 	"\x12oldest_live_serial\x18\x05 \x01(\x04R\x10oldestLiveSerial\x12\x1c\n" +
-	"\tcollected\x18\x06 \x01(\x04R\tcollected\"\xcd\x01\n" +
+	"\tcollected\x18\x06 \x01(\x04R\tcollected\"\xe7\x01\n" +
 	"\n" +
 	"StoreState\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x1f\n" +
@@ -2585,7 +2594,8 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"shardCount\x126\n" +
 	"\x06shards\x18\x03 \x03(\v2\x1e.branchyard.cluster.ShardStateR\x06shards\x12'\n" +
 	"\x0findexed_segment\x18\x04 \x01(\rR\x0eindexedSegment\x12%\n" +
-	"\x0eindexed_offset\x18\x05 \x01(\rR\rindexedOffset\"7\n" +
+	"\x0eindexed_offset\x18\x05 \x01(\rR\rindexedOffset\x12\x18\n" +
+	"\adamaged\x18\x06 \x01(\bR\adamaged\"7\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04page\x18\x02 \x01(\fR\x04page\"\xbd\x01\n" +

@@ -622,6 +622,7 @@ func (m *StoreState) CloneVT() *StoreState {
 	r.ShardCount = m.ShardCount
 	r.IndexedSegment = m.IndexedSegment
 	r.IndexedOffset = m.IndexedOffset
+	r.Damaged = m.Damaged
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardState, len(rhs))
 		for k, v := range rhs {
@@ -1644,6 +1645,9 @@ func (this *StoreState) EqualVT(that *StoreState) bool {
 		return false
 	}
 	if this.IndexedOffset != that.IndexedOffset {
+		return false
+	}
+	if this.Damaged != that.Damaged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3388,6 +3392,16 @@ func (m *StoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IndexedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexedOffset))
 		i--
@@ -4399,6 +4413,9 @@ func (m *StoreState) SizeVT() (n int) {
 	}
 	if m.IndexedOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexedOffset))
+	}
+	if m.Damaged {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8442,6 +8459,26 @@ func (m *StoreState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13310,6 +13347,26 @@ func (m *StoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

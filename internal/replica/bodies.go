@@ -15,9 +15,6 @@ import (
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
-// maxDamaged bounds the list of pieces to repair. The next scrub finds those that did not fit.
-const maxDamaged = 1 << 16
-
 // staged finds the pieces that are synced but that no commit has used yet.
 //
 // Nearly every piece is used within milliseconds, so it starts in memory only, and a restart finds it
@@ -27,11 +24,10 @@ type staged struct {
 	mutex            sync.Mutex
 	young, old       map[pieceID]location
 	youngEnd, oldEnd location // the place after each generation's last record
-	damaged          map[pieceID]struct{}
 }
 
 func newStaged() staged {
-	return staged{young: map[pieceID]location{}, damaged: map[pieceID]struct{}{}}
+	return staged{young: map[pieceID]location{}}
 }
 
 // add needs the mutex.
@@ -151,7 +147,7 @@ func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
 		if r.shards[piece.Shard].at.Load() != nil {
 			_ = batch.Set(idOf(piece).key(table), locations[i].encode(), nil)
 		}
-		delete(r.staged.damaged, idOf(piece))
+		r.damage.remove(idOf(piece))
 		r.staged.youngEnd = locations[i].end()
 	}
 	r.staged.mutex.Unlock()
@@ -192,34 +188,8 @@ func (r *Replica) readPiece(id pieceID) ([]byte, error) {
 			return data, nil
 		}
 	}
-	r.noteDamage(id)
+	r.damage.add(id)
 	return nil, fmt.Errorf("%w: piece %d of body %d.%d", ErrDamagedBody, id.number, id.serial, id.ordinal)
-}
-
-func (r *Replica) noteDamage(id pieceID) {
-	r.staged.mutex.Lock()
-	defer r.staged.mutex.Unlock()
-	if len(r.staged.damaged) < maxDamaged {
-		r.staged.damaged[id] = struct{}{}
-	}
-}
-
-// Damaged returns the pieces to fetch from a peer and Restore.
-func (r *Replica) Damaged() []*pb.Piece {
-	r.staged.mutex.Lock()
-	ids := sortedIDs(r.staged.damaged)
-	r.staged.mutex.Unlock()
-	var pieces []*pb.Piece
-	for _, id := range ids {
-		if _, wanted, err := r.locateIn(tablePieces, id); wanted || err != nil {
-			pieces = append(pieces, id.piece(nil))
-			continue
-		}
-		r.staged.mutex.Lock()
-		delete(r.staged.damaged, id)
-		r.staged.mutex.Unlock()
-	}
-	return pieces
 }
 
 // readBody returns a range that lies inside a staged body.
@@ -263,7 +233,7 @@ func (r *Replica) Fetch(request *pb.Pieces) (reply *pb.Pieces, err error) {
 		if data, sound := r.segments.read(id, at, nil); sound {
 			reply.Pieces, size = append(reply.Pieces, id.piece(data)), size+len(data)
 		} else if found {
-			r.noteDamage(id)
+			r.damage.add(id)
 		}
 	}
 	return reply, nil

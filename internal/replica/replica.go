@@ -70,6 +70,7 @@ type Replica struct {
 	segments *segments
 	shards   []*shard
 	staged   staged
+	damage   damage
 	merged   merged
 	broken   atomic.Bool // Pebble found damage
 
@@ -108,7 +109,7 @@ type shard struct {
 // Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
-	r := &Replica{staged: newStaged(), merged: newMerged(memory / 4)}
+	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]struct{}{}}, merged: newMerged(memory / 4)}
 	for number := range options.Shards {
 		r.shards = append(r.shards, &shard{
 			number: uint32(number), published: map[uint64]uint64{}, current: cache.New[uint64, current](memory / 2 / int64(options.Shards)),
@@ -205,7 +206,14 @@ func (r *Replica) load() error {
 	}
 	r.indexed = location{segment: state.IndexedSegment, offset: state.IndexedOffset}
 	r.staged.oldEnd, r.staged.youngEnd = r.indexed, r.indexed
-	return r.segments.recover(r.indexed, r.staged.add)
+	if err := r.segments.recover(r.indexed, r.staged.add); err != nil {
+		return err
+	}
+	short, err := r.checkSizes()
+	if short || state.Damaged {
+		r.damage.findings++
+	}
+	return err
 }
 
 func (r *Replica) loadImports(s *shard) error {
@@ -281,6 +289,9 @@ func (r *Replica) commit(batch *pebble.Batch, moved map[*shard]*position, update
 			state.Shards = append(state.Shards, at.state(s.number))
 		}
 	}
+	condition := r.Condition()
+	state.Damaged = condition.Suspect || condition.Listed > 0
+	r.recordSizes(batch)
 	setMessage(batch, stateKey, state)
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err

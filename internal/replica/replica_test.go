@@ -182,7 +182,7 @@ func TestAnyScheduleGivesTheSameRows(t *testing.T) {
 				}
 			}
 			troubled.apply()
-			if !slices.EqualFunc(steady.audit(), troubled.audit(), (*pb.AuditRow).EqualVT) || len(troubled.Damaged()) > 0 {
+			if !slices.EqualFunc(steady.audit(), troubled.audit(), (*pb.AuditRow).EqualVT) || troubled.Condition().Findings > 0 {
 				t.Fatal("the replicas differ")
 			}
 		})
@@ -290,7 +290,9 @@ func TestSpaceComesBack(t *testing.T) {
 		t.Fatalf("one version of 10,000 bytes takes %d", size)
 	}
 	d.losePower(rand.New(rand.NewPCG(0, 0)))
-	d.checkFiles(t, log.Horizon)
+	if d.checkFiles(t, log.Horizon); d.Condition().Suspect {
+		t.Fatal("segments that were deleted on purpose count as missing")
+	}
 }
 
 func TestScrubFindsDamageThatNobodyReads(t *testing.T) {

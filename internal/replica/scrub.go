@@ -18,17 +18,18 @@ import (
 // deleted. Only finished segments take part: those whose every wanted piece had a row before the pass.
 // A new row can point into one only by taking over from a staged row, so the walks go over those first.
 type Scrub struct {
-	replica *Replica
-	check   bool
-	live    map[uint32]int64 // bytes, in each finished segment
-	moving  bool             // the second walk: live holds the segments to empty
-	ranges  [][2][]byte      // what is left of the walk
-	scratch []byte
+	replica  *Replica
+	check    bool
+	findings uint64           // of damage, before the pass
+	live     map[uint32]int64 // bytes, in each finished segment
+	moving   bool             // the second walk: live holds the segments to empty
+	ranges   [][2][]byte      // what is left of the walk
+	scratch  []byte
 }
 
 // NewScrub starts a pass. Without check it only reclaims space, which reads far less.
 func (r *Replica) NewScrub(check bool) *Scrub {
-	s := &Scrub{replica: r, check: check, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
+	s := &Scrub{replica: r, check: check, findings: r.Condition().Findings, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
 	r.writing.Lock()
 	finished := r.indexed.segment
 	r.writing.Unlock()
@@ -60,6 +61,9 @@ func (s *Scrub) Step() (done bool, err error) {
 		return false, s.walk()
 	} else if s.moving {
 		return true, s.removeEmptied()
+	}
+	if s.check {
+		s.replica.noteSearched(s.findings)
 	}
 	for _, number := range slices.Sorted(maps.Keys(s.live)) {
 		size, err := s.replica.segments.size(number)
@@ -101,7 +105,7 @@ func (s *Scrub) walk() error {
 		work += int(at.length)
 		data, sound := r.segments.read(id, at, s.scratch)
 		if !sound {
-			r.noteDamage(id)
+			r.damage.add(id)
 			delete(s.live, at.segment) // The read may succeed another time, and this may be the last copy.
 		} else if s.moving {
 			moved = append(moved, id.piece(bytes.Clone(data)))
@@ -119,12 +123,20 @@ func (s *Scrub) walk() error {
 
 // removeEmptied deletes segments once no row that a crash could bring back points into them.
 func (s *Scrub) removeEmptied() error {
-	if err := s.replica.db.Flush(); err != nil {
+	r, emptied := s.replica, slices.Sorted(maps.Keys(s.live))
+	for _, number := range emptied {
+		r.segments.resize(number, 0)
+	}
+	r.writing.Lock()
+	err := r.commit(r.db.NewBatch(), nil, nil)
+	r.writing.Unlock()
+	if err != nil {
+		return err
+	} else if err := r.db.Flush(); err != nil {
 		return err
 	}
-	var err error
-	for _, number := range slices.Sorted(maps.Keys(s.live)) {
-		err = errors.Join(err, s.replica.segments.remove(number))
+	for _, number := range emptied {
+		err = errors.Join(err, r.segments.remove(number))
 	}
 	return err
 }

@@ -55,8 +55,9 @@ type segments struct {
 	dir   string
 	limit uint32 // a segment this large takes no more
 
-	mutex sync.RWMutex // guards files
-	files map[uint32]vfs.File
+	mutex   sync.RWMutex // guards files and resized
+	files   map[uint32]vfs.File
+	resized map[uint32]uint32 // synced sizes that no row records yet; 0 for a segment that is going
 
 	// Only one append runs at a time, and only it uses these.
 	active vfs.File
@@ -65,7 +66,7 @@ type segments struct {
 }
 
 func openSegments(fs vfs.FS, dir string, limit uint32) (*segments, error) {
-	s := &segments{fs: fs, dir: dir, limit: limit, files: map[uint32]vfs.File{}}
+	s := &segments{fs: fs, dir: dir, limit: limit, files: map[uint32]vfs.File{}, resized: map[uint32]uint32{}}
 	names, err := fs.List(dir)
 	if err != nil {
 		return nil, err
@@ -124,7 +125,24 @@ func (s *segments) append(pieces []*pb.Piece) ([]location, error) {
 		return nil, fmt.Errorf("write %s: %w", s.path(s.tail.segment), err)
 	}
 	s.tail.offset += uint32(len(s.buffer))
+	s.resize(s.tail.segment, s.tail.offset)
 	return locations, nil
+}
+
+func (s *segments) resize(number, size uint32) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.resized[number] = size
+}
+
+// takeResized yields each size that has changed since the last call.
+func (s *segments) takeResized(yield func(number, size uint32)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, number := range slices.Sorted(maps.Keys(s.resized)) {
+		yield(number, s.resized[number])
+	}
+	clear(s.resized)
 }
 
 func (s *segments) rotate() error {
@@ -209,8 +227,13 @@ func (s *segments) recover(from location, yield func(pieceID, location)) error {
 	return nil
 }
 
+// size returns 0 for a segment that is missing.
 func (s *segments) size(number uint32) (int64, error) {
-	info, err := s.file(number).Stat()
+	file := s.file(number)
+	if file == nil {
+		return 0, nil
+	}
+	info, err := file.Stat()
 	if err != nil {
 		return 0, err
 	}

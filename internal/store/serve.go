@@ -51,12 +51,13 @@ type server struct {
 	shards []standing
 	copies chan copyOrder
 
-	configured atomic.Bool  // the shards of some configuration have been taken on
-	ready      atomic.Bool  // every shard has caught up since the replica was opened
-	starved    atomic.Bool  // a read has waited long for its version
-	copiedAt   atomic.Int64 // when a peer last asked for a page of rows, in Unix nanoseconds
-	level      atomic.Int32 // a disk.Level
-	overdrawn  atomic.Int64 // bytes applied since the disk was last seen to have room
+	configured atomic.Bool   // the shards of some configuration have been taken on
+	ready      atomic.Bool   // every shard has caught up since the replica was opened
+	starved    atomic.Bool   // a read has waited long for its version
+	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
+	level      atomic.Int32  // a disk.Level
+	overdrawn  atomic.Int64  // bytes applied since the disk was last seen to have room
+	attended   atomic.Uint64 // how many findings of damage came before the last attempt at repair
 	trouble    atomic.Pointer[trouble]
 }
 
@@ -117,6 +118,7 @@ func (s *server) setReplica(r *replica.Replica) {
 	s.replica = r
 	s.configured.Store(false)
 	s.ready.Store(false)
+	s.attended.Store(0)
 	s.copies = make(chan copyOrder, len(s.shards))
 	for i := range s.shards {
 		s.shards[i].copying.Store(false)
@@ -173,19 +175,24 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 }
 
 func (s *server) report(heartbeat *pb.Heartbeat) {
+	// This is read first, so that a store that opens meanwhile is not called ready with its damage unseen.
+	ready, mending := s.ready.Load(), false
 	_ = s.with(func(r *replica.Replica) error {
-		heartbeat.Shards = r.Progress()
+		heartbeat.Shards, mending = r.Progress(), s.mending(r)
 		for _, shard := range heartbeat.Shards {
 			shard.CopiedIndex = s.shards[shard.Shard].wantedLog()
 		}
 		return nil
 	})
-	heartbeat.Ready, heartbeat.DiskLow = s.ready.Load(), s.room() != disk.Fine
-	if t := s.trouble.Load(); t != nil && time.Since(t.at) < troubleLasts {
+	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
+	switch t := s.trouble.Load(); {
+	case t != nil && time.Since(t.at) < troubleLasts:
 		heartbeat.Note = t.text
-	} else if heartbeat.DiskLow {
+	case heartbeat.DiskLow:
 		heartbeat.Note = "its disk is nearly full"
-	} else if !heartbeat.Ready {
+	case mending:
+		heartbeat.Note = "found damaged bodies, and is checking and repairing all its data"
+	case !ready:
 		heartbeat.Note = "catching up with the log"
 	}
 }

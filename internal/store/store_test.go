@@ -162,6 +162,8 @@ func TestStoreCatchesUp(t *testing.T) {
 		"old disk":         func(*testing.T, string) {},
 		"empty disk":       func(t *testing.T, dir string) { ok(t, os.RemoveAll(dir)) },
 		"truncated tables": damage("rows/*.sst", func(data []byte) []byte { return data[:len(data)/2] }),
+		"short segments":   damage("bodies/*", func(data []byte) []byte { return data[:len(data)/2] }),
+		"missing segments": func(t *testing.T, dir string) { ok(t, os.RemoveAll(filepath.Join(dir, "store/bodies"))) },
 		"damaged manifest": damage("rows/MANIFEST-*", bytes.ToUpper),
 	} {
 		for _, source := range []string{"log", "peer"} {

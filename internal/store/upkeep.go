@@ -26,6 +26,8 @@ const (
 	checkInterval = 10 * time.Minute
 	// After each step of such a pass the store rests this many times as long as the step took.
 	idleRest, busyRest = 50, 3
+	// suspectInterval is how soon a pass starts once damage has been found.
+	suspectInterval = 250 * time.Millisecond
 	// maxOverdraft is how many bytes of log and bodies a store with a full disk still applies. If every replica
 	// fills at once, that takes them to the last commit, so the head can still be read.
 	maxOverdraft = 16 << 20
@@ -87,11 +89,13 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 			continue
 		}
 		s.complain("writing a checkpoint", r.Checkpoint())
+		findings := r.Condition().Findings
 		damaged := r.Damaged()
 		lacking, err := s.fetch(ctx, damaged, r.Restore)
 		if s.complain("repairing bodies", err) {
 			continue
 		}
+		s.attended.Store(findings)
 		if repaired := len(damaged) - len(lacking); repaired > 0 {
 			s.node.Log.Warn("repaired damaged bodies from a peer", "pieces", repaired)
 			s.metrics.repairedPieces.Add(float64(repaired))
@@ -100,6 +104,12 @@ func (s *server) repair(ctx context.Context, r *replica.Replica) {
 			s.complain("repairing bodies", fmt.Errorf("no store that answers has a sound copy of %d pieces", len(lacking)))
 		}
 	}
+}
+
+// mending reports whether damage was found, and the search for more or the attempt to repair it has not ended.
+func (s *server) mending(r *replica.Replica) bool {
+	condition := r.Condition()
+	return condition.Suspect || condition.Findings != s.attended.Load()
 }
 
 // warm fills the cache of current entries after a start, an import or a rebuild.
@@ -113,43 +123,63 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 	}
 }
 
-// tidy collects garbage and scrubs the disk, slowly.
+// tidy collects garbage and scrubs the disk: slowly, unless damage has been found.
 func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time
-	for sleep.For(ctx, tidyInterval) {
+	// Nothing watched the disk while the store was down, so the first scrub of old data is brisk.
+	unwatched := slices.ContainsFunc(r.Progress(), func(shard *pb.ShardProgress) bool { return shard.DurableIndex > 0 })
+	for tidied := time.Now(); sleep.For(ctx, suspectInterval); {
+		suspect := r.Condition().Suspect
+		if !suspect && time.Since(tidied) < tidyInterval {
+			continue
+		}
 		if !s.ready.Load() && s.room() == disk.Fine {
 			continue // catching up comes first
+		} else if !suspect || s.room() != disk.Fine {
+			s.collect(ctx, r)
 		}
-		for _, shard := range r.Progress() {
-			if time.Since(time.Unix(0, s.copiedAt.Load())) < copyGrace {
-				break
-			}
-			collection, err := r.NewCollection(shard.Shard)
-			if err == nil {
-				err = s.pace(ctx, collection.Step)
-			}
-			s.complain("collecting garbage", err)
-		}
-		check := time.Since(checked) > checkInterval
-		if !s.complain("scrubbing", s.pace(ctx, r.NewScrub(check).Step)) && check {
-			checked = time.Now()
+		check := r.Condition().Suspect || time.Since(checked) > checkInterval
+		if s.complain("scrubbing", s.pace(ctx, r, unwatched, r.NewScrub(check).Step)) {
+			sleep.For(ctx, tidyInterval)
+		} else if check {
+			checked, unwatched = time.Now(), false
 			s.metrics.scrubs.Inc()
 		}
+		tidied = time.Now()
+	}
+}
+
+func (s *server) collect(ctx context.Context, r *replica.Replica) {
+	for _, shard := range r.Progress() {
+		if time.Since(time.Unix(0, s.copiedAt.Load())) < copyGrace {
+			return
+		}
+		collection, err := r.NewCollection(shard.Shard)
+		if err == nil {
+			err = s.pace(ctx, r, false, collection.Step)
+		}
+		s.complain("collecting garbage", err)
 	}
 }
 
 // pace takes a pass to its end. It works harder when there is space to win back, or need of it.
-func (s *server) pace(ctx context.Context, step func() (bool, error)) error {
+// After damage it rests only to let repairs keep up.
+func (s *server) pace(ctx context.Context, r *replica.Replica, brisk bool, step func() (bool, error)) error {
 	for {
 		started := time.Now()
 		if done, err := step(); done || err != nil {
 			return err
 		}
-		rest := time.Duration(idleRest)
-		if s.config().KeepVersions > 0 || s.room() != disk.Fine {
-			rest = busyRest
+		rest := idleRest * time.Since(started)
+		switch condition := r.Condition(); {
+		case condition.Full:
+			rest = repairInterval
+		case condition.Suspect:
+			rest = 0
+		case brisk || s.config().KeepVersions > 0 || s.room() != disk.Fine:
+			rest = busyRest * time.Since(started)
 		}
-		if !sleep.For(ctx, min(rest*time.Since(started), time.Second)) {
+		if !sleep.For(ctx, min(rest, time.Second)) {
 			return ctx.Err()
 		}
 	}
