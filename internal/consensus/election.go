@@ -128,3 +128,18 @@ func (n *Node) inTouch(id uint64) bool {
 	p := n.peer(id)
 	return p != nil && p.life != 0 && n.ticks-p.heardAt < leaseTicks
 }
+
+// hearsMajority reports whether a leader could commit. Peers speak unasked, so one that cannot may be deaf. It holds
+// back its heartbeats meanwhile, or they would keep the others from electing until Raft's slower check deposed it.
+func (n *Node) hearsMajority() bool {
+	voters, heard := 0, 0
+	for _, member := range n.Membership().GetMembers() {
+		if !member.Learner {
+			voters++
+			if id := raftID(member.Name); id == n.id || n.inTouch(id) {
+				heard++
+			}
+		}
+	}
+	return 2*heard > voters
+}

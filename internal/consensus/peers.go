@@ -75,6 +75,7 @@ func (n *Node) tickPeers() {
 func (n *Node) post(message *raftpb.Message) {
 	switch to := n.peer(message.GetTo()); {
 	case to == nil:
+	case message.GetType() == raftpb.MsgHeartbeat && !n.hearsMajority():
 	case message.GetType() == raftpb.MsgSnap:
 		n.sendSnapshot(to, message)
 	default:

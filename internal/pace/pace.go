@@ -18,8 +18,11 @@ const (
 	busyLoop, busyProcess = 20, 160
 )
 
-// Gap is the time between the batches of a busy loop that sends, and SyncGap of one that also syncs a disk.
-const Gap, SyncGap = time.Millisecond, 2 * time.Millisecond
+// The time between the batches of a busy loop that sends, and of one that also syncs a disk.
+const (
+	Gap     = time.Millisecond
+	SyncGap = 2 * time.Millisecond
+)
 
 var (
 	origin  = time.Now()
