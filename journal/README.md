@@ -34,6 +34,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [simulation](simulation.md) | What does the simulation run, and what did it find? |
 | [contract-audit](contract-audit.md) | Does the code keep to what Raft, Pebble and the kernel promise? |
 | [full-disks](full-disks.md) | What does a node do when its disk is really full? |
+| [commit-path-speed](commit-path-speed.md) | What made the commit path faster, and what did not? |
+| [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
