@@ -45,6 +45,8 @@ At scale 0.02 an hour gives p99 24.5 s against plain retry's 39.6 s, with 0.73% 
 - The rule that kills a holder for fairness was too eager three times. It took a tenant with one live run for stalled. It
   counted commits that raced each other. And a new leader took every tenant for idle: with a failover each minute it killed
   13 of 180 long runs in 8 minutes, and now kills none.
-- The hour with five times as many long runs had 2 kills, and the model did not yet print why. The likely cause, a tenant's
-  commits fading once arrivals stop, is fixed. Runs of 5 and 6 minutes show no kill before or after, and the hour was not
-  repeated. The hours in docs/reservations.md were all played before these fixes to the fairness rule.
+- The hour with five times as many long runs killed 2 of 7,213 for fairness. One sign compared a tenant's parked commits,
+  however old, with its recent commits, which fade to nothing once arrivals stop. Logged beside the current rule, that sign
+  stayed under 0.07 of its threshold through 12 minutes of load, and reached 0.95 when arrivals stopped during a cohort. It now
+  counts recently parked commits, and the same hour kills none. In those 12 minutes the signs for a pile and for a stop
+  reached 0.26 and 0.10 of their thresholds.

@@ -17,7 +17,7 @@ CGO_ENABLED=0 go build -trimpath -o "$stage/$name/bin/" \
 for shell in bash zsh fish; do
 	GOARCH='' CGO_ENABLED=0 go run ./cmd/branchyard completion "$shell" >"$stage/$name/completions/branchyard.$shell"
 done
-git ls-files -z README.md LICENSE docs examples python ':!python/*.go' | xargs -0 cp --parents -t "$stage/$name"
+git ls-files -z README.md LICENSE docs examples python ':!python/*.go' ':!docs/*.go' | xargs -0 cp --parents -t "$stage/$name"
 cp -r packaging/systemd "$stage/$name"
 
 tar -C "$stage" --owner 0 --group 0 --sort name --mode go=rX -czf "dist/$name.tar.gz" "$name"
