@@ -28,16 +28,20 @@ second can, to about 25 ms.
 | seed 2, once stores copied shards that are far behind | 32 | 288,885 | No violation |
 | seed 5, `--overlap`, inline agents, scale 0.02, pace 0.1 | 48 | 46,921 | No violation |
 | seed 2 again at c77ba17 | 32 | 264,497 | No wrong answer, and two failures |
+| seed 2 at c3ce0ad, with the scrub fixed and the rule for lost runs changed | 32 | 176,102 | No violation |
 
 In the second, an emptied store had not caught up after 90 s, since it replayed the log barely faster than the log grew.
 And three long runs were killed for fairness when they had held back only one or two commits. Neither showed at the
 small scale. After the fixes that store caught up in 46 s, but a later rebuild at 185,000 commits still passed 90 s, and
 three short runs were killed for fairness in the backlog that followed the death of every node.
 
-**Still open, from the last trial.** Two runs were killed for fairness just after the leader was cut off with a minority.
-And `verify` failed on a store whose segments had been cut short four minutes before. The store repaired the bodies as
-`verify` read them, but its scrub had not reached them. A store could find that at its start, by comparing each piece's
-place with its segment's size. A rebuild in that trial also took 70 s of the 90 allowed.
+**The two failures at c77ba17.** Two runs were killed for fairness just after the leader was cut off with a minority; see
+the rule below. And `verify` failed on a store whose segments had been cut short four minutes before, which its scrub had
+not reached. [A store now sees that at its start](rebuilding-a-shard.md). A rebuild in that trial also took 70 s of the 90
+allowed.
+
+The same command, run once at c3ce0ad, passed. It is weak evidence for that fix: the machine was quieter, the trial took
+266 s instead of over 400, and its truncation also struck two of Pebble's tables, which makes a store rebuild everything.
 
 **Mistakes in the tool.** The first fault began before the load did, because "a run sent after now has committed" was
 true of the time before the start. Damage was often spent on files that a node had already set aside. And `bench` at

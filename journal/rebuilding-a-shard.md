@@ -63,5 +63,9 @@ that a slow scrub was enough, since no damaged piece is served. But all that tim
 These too were weighed on paper. A piece that is listed already does not count as a finding, or one that no peer has
 would keep a core busy for ever.
 
+Measured once each at c3ce0ad, on an idle cluster with 1.1 GiB of bodies on a store: with one segment deleted and another
+cut short, the store was `up` after 6.6 s and had repaired 208,053 pieces. Eight overwritten bytes were repaired 22 s
+after a start. `verify` passed after both.
+
 **Still open.** Nothing slows commits for a store that applies the log more slowly than it grows. A store that restarts in
 the middle of a copy keeps the bodies, and reads the rows again.
