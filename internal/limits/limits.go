@@ -19,7 +19,7 @@ const (
 	EditSize    = 1 << 20  // a larger edit to a merged file replaces the file instead
 	LoggedBytes = 16 << 20 // the paths, edits, messages and context values of one commit or chunk
 	SpecSize    = 16 << 20 // a run's command, environment and standard input
-	PolicySize  = 1 << 20 // the merge policy, of which every node has a copy
+	PolicySize  = 1 << 20  // the merge policy, of which every node has a copy
 	OutputSize  = 8 << 20  // the output kept for one run
 )
 

@@ -45,6 +45,7 @@ type Node struct {
 
 	tls     *tls.Config
 	lock    *os.File
+	sockets []net.Listener
 	health  atomic.Pointer[Health]
 	closing context.Context
 	close   context.CancelFunc
@@ -116,6 +117,7 @@ func (n *Node) Listen() error {
 		peers.Close()
 		return err
 	}
+	n.sockets = []net.Listener{peers, clients}
 	server := &http.Server{
 		Handler: n.HTTP, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
 		ErrorLog:  slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
@@ -134,7 +136,7 @@ func (n *Node) Listen() error {
 	context.AfterFunc(n.closing, func() { server.Close() })
 	go n.Server.Serve(n.closing, peers)
 	go func() {
-		if err := server.Serve(clients); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(clients); n.closing.Err() == nil {
 			n.Log.Error("the HTTP server stopped", "error", err)
 		}
 	}()
@@ -154,5 +156,9 @@ func listen(address string) (net.Listener, error) {
 func (n *Node) Close() {
 	n.close()
 	n.Peers.Close()
+	// Whoever sees the lock go may start the next process, which needs these ports.
+	for _, socket := range n.sockets {
+		socket.Close()
+	}
 	n.lock.Close()
 }
