@@ -5,6 +5,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 
 | entry | question |
 | --- | --- |
+| [full-size](full-size.md) | What happened at the full size, and what could not be tried? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | **Ordering** | |

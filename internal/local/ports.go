@@ -16,20 +16,27 @@ import (
 var claims sync.Map
 
 // findPorts replaces each address of a stopped member that is missing or that something else has taken.
-// Ports come from below the kernel's ephemeral range, so that no connection takes one while its node is down.
-func (c *Cluster) findPorts(member *folder.Member) error {
+func (c *Cluster) findPorts(member *folder.Member) (err error) {
 	for _, address := range []*string{&member.Address, &member.HTTPAddress} {
-		for tries := 0; *address == "" || !free(*address); tries++ {
-			if tries == 1000 {
-				return errors.New("found no free loopback port")
-			}
-			candidate := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
-			if !slices.ContainsFunc(c.Members, func(m folder.Member) bool { return m.Address == candidate || m.HTTPAddress == candidate }) {
-				*address = candidate
+		if *address == "" || !free(*address) {
+			if *address, err = FreeAddress(c.Members); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// FreeAddress returns a loopback address that none of the members has. Its port is below the kernel's
+// ephemeral range, so that no connection takes it while its node is down.
+func FreeAddress(members []folder.Member) (string, error) {
+	for range 1000 {
+		address := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
+		if !slices.ContainsFunc(members, func(m folder.Member) bool { return m.Address == address || m.HTTPAddress == address }) && free(address) {
+			return address, nil
+		}
+	}
+	return "", errors.New("found no free loopback port")
 }
 
 func free(address string) bool {

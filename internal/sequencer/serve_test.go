@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -18,6 +17,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
@@ -63,9 +63,7 @@ func newGroup(t testing.TB) *group {
 }
 
 func (g *group) addMember() folder.Member {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	member := folder.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: folder.Sequencer, Address: listener.Addr().String(), HTTPAddress: "127.0.0.1:0"}
+	member := folder.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: folder.Sequencer, Address: must(local.FreeAddress(g.members)), HTTPAddress: "127.0.0.1:0"}
 	g.members = append(g.members, member)
 	return member
 }
