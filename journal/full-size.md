@@ -11,6 +11,7 @@ says how the system behaves across a real network.
 | b4a95f3 | process, 0.1, 45 s | 291 | 34 ms | 385 ms | All landed. The checker failed; its reasons were not kept |
 | b8e1fc0 | the same trace, run again to see them | 257 | 47 ms | 1.8 s | All landed. 32 violations of fair shares; the worst seen was 47% |
 | b8e1fc0 | process, 0.05, 30 s | 153 | 502 ms | 1.3 s | 125 runs refused, and the checker failed. The host withheld 397 s of CPU in 111 s, and the reasons were not kept |
+| c98a3f3 | process, 0.04, 30 s, on another machine | 159 | 13 ms | 30 ms | No violation, and all landed |
 
 **A wrong guess.** A short scripted run costs 9.9 ms of CPU, so 400 a second should have needed four cores. But a run that
 thinks for seconds cost 25 ms in its sandbox and 11 ms in the worker. The likely cause is that thousands of live sandboxes
