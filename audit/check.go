@@ -71,8 +71,8 @@ type checker struct {
 	end     *event
 }
 
-// check judges a record. Its events are in the order in which they were answered.
-func check(events []*event) *verdict {
+// newChecker sorts a record's events by kind. Its end is nil if the record is not whole.
+func newChecker(events []*event) *checker {
 	c := &checker{
 		verdict: verdict{violations: map[string][]string{}, counts: map[string]int{}},
 		byKind:  map[string][]*event{}, runs: map[string]*run{}, commits: map[uint64]*run{},
@@ -89,6 +89,14 @@ func check(events []*event) *verdict {
 		c.end = ends[0]
 	} else {
 		c.fail("1 history", "the record does not end with the cluster's head")
+	}
+	return c
+}
+
+// check judges a record. Its events are in the order in which they were answered.
+func check(events []*event) *verdict {
+	c := newChecker(events)
+	if c.end == nil {
 		return &c.verdict
 	}
 	c.gatherRuns()

@@ -18,7 +18,8 @@ import (
 )
 
 const usage = `usage: audit record [-seed N] [-duration D] RECORD   (the cluster is in BRANCHYARD_ADDR and BRANCHYARD_TOKEN)
-       audit check RECORD [FAULTS]`
+       audit check RECORD [FAULTS]
+       audit timeline RECORD [FAULTS]`
 
 func main() {
 	err := errors.New(usage)
@@ -27,6 +28,11 @@ func main() {
 		err = recordCommand(os.Args[2:])
 	case len(os.Args) > 2 && os.Args[1] == "check":
 		err = checkCommand(os.Args[2:])
+	case len(os.Args) > 2 && os.Args[1] == "timeline":
+		var events []*event
+		if events, err = readEvents(os.Args[2:]); err == nil {
+			err = printTimeline(os.Stdout, events)
+		}
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -24,6 +24,7 @@ var faults = map[string]fault{
 	"mute":     func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), false) },
 	"deafen":   func(b *testBed, v []*host) func() { return b.sever(b.others(v), v, false) },
 	"half-cut": halfCut,
+	"cut":      func(b *testBed, v []*host) func() { return b.sever(v[:1], v[1:], true) }, // the first victim from the others
 	"loss": onEach(func(b *testBed, h *host) func() {
 		return h.drop(b.newTable(), fmt.Sprint("numgen random mod 100 < ", 5+b.random.IntN(35)))
 	}),

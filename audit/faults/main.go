@@ -32,6 +32,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "chooses the faults and the runs")
 	count     = flag.Int("faults", 200, "how many faults to strike")
 	blackouts = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
+	strike    = flag.String("strike", "", `rounds to strike in place of random ones, such as "kill:leader pause:gateway 7s; power:all 3s"`)
 )
 
 // A testBed is the hosts, and the bridge between them.
@@ -87,17 +88,33 @@ func trial() error {
 		return recorder.Wait()
 	}
 	time.Sleep(20 * time.Second) // the flood starts on a sound cluster
-	for done := 0; done < *count && err == nil; {
-		blows := b.plan(b.leader)
-		if err = b.round(blows); err != nil {
-			fmt.Println(err) // reading back from such a cluster can take minutes
-		}
-		done += len(blows)
-		fmt.Println(time.Now().Format("15:04:05.000"), "faults so far:", done)
-		time.Sleep(time.Second)
+	if err = b.strikeAll(); err != nil {
+		fmt.Println(err) // reading back from such a cluster can take minutes
 	}
 	_ = recorder.Process.Signal(os.Interrupt) // if it has exited, Wait says why
 	return errors.Join(err, recorder.Wait(), show(*binary, "verify"), show(*audit, "check", record, struck))
+}
+
+func (b *testBed) strikeAll() error {
+	if *strike != "" {
+		for _, text := range strings.Split(*strike, ";") {
+			blows, hold := b.scripted(text)
+			if err := b.round(blows, func() time.Duration { return hold }); err != nil {
+				return err
+			}
+			time.Sleep(12 * time.Second) // so that no window of shares holds two rounds
+		}
+		return nil
+	}
+	for done := 0; done < *count; time.Sleep(time.Second) {
+		blows := b.plan(b.leader)
+		if err := b.round(blows, b.drawHold); err != nil {
+			return err
+		}
+		done += len(blows)
+		fmt.Println(time.Now().Format("15:04:05.000"), "faults so far:", done)
+	}
+	return nil
 }
 
 func show(program string, arguments ...string) error {

@@ -69,8 +69,13 @@ func (b *testBed) plan(leader string) []*blow {
 	return blows
 }
 
+// drawHold draws how long a round's faults last. The longest outlasts every lease.
+func (b *testBed) drawHold() time.Duration {
+	return choose(b.random, []time.Duration{0, 1, 3, 7, 7, 13}) * time.Second
+}
+
 // round strikes each blow, mends them in another order, and waits for the cluster to settle.
-func (b *testBed) round(blows []*blow) error {
+func (b *testBed) round(blows []*blow, hold func() time.Duration) error {
 	var mends []func()
 	for _, blow := range blows {
 		blow.Nodes, blow.Sent = names(blow.victims), time.Now()
@@ -78,7 +83,7 @@ func (b *testBed) round(blows []*blow) error {
 		mends = append(mends, faults[blow.Fault](b, blow.victims))
 		time.Sleep(time.Duration(b.random.IntN(600)) * time.Millisecond)
 	}
-	time.Sleep(choose(b.random, []time.Duration{0, 1, 3, 7, 7, 13}) * time.Second) // the longest outlasts every lease
+	time.Sleep(hold())
 	fmt.Println(time.Now().Format("15:04:05.000"), "mending")
 	for _, i := range b.random.Perm(len(mends)) {
 		mends[i]()
