@@ -732,7 +732,9 @@ type RunList struct {
 	// Oldest first.
 	Live []*LiveRun `protobuf:"bytes,1,rep,name=live,proto3" json:"live,omitempty"`
 	// Newest first.
-	Ended         []*Receipt `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
+	Ended []*Receipt `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
+	// Runs that wait for their turn and are not accepted yet, oldest first. Their state is "queued", and their time is that of their arrival.
+	Queued        []*LiveRun `protobuf:"bytes,3,rep,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -777,6 +779,13 @@ func (x *RunList) GetLive() []*LiveRun {
 func (x *RunList) GetEnded() []*Receipt {
 	if x != nil {
 		return x.Ended
+	}
+	return nil
+}
+
+func (x *RunList) GetQueued() []*LiveRun {
+	if x != nil {
+		return x.Queued
 	}
 	return nil
 }
@@ -3472,10 +3481,11 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x0fListRunsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tlive_only\x18\x03 \x01(\bR\bliveOnly\"c\n" +
+	"\tlive_only\x18\x03 \x01(\bR\bliveOnly\"\x93\x01\n" +
 	"\aRunList\x12*\n" +
 	"\x04live\x18\x01 \x03(\v2\x16.branchyard.v1.LiveRunR\x04live\x12,\n" +
-	"\x05ended\x18\x02 \x03(\v2\x16.branchyard.v1.ReceiptR\x05ended\"T\n" +
+	"\x05ended\x18\x02 \x03(\v2\x16.branchyard.v1.ReceiptR\x05ended\x12.\n" +
+	"\x06queued\x18\x03 \x03(\v2\x16.branchyard.v1.LiveRunR\x06queued\"T\n" +
 	"\vLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x1d\n" +
@@ -3797,94 +3807,95 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	56, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
 	56, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
 	55, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	57, // 12: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	18, // 13: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	18, // 14: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	20, // 15: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	24, // 16: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	25, // 17: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	55, // 18: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	28, // 19: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	27, // 20: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	20, // 21: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	20, // 22: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	35, // 23: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	37, // 24: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	58, // 25: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	58, // 26: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	49, // 27: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	50, // 28: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	52, // 29: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	51, // 30: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	0,  // 31: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	2,  // 32: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	2,  // 33: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	5,  // 34: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	9,  // 35: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	11, // 36: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	13, // 37: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	14, // 38: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	0,  // 39: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	0,  // 40: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	17, // 41: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	17, // 42: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	21, // 43: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	23, // 44: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	29, // 45: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	31, // 46: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	32, // 47: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	34, // 48: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	34, // 49: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	34, // 50: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	34, // 51: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	34, // 52: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	34, // 53: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	0,  // 54: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	0,  // 55: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	0,  // 56: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	42, // 57: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	44, // 58: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	45, // 59: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	45, // 60: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	47, // 61: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	0,  // 62: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	1,  // 63: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	3,  // 64: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	8,  // 65: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	6,  // 66: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	10, // 67: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	12, // 68: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	8,  // 69: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	10, // 70: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	15, // 71: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	16, // 72: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	19, // 73: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	20, // 74: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	22, // 75: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	26, // 76: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	30, // 77: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	30, // 78: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	33, // 79: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	35, // 80: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	36, // 81: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	37, // 82: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	38, // 83: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	39, // 84: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	40, // 85: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	41, // 86: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	43, // 87: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	48, // 88: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	55, // 89: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	58, // 90: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	46, // 91: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	0,  // 92: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	0,  // 93: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	53, // 94: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	63, // [63:95] is the sub-list for method output_type
-	31, // [31:63] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	56, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	57, // 13: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	18, // 14: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	18, // 15: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	20, // 16: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	24, // 17: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	25, // 18: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	55, // 19: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	28, // 20: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	27, // 21: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	20, // 22: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	20, // 23: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	35, // 24: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	37, // 25: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	58, // 26: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	58, // 27: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	49, // 28: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	50, // 29: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	52, // 30: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	51, // 31: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	0,  // 32: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	2,  // 33: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	2,  // 34: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	5,  // 35: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	9,  // 36: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	11, // 37: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	13, // 38: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	14, // 39: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	0,  // 40: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	0,  // 41: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	17, // 42: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	17, // 43: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	21, // 44: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	23, // 45: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	29, // 46: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	31, // 47: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	32, // 48: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	34, // 49: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	34, // 50: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	34, // 51: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	34, // 52: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	34, // 53: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	34, // 54: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	0,  // 55: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	0,  // 56: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	0,  // 57: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	42, // 58: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	44, // 59: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	45, // 60: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	45, // 61: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	47, // 62: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	0,  // 63: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	1,  // 64: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	3,  // 65: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	8,  // 66: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	6,  // 67: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	10, // 68: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	12, // 69: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	8,  // 70: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	10, // 71: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	15, // 72: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	16, // 73: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	19, // 74: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	20, // 75: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	22, // 76: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	26, // 77: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	30, // 78: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	30, // 79: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	33, // 80: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	35, // 81: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	36, // 82: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	37, // 83: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	38, // 84: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	39, // 85: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	40, // 86: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	41, // 87: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	43, // 88: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	48, // 89: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	55, // 90: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	58, // 91: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	46, // 92: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	0,  // 93: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	0,  // 94: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	53, // 95: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	64, // [64:96] is the sub-list for method output_type
+	32, // [32:64] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }

@@ -89,7 +89,7 @@ func (c *Client) GetRun(ctx context.Context, id string, wait bool) (*api.RunStat
 	return unary(ctx, c, service.GetRun, &api.GetRunRequest{Id: id, Wait: wait})
 }
 
-// Runs lists live and recently ended runs.
+// Runs lists live, queued and recently ended runs.
 func (c *Client) Runs(ctx context.Context, request *api.ListRunsRequest) (*api.RunList, error) {
 	return unary(ctx, c, service.ListRuns, request)
 }
@@ -100,7 +100,7 @@ func (c *Client) Kill(ctx context.Context, id string) (*api.Receipt, error) {
 	return state.GetReceipt(), err
 }
 
-// KillTenant ends every live run of a tenant.
+// KillTenant ends every live or queued run of a tenant.
 func (c *Client) KillTenant(ctx context.Context, tenant string) error {
 	_, err := unary(ctx, c, service.Kill, &api.KillRequest{Tenant: tenant})
 	return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,7 @@ func newRuns() *cobra.Command {
 	request := &api.ListRunsRequest{}
 	command := &cobra.Command{
 		Use:     "runs",
-		Short:   "List live and recently ended runs",
+		Short:   "List live, queued and recently ended runs",
 		Example: "  branchyard runs --tenant red --live",
 		Args:    cobra.NoArgs,
 		RunE: connected(func(c call) error {
@@ -24,7 +25,7 @@ func newRuns() *cobra.Command {
 			}
 			return report(c.Command, runs, func(out io.Writer) {
 				row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
-				for _, run := range runs.Live {
+				for _, run := range slices.Concat(runs.Live, runs.Queued) {
 					row(out, run.Id, run.Tenant, run.State, run.Attempt, age(run.AcceptedUnixNs), run.Summary)
 				}
 				for _, receipt := range runs.Ended {
@@ -34,7 +35,7 @@ func newRuns() *cobra.Command {
 		}),
 	}
 	command.Flags().StringVar(&request.Tenant, "tenant", "", "only this tenant's")
-	command.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "how many live runs, and how many ended ones")
+	command.Flags().Uint32VarP(&request.Limit, "limit", "n", 100, "how many live runs, and how many queued and ended ones")
 	command.Flags().BoolVar(&request.LiveOnly, "live", false, "only runs that have no receipt yet")
 	return command
 }
@@ -89,7 +90,7 @@ func newKill() *cobra.Command {
 			return reportReceipt(c, receipt)
 		}),
 	}
-	command.Flags().StringVar(&tenant, "tenant", "", "end every live run of this tenant")
+	command.Flags().StringVar(&tenant, "tenant", "", "end every live or queued run of this tenant")
 	return command
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/workerapi"
@@ -64,20 +66,25 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		tenant = named.Name
 	}
 	limit := min(cmp.Or(request.Limit, defaultListLimit), maxListedRuns)
+	// A run only moves from queued to live to ended, so looking in that order misses none. Where it was seen last counts.
+	list, later := &api.RunList{Queued: g.listQueued(ctx, tenant, limit)}, map[string]bool{}
 	inspected, err := g.inspect(ctx, who.tenant, &pb.Inspect{Runs: limit, Tenant: tenant})
 	if err != nil {
 		return nil, err
 	}
-	list := &api.RunList{Live: inspected.Runs}
-	if request.LiveOnly {
-		return list, nil
+	if !request.LiveOnly {
+		list.Ended, err = g.recentReceipts(ctx, who, inspected.Head, tenant, int(limit))
 	}
-	list.Ended, err = g.recentReceipts(ctx, who, inspected.Head, tenant, int(limit))
-	ended := map[string]bool{}
 	for _, receipt := range list.Ended {
-		ended[receipt.Id] = true
+		later[receipt.Id] = true
 	}
-	list.Live = slices.DeleteFunc(list.Live, func(live *api.LiveRun) bool { return ended[live.Id] })
+	seenLater := func(run *api.LiveRun) bool {
+		seen := later[run.Id]
+		later[run.Id] = true
+		return seen
+	}
+	list.Live = slices.DeleteFunc(inspected.Runs, seenLater)
+	list.Queued = slices.DeleteFunc(list.Queued, seenLater)
 	return list, err
 }
 
@@ -115,7 +122,7 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	if request.Tenant != "" {
 		return &api.RunState{}, g.killTenant(ctx, who, request.Tenant)
 	}
-	end, live, err := g.findRun(ctx, who, request.Id)
+	end, live, err := g.findRunToKill(ctx, who, request.Id)
 	if live == nil {
 		return &api.RunState{Receipt: end.GetReceipt()}, err
 	}
@@ -133,10 +140,29 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	return &api.RunState{Receipt: end.GetReceipt()}, err
 }
 
+// findRunToKill is findRun, except that a queued run is killed and so found.
+func (g *gateway) findRunToKill(ctx context.Context, who *caller, id string) (*pb.End, *api.LiveRun, error) {
+	end, live, err := g.findRun(ctx, who, id)
+	if connect.CodeOf(err) != connect.CodeNotFound {
+		return end, live, err
+	}
+	tenant := who.tenant
+	if who.operator {
+		tenant = ""
+	}
+	unsure := g.killQueued(ctx, id, tenant)
+	if end, live, err = g.findRun(ctx, who, id); err != nil {
+		err = cmp.Or(unsure, err)
+	}
+	return end, live, err
+}
+
 func (g *gateway) killTenant(ctx context.Context, who *caller, name string) error {
 	if _, err := who.actAs(name); err != nil {
 		return err
 	}
+	// Queued runs go first, or they would start in the places of the live ones.
+	unsure := g.killQueued(ctx, "", name)
 	killed, err := g.ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
 	if err != nil {
 		return err
@@ -147,7 +173,7 @@ func (g *gateway) killTenant(ctx context.Context, who *caller, name string) erro
 			workerapi.Stop.Go(worker, &pb.Stop{Run: live.Id}, func(*pb.Executed, error) {})
 		}
 	}
-	return nil
+	return unsure
 }
 
 // ListReservations shows a tenant that other runs hold or want keys, since it may be waiting for them, but not which keys.

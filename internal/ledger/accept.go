@@ -37,7 +37,7 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 		return &pb.Response{Status: pb.Response_FENCED}
 	}
 	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]
-	if refusal := l.admit(t); refusal != nil {
+	if refusal := l.admit(t, accept.Killed); refusal != nil {
 		return refusal
 	}
 	accepted := &pb.Accepted{
@@ -46,15 +46,18 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(),
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Accepted{Accepted: accepted}})
+	if accept.Killed {
+		return l.kill(&pb.Kill{Run: accept.Run})
+	}
 	return started(s.runs.newest)
 }
 
-// admit returns the refusal of a tenant's new run, or nil.
-func (l *Leader) admit(t *tenant) *pb.Response {
+// admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.
+func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
-	case t.Paused:
+	case t.Paused && !killed:
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
-	case t.live >= liveRuns:
+	case t.live >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
 	case t.MaxBytes > 0 && t.bytes >= t.MaxBytes:
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history, and may add %d", t.Name, t.bytes, t.MaxBytes))

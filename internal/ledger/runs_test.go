@@ -34,6 +34,15 @@ func TestAnIDIsAcceptedOnce(t *testing.T) {
 	c.send(request).is(pb.Response_LOOK_AGAIN)
 }
 
+func TestARunThatWasKilledInTheQueueEndsAsItIsAccepted(t *testing.T) {
+	c := newCluster(t, Options{})
+	request, again := c.acceptance("", "a"), c.acceptance("", "a")
+	request.GetAccept().Killed = true
+	same(t, c.send(request).is(pb.Response_ENDED).Receipt.Reason, api.ReasonKill)
+	c.failOver()
+	c.send(again).is(pb.Response_LOOK_AGAIN)
+}
+
 func TestOnlyTheLoggedAttemptIsHeard(t *testing.T) {
 	c := newCluster(t, Options{})
 	a := c.start("a")

@@ -103,8 +103,9 @@ func (s *session) keeping(e *ending) error {
 	return e
 }
 
-// summarize says in one line what a run does.
-func summarize(spec *api.RunSpec, hidden secrets) string {
+// Summary says in one line what a run does, without its tenant's secrets.
+func Summary(spec *api.RunSpec, tenant *api.Tenant) string {
+	hidden := secretsOf(tenant)
 	var text string
 	switch {
 	case len(spec.InlineScript) > 0:

@@ -112,7 +112,7 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 	r.tenant = settings.Tenants[r.spec.Tenant]
 	response, err := r.host.Sequencer.Call(r.lease, &pb.Request{Tenant: r.spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
-		Summary: summarize(r.spec, secretsOf(r.tenant)), TimeoutMs: uint32(r.timeLimit().Milliseconds()),
+		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()),
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry,
 	}}})
 	if err == nil && response.Status != pb.Response_OK {

@@ -850,7 +850,9 @@ type Accept struct {
 	DryRun        bool   `protobuf:"varint,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	PlainRetry    bool   `protobuf:"varint,8,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
 	// Random for each execution, so that a repeated call is told from a second request for the id.
-	Nonce         uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The run was killed while it waited for its turn. It ends at once, and the answer is ENDED.
+	Killed        bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +948,13 @@ func (x *Accept) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Accept) GetKilled() bool {
+	if x != nil {
+		return x.Killed
+	}
+	return false
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
@@ -2131,7 +2140,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x81\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x99\x02\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2143,7 +2152,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\adry_run\x18\a \x01(\bR\x06dryRun\x12\x1f\n" +
 	"\vplain_retry\x18\b \x01(\bR\n" +
 	"plainRetry\x12\x14\n" +
-	"\x05nonce\x18\t \x01(\x06R\x05nonce\"r\n" +
+	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x16\n" +
+	"\x06killed\x18\n" +
+	" \x01(\bR\x06killed\"r\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12!\n" +

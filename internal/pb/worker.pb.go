@@ -345,6 +345,77 @@ func (x *Stop) GetRun() string {
 	return ""
 }
 
+// Queued names runs that a worker has been given and that are not accepted yet. An empty run or tenant matches any.
+type Queued struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Run    string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Tenant string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// How many to list, oldest first.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// End them as killed instead, and answer once none of them is queued.
+	Kill          bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Queued) Reset() {
+	*x = Queued{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Queued) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Queued) ProtoMessage() {}
+
+func (x *Queued) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Queued.ProtoReflect.Descriptor instead.
+func (*Queued) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Queued) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Queued) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Queued) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Queued) GetKill() bool {
+	if x != nil {
+		return x.Kill
+	}
+	return false
+}
+
 // Kept is the stored form of the changes that an ended run did not commit.
 type Kept struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -360,7 +431,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +443,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +456,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Kept) GetFormat() uint32 {
@@ -420,7 +491,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +503,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +570,12 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"n\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\\\n" +
+	"\x06Queued\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04kill\x18\x04 \x01(\bR\x04kill\"n\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -517,29 +593,30 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),      // 0: branchyard.cluster.Execute
 	(*Executed)(nil),     // 1: branchyard.cluster.Executed
 	(*Tail)(nil),         // 2: branchyard.cluster.Tail
 	(*Output)(nil),       // 3: branchyard.cluster.Output
 	(*Stop)(nil),         // 4: branchyard.cluster.Stop
-	(*Kept)(nil),         // 5: branchyard.cluster.Kept
-	(*Output_Frame)(nil), // 6: branchyard.cluster.Output.Frame
-	(*api.RunSpec)(nil),  // 7: branchyard.v1.RunSpec
-	(Response_Status)(0), // 8: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),  // 9: branchyard.v1.Receipt
-	(*Refusal)(nil),      // 10: branchyard.cluster.Refusal
-	(*Mutation)(nil),     // 11: branchyard.cluster.Mutation
+	(*Queued)(nil),       // 5: branchyard.cluster.Queued
+	(*Kept)(nil),         // 6: branchyard.cluster.Kept
+	(*Output_Frame)(nil), // 7: branchyard.cluster.Output.Frame
+	(*api.RunSpec)(nil),  // 8: branchyard.v1.RunSpec
+	(Response_Status)(0), // 9: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),  // 10: branchyard.v1.Receipt
+	(*Refusal)(nil),      // 11: branchyard.cluster.Refusal
+	(*Mutation)(nil),     // 12: branchyard.cluster.Mutation
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	7,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	8,  // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	9,  // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	10, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	8,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	9,  // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	10, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	11, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	6,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	11, // 6: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	7,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	12, // 6: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -560,7 +637,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

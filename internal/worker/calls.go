@@ -48,7 +48,6 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
 		return
 	}
-	offered := time.Now()
 	end := func(result *pb.Executed, answered bool) {
 		w.metrics.ended(result)
 		if !answered {
@@ -56,17 +55,30 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		}
 		w.live.Done()
 	}
+	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
+	w.queue.add(queued)
 	w.admission.Offer(&admit.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: len(request.Spec.GetCommand()) > 0, Bytes: request.SizeVT(),
-		Refuse: func(refusal *pb.Refusal) { end(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, false) },
+		Refuse: func(refusal *pb.Refusal) {
+			if w.queue.claim(queued) {
+				w.queue.remove(queued)
+				queued.answer(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal})
+			}
+		},
 		Start: func(admission *admit.Ticket) {
 			w.crew.Go(func() {
+				if !w.queue.claim(queued) {
+					admission.Done()
+					return
+				}
 				answered := false
-				result := w.carry(request, admission, time.Since(offered), func() {
+				result := w.carry(request, admission, time.Since(queued.offered), func() {
+					w.queue.remove(queued)
 					if answered = request.Detach; answered {
 						reply(&pb.Executed{}, nil)
 					}
 				})
+				w.queue.remove(queued)
 				settle(admission, result)
 				end(result, answered)
 			})

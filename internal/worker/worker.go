@@ -43,6 +43,7 @@ type worker struct {
 	runner    *sandbox.Runner
 	spillDir  string
 	admission *admit.Controller
+	queue     runQueue
 	sandboxes *slots
 	inline    *slots
 	cpu       *cpuShares
@@ -60,7 +61,7 @@ type worker struct {
 
 // Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
-	w := &worker{node: n, runs: map[string]*liveRun{}, spillDir: filepath.Join(n.Dir, "spill")}
+	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}, spillDir: filepath.Join(n.Dir, "spill")}
 	if err := os.MkdirAll(w.spillDir, 0o700); err != nil {
 		return err
 	}
@@ -90,6 +91,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
 	workerapi.Stop.Handle(n.Server, w.stop)
+	workerapi.Queued.Handle(n.Server, w.queued)
 	if err := n.Listen(); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 package workerapi
 
 import (
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -13,4 +14,6 @@ var (
 	Tail = wire.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
 	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
 	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
+	// Queued lists or kills the runs that wait for their turn.
+	Queued = wire.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
 )

@@ -1,0 +1,102 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// A backlog is one tenant's busy agents on a worker that takes itself to have one core, and more that wait behind them.
+type backlog struct {
+	*cluster
+	results map[string]chan result
+}
+
+func newBacklog(t *testing.T) *backlog {
+	c := up(t, "--workers", "1")
+	c.ok("node", "stop", "worker-1")
+	(&cluster{t, c.dir, append(slices.Clone(c.env), "GOMAXPROCS=1")}).ok("node", "start", "worker-1")
+	c.ok("tenant", "set", "red")
+	b := &backlog{c, map[string]chan result{}}
+	t.Cleanup(func() { c.try("kill", "--tenant", "red") })
+	// A few more start each half second, until the tenant has all that it may.
+	for live, since := 0, time.Now(); time.Since(since) < 2*time.Second; time.Sleep(50 * time.Millisecond) {
+		runs := b.runs()
+		if len(runs.Live) != live || len(runs.Queued) == 0 {
+			live, since = len(runs.Live), time.Now()
+		}
+		if len(runs.Queued) < 3 {
+			b.submit(fmt.Sprint("busy-", len(b.results)), "exec nice -n 19 sh -c 'while :; do :; done'")
+		}
+	}
+	return b
+}
+
+// submit returns once `runs` lists the run.
+func (b *backlog) submit(id, script string) {
+	done := make(chan result, 1)
+	b.results[id] = done
+	go func() { done <- b.try("run", "--json", "--tenant", "red", "--id", id, "--", "sh", "-c", script) }()
+	eventually(b.t, id+" is listed", func() bool {
+		runs := b.runs()
+		return slices.ContainsFunc(slices.Concat(runs.Queued, runs.Live), func(run *api.LiveRun) bool { return run.Id == id })
+	})
+}
+
+func (b *backlog) runs() *api.RunList {
+	return decode[*api.RunList](b.t, b.ok("runs", "--live", "--json", "-n", "1000"))
+}
+
+func (b *backlog) wasKilled(id string) {
+	b.t.Helper()
+	ended(b.t, decode[*api.Receipt](b.t, (<-b.results[id]).stdout), api.Killed, api.ReasonKill)
+}
+
+func TestKillReachesRunsThatWaitForTheirTurn(t *testing.T) {
+	b := newBacklog(t)
+	b.ok("tenant", "set", "blue")
+	blue := b.as("blue")
+	b.submit("one", "touch one")
+	contains(t, b.ok("runs", "--tenant", "red"), "queued", "touch one")
+	blue.prints("ID  TENANT  STATE  ATTEMPTS  AGE  COMMAND\n", "runs")
+	blue.exits(1, "kill", "one")
+
+	ended(t, decode[*api.Receipt](t, b.ok("kill", "one", "--json")), api.Killed, api.ReasonKill)
+	b.wasKilled("one")
+	delete(b.results, "one")
+	// The receipt is durable, so a client that sends the run again does not start it.
+	ended(t, b.run("touch one", "--tenant", "red", "--id", "one"), api.Killed, api.ReasonKill)
+
+	// A pause must not turn the receipts into refusals, which invite their callers to try again.
+	b.submit("two", "touch two")
+	b.ok("tenant", "pause", "red")
+	b.ok("kill", "--tenant", "red")
+	b.ok("tenant", "resume", "red")
+	for id := range b.results {
+		b.wasKilled(id)
+	}
+	if runs := b.runs(); len(runs.Queued)+len(runs.Live) > 0 {
+		t.Fatalf("after the kill there are still %v", runs)
+	}
+	b.sh("touch after", "--tenant", "red")
+	b.prints("after\n", "ls")
+	b.ok("verify")
+}
+
+func TestARunThatWaitedDoesNotStartWhileItsTenantIsPaused(t *testing.T) {
+	b := newBacklog(t)
+	b.submit("late", "touch late")
+	b.ok("tenant", "pause", "red")
+	runs := b.runs()
+	for _, run := range slices.Concat(runs.Queued, runs.Live) {
+		if run.Id != "late" {
+			b.ok("kill", run.Id)
+		}
+	}
+	contains(t, (<-b.results["late"]).stdout, `"outcome":"refused"`, `"quota":"paused"`)
+	b.exits(1, "receipt", "late")
+	b.prints("", "ls")
+}

@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workerapi"
+)
+
+// listPatience is how long a listing of runs waits for a worker's queue.
+const listPatience = 500 * time.Millisecond
+
+// listQueued returns the runs of a tenant, or of all, that have waited longest for their turn. It leaves out silent workers.
+func (g *gateway) listQueued(ctx context.Context, tenant string, limit uint32) []*api.LiveRun {
+	runs, _ := g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Limit: limit})
+	return runs
+}
+
+// killQueued returns nil once no run that it names is queued: each has its receipt, was refused, or is live.
+// An empty id or tenant matches any.
+func (g *gateway) killQueued(ctx context.Context, id, tenant string) error {
+	_, err := g.askQueues(ctx, stopPatience, &pb.Queued{Run: id, Tenant: tenant, Kill: true})
+	return err
+}
+
+// askQueues asks every worker, since a run may have come through any gateway.
+func (g *gateway) askQueues(ctx context.Context, patience time.Duration, request *pb.Queued) (oldest []*api.LiveRun, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var workers errgroup.Group
+	var mutex sync.Mutex
+	for _, n := range g.link.Config().Nodes {
+		if n.Role != folder.Worker || n.Lost {
+			continue
+		}
+		workers.Go(func() error {
+			list, err := workerapi.Queued.Call(ctx, g.node.Peers.To(n.Address), request)
+			if err != nil {
+				return unavailable("%s may still have such a run in its queue: %v", n.Name, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if len(list.Queued) > 0 {
+				oldest = append(oldest, list.Queued...)
+				slices.SortFunc(oldest, func(a, b *api.LiveRun) int { return cmp.Compare(a.AcceptedUnixNs, b.AcceptedUnixNs) })
+				oldest = oldest[:min(len(oldest), int(request.Limit))]
+			}
+			return nil
+		})
+	}
+	err = workers.Wait()
+	return oldest, err
+}

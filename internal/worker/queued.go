@@ -1,0 +1,165 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// Queued runs
+//
+// Until a run is accepted the sequencer has not heard of it, so only its worker can list or kill it. Merely dropping
+// it would not do: a client that lost its connection sends the run again. So a kill has the sequencer accept the
+// run and end it in one step, which leaves a receipt for any later request to find.
+//
+// Admission and a kill may both want a run, and whichever claims it first answers its caller. A kill that comes
+// second waits until the run is accepted, and the gateway then kills it like any other.
+
+// killsAtOnce is how many of one call's kills are with the sequencer at a time.
+const killsAtOnce = 256
+
+// A queuedRun is a request that has been neither accepted nor answered.
+type queuedRun struct {
+	request *pb.Execute
+	offered time.Time
+	answer  func(*pb.Executed)
+
+	// Guarded by the queue's mutex.
+	claimed bool
+	left    chan struct{} // made by the first kill that waits for it
+}
+
+// A runQueue knows a worker's queued runs. Admission decides their order, and bounds their number.
+type runQueue struct {
+	mutex sync.Mutex
+	runs  map[*queuedRun]struct{}
+}
+
+func (q *runQueue) add(run *queuedRun) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.runs[run] = struct{}{}
+}
+
+// claim reports whether the caller is the first to want a run. It must then remove it.
+func (q *runQueue) claim(run *queuedRun) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	first := !run.claimed
+	run.claimed = true
+	return first
+}
+
+// remove may be repeated.
+func (q *runQueue) remove(run *queuedRun) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if delete(q.runs, run); run.left != nil {
+		close(run.left)
+		run.left = nil
+	}
+}
+
+// find returns the runs that a request names. For a kill it claims them, and returns instead a channel for each
+// that was claimed already, which is closed when that run is removed.
+func (q *runQueue) find(request *pb.Queued) (found []*queuedRun, leaving []chan struct{}) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for run := range q.runs {
+		switch spec := run.request.Spec; {
+		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != spec.GetTenant():
+		case request.Kill && run.claimed:
+			run.left = cmp.Or(run.left, make(chan struct{}))
+			leaving = append(leaving, run.left)
+		default:
+			found, run.claimed = append(found, run), run.claimed || request.Kill
+		}
+	}
+	return found, leaving
+}
+
+func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, error) {
+	runs, leaving := w.queue.find(request)
+	if !request.Kill {
+		return w.describeQueued(runs, int(request.Limit)), nil
+	}
+	var kills errgroup.Group
+	kills.SetLimit(killsAtOnce)
+	for _, run := range runs {
+		kills.Go(func() error { return w.killQueued(run) })
+	}
+	err := kills.Wait()
+	for _, left := range leaving {
+		select {
+		case <-left:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return &api.RunList{}, err
+}
+
+func (w *worker) describeQueued(runs []*queuedRun, limit int) *api.RunList {
+	slices.SortFunc(runs, func(a, b *queuedRun) int { return a.offered.Compare(b.offered) })
+	list := &api.RunList{}
+	for _, run := range runs[:min(len(runs), limit)] {
+		spec := run.request.Spec
+		list.Queued = append(list.Queued, &api.LiveRun{
+			Id: spec.Id, Tenant: spec.Tenant, Summary: w.summary(spec), Worker: w.node.Name, AcceptedUnixNs: run.offered.UnixNano(), State: "queued",
+		})
+	}
+	return list
+}
+
+func (w *worker) summary(spec *api.RunSpec) string {
+	settings, _ := w.sequencer.Settings(context.Background(), 0) // it does not wait, so it cannot fail
+	return lifecycle.Summary(spec, settings.Tenants[spec.Tenant])
+}
+
+// killQueued ends a run that the caller has claimed. After an error, the run's gateway may send it to another worker.
+func (w *worker) killQueued(run *queuedRun) error {
+	defer w.queue.remove(run)
+	response, err := w.acceptAsKilled(run.request)
+	if err != nil {
+		run.answer(&pb.Executed{Status: pb.Response_FENCED, Error: err.Error()})
+		return fmt.Errorf("killing run %s: %w", run.request.Spec.Id, err)
+	}
+	run.answer(&pb.Executed{Status: response.Status, Receipt: response.Receipt, Refusal: response.Refusal, Error: response.Error})
+	return nil
+}
+
+func (w *worker) acceptAsKilled(request *pb.Execute) (*pb.Response, error) {
+	spec := request.Spec
+	incarnation, lease, err := w.sequencer.lease(leasePatience)
+	if err != nil {
+		return nil, err
+	}
+	for index := request.AbsentAtIndex; ; {
+		end, absentAt, err := w.host.Stores.Receipt(lease, spec.Tenant, spec.Id, index)
+		if err != nil || end != nil {
+			return &pb.Response{Status: pb.Response_LOOK_AGAIN}, err
+		}
+		response, err := w.sequencer.Call(lease, &pb.Request{Tenant: spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
+			Run: spec.Id, Node: w.node.Name, Incarnation: incarnation, AbsentAtIndex: absentAt, Nonce: rand.Uint64(), Summary: w.summary(spec), Killed: true,
+		}}})
+		switch response.GetStatus() {
+		case pb.Response_LOOK_AGAIN:
+			index = response.Index
+		case pb.Response_FENCED:
+			return nil, errors.New("the worker has lost its lease")
+		default:
+			return response, err
+		}
+	}
+}
