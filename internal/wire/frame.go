@@ -34,6 +34,9 @@ const (
 	backlogLimit = 64 << 20
 	// Larger buffers are dropped after use, so that one big message does not pin its size.
 	keptBuffer = 4 << 20
+	// A frame of this size is encoded into a buffer of its own. In the shared one it would keep other
+	// senders waiting, and a backlog of such frames would be copied each time that the buffer grew.
+	largeFrame = 256 << 10
 )
 
 type kind byte
@@ -81,8 +84,10 @@ func (t text) UnmarshalVT([]byte) error                      { return errors.Err
 // outbox gathers frames for one connection.
 type outbox struct {
 	mutex   sync.Mutex
+	sealed  [][]byte // what goes before pending: large frames, and the small ones between them
 	pending []byte
-	frames  int           // in pending
+	frames  int           // in both
+	bytes   int           // likewise
 	drained chan struct{} // set while the backlog is over its limit, and closed when it is taken
 	wake    chan struct{}
 	closed  chan struct{}
@@ -91,27 +96,49 @@ type outbox struct {
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), closed: make(chan struct{})} }
 
-func (o *outbox) put(h header, payload Message) error {
-	size := payload.SizeVT()
-	if size > MaxMessage {
-		return fmt.Errorf("a message of %d bytes is over the limit of %d", size, MaxMessage)
-	}
-	o.mutex.Lock()
-	start := len(o.pending)
-	frame := slices.Grow(o.pending, headerSize+size)[:start+headerSize+size]
+// largeBuffers holds the buffers of large frames that have been written.
+var largeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func appendFrame(to []byte, h header, payload Message, size int) ([]byte, error) {
+	start := len(to)
+	frame := slices.Grow(to, headerSize+size)[:start+headerSize+size]
 	binary.LittleEndian.PutUint32(frame[start:], uint32(size))
 	frame[start+4] = byte(h.kind)
 	binary.LittleEndian.PutUint16(frame[start+5:], h.method)
 	binary.LittleEndian.PutUint64(frame[start+7:], h.call)
-	_, err := payload.MarshalToSizedBufferVT(frame[start+headerSize:])
+	if _, err := payload.MarshalToSizedBufferVT(frame[start+headerSize:]); err != nil {
+		return to, err
+	}
+	return frame, nil
+}
+
+func (o *outbox) put(h header, payload Message) (err error) {
+	size := payload.SizeVT()
+	if size > MaxMessage {
+		return fmt.Errorf("a message of %d bytes is over the limit of %d", size, MaxMessage)
+	}
+	var large []byte
+	if size >= largeFrame {
+		if large, err = appendFrame((*largeBuffers.Get().(*[]byte))[:0], h, payload, size); err != nil {
+			return err
+		}
+	}
+	o.mutex.Lock()
+	first := o.frames == 0
+	if large != nil {
+		end := len(o.pending)
+		o.sealed, o.pending = append(o.sealed, o.pending[:end:end], large), o.pending[end:]
+	} else {
+		o.pending, err = appendFrame(o.pending, h, payload, size)
+	}
 	if err == nil {
-		o.pending, o.frames = frame, o.frames+1
-		if len(frame) > backlogLimit && o.drained == nil {
+		o.frames, o.bytes = o.frames+1, o.bytes+headerSize+size
+		if o.bytes > backlogLimit && o.drained == nil {
 			o.drained = make(chan struct{})
 		}
 	}
 	o.mutex.Unlock()
-	if start == 0 {
+	if first {
 		o.sent.Store(h.kind == kindRequest)
 		select {
 		case o.wake <- struct{}{}:
@@ -145,14 +172,22 @@ func (o *outbox) writeTo(conn *tls.Conn) error {
 		runtime.Gosched()
 		pacer.Rest()
 		o.mutex.Lock()
-		frames, count := o.pending, o.frames
-		o.pending, o.frames = spare[:0], 0
+		sealed, frames, count := o.sealed, o.pending, o.frames
+		o.sealed, o.pending, o.frames, o.bytes = nil, spare[:0], 0, 0
 		if o.drained != nil {
 			close(o.drained)
 			o.drained = nil
 		}
 		o.mutex.Unlock()
 		pacer.Took(count, pace.Gap)
+		for _, buffer := range sealed {
+			if err := writeBatch(conn, buffer); err != nil {
+				return err
+			}
+			if largeFrame <= cap(buffer) && cap(buffer) <= keptBuffer {
+				largeBuffers.Put(&buffer)
+			}
+		}
 		if err := writeBatch(conn, frames); err != nil {
 			return err
 		}

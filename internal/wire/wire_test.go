@@ -75,6 +75,21 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	group.Wait()
 }
 
+func TestLargeAndSmallCallsKeepTheirOrder(t *testing.T) {
+	f := serve(t)
+	client := pool(t, f.authority, "worker").To(f.address)
+	text := func(i int) string { return strings.Repeat(string(rune('0'+i)), 1+i%3/2*300_000) }
+	replies := make(chan string, 60)
+	for i := range cap(replies) {
+		echo.Go(client, &pb.Stop{Run: text(i)}, func(reply *pb.Stop, _ error) { replies <- reply.GetRun() })
+	}
+	for i := range cap(replies) {
+		if <-replies != text(i) {
+			t.Fatalf("reply %d is not that of call %[1]d", i)
+		}
+	}
+}
+
 func TestGivingUpEndsTheHandler(t *testing.T) {
 	f := serve(t)
 	ctx, cancel := context.WithCancel(t.Context())
