@@ -161,7 +161,8 @@ func writeAll(root *os.Root, name string, files []*api.File) error {
 // create makes a new file, so that it never writes through a link, and writes the data at hand.
 func create(dir *os.Root, name string, file *api.File) (handle *os.File, err error) {
 	err = replace(dir, name, func() error {
-		handle, err = dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		// O_NONBLOCK saves system calls, as in readSmall.
+		handle, err = dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|syscall.O_NONBLOCK, 0o600)
 		return err
 	})
 	if err != nil {

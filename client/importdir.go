@@ -21,8 +21,13 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 )
 
-// How many files or directories are read or written at once.
-const diskParallelism = 8
+const (
+	// diskParallelism is how many directories are listed or written at once.
+	diskParallelism = 8
+	// An import reads groupsAhead groups of files before their turn, which fills several messages while one is sent.
+	// A group has up to groupFiles. Those that would take it past groupBytes are read only as they are sent.
+	groupsAhead, groupFiles, groupBytes = 64, 32, 4 << 20
+)
 
 // ImportOptions configures ImportDir.
 type ImportOptions struct {
@@ -114,12 +119,8 @@ func (f *tree) scan() error {
 	group.SetLimit(diskParallelism)
 	var visit func(dir string) error
 	visit = func(dir string) error {
-		handle, err := f.root.Open(dir)
-		if err != nil {
-			return err
-		}
-		entries, err := handle.ReadDir(-1)
-		handle.Close()
+		// A listing through the root would look up every name. Content is read only through it.
+		entries, err := os.ReadDir(f.root.Name() + "/" + dir)
 		if err != nil {
 			return err
 		}
@@ -157,7 +158,7 @@ func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 		}
 	}
 	f.total += len(files)
-	for chunk := range slices.Chunk(files, 32) {
+	for chunk := range slices.Chunk(files, groupFiles) {
 		f.groups = append(f.groups, fileGroup{dir, chunk})
 	}
 	return children
@@ -175,7 +176,7 @@ func (f *tree) changes(yield func(File, error) bool) {
 		files []File
 		err   error
 	}
-	ahead, stop := make(chan chan loading, diskParallelism), make(chan struct{})
+	ahead, stop := make(chan chan loading, groupsAhead), make(chan struct{})
 	defer func() {
 		close(stop)
 		for pending := range ahead {
@@ -240,6 +241,7 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 		return nil, err
 	}
 	defer dir.Close()
+	room := int64(groupBytes)
 	for _, entry := range group.entries {
 		local := path.Join(group.dir, entry.Name())
 		file := File{Path: path.Join(f.options.Prefix, local)}
@@ -247,7 +249,7 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 			var target string
 			target, err = dir.Readlink(entry.Name())
 			file.Mode, file.Data = syscall.S_IFLNK|0o777, []byte(target)
-		} else if err = readSmall(dir, entry.Name(), &file); file.Size > int64(len(file.Data)) {
+		} else if err = readSmall(dir, entry.Name(), &file, room); file.Size > int64(len(file.Data)) {
 			file.Open = func() (io.ReadCloser, error) { return f.root.Open(local) }
 		}
 		if err != nil {
@@ -260,15 +262,16 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 		if same {
 			f.unchanged.Add(1)
 		} else {
-			files = append(files, file)
+			files, room = append(files, file), room-int64(len(file.Data))
 		}
 	}
 	return files, nil
 }
 
-// readSmall sets a file's mode and size, and its data unless that is better streamed.
-func readSmall(dir *os.Root, name string, file *File) error {
-	handle, err := dir.Open(name)
+// readSmall sets a file's mode and size, and its data if that fits in room.
+func readSmall(dir *os.Root, name string, file *File, room int64) error {
+	// Without the flag, package os would set it and clear it again, in four system calls.
+	handle, err := dir.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
@@ -278,7 +281,7 @@ func readSmall(dir *os.Root, name string, file *File) error {
 		return err
 	}
 	file.Mode, file.Size = syscall.S_IFREG|uint32(info.Mode().Perm()), info.Size()
-	if file.Size > batchBytes {
+	if file.Size > max(room, 0) {
 		return limits.Check("the size of "+name, file.Size, limits.FileSize)
 	}
 	file.Data = make([]byte, file.Size)
