@@ -57,6 +57,31 @@ func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// WrittenEnd returns the size and last byte of a file that the branch has changed, and otherwise zeros.
+// It records no read.
+func (f FS) WrittenEnd(path string) (size int64, last byte) {
+	_ = f.Branch.do(nil, "read", path, func() error { // after an error there is no such file
+		e := f.Branch.paths[path]
+		if e == nil || !e.changed || e.file == nil {
+			return nil
+		}
+		var end [1]byte
+		_, err := f.Branch.readAt(e.file, end[:], e.file.size()-1)
+		if err == nil {
+			size, last = e.file.size(), end[0]
+		}
+		return err
+	})
+	return size, last
+}
+
+// Fail ends the branch, for an error that its program cannot be told of.
+func (f FS) Fail(cause error) {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	_ = f.Branch.fail(cause) // the world hears of it
+}
+
 // WriteAt writes all of p into an existing file.
 func (f FS) WriteAt(path string, p []byte, offset int64) error {
 	return f.withFile("write", path, func(found *file) error {

@@ -138,7 +138,7 @@ func (m *Mount) push(r request, padding int) {
 	}
 	content := spare.reply[:size+padding]
 	clear(content[size:]) // the buffer last served another mount
-	m.kernel.storeContent(r.node, content)
+	m.kernel.storeContent(r.node, 0, content)
 	if m.changes.Load() != changes {
 		m.kernel.dropContent(r.node) // an invalidation may have overtaken the content
 	}

@@ -3,7 +3,9 @@ package mount
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 	"os"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -44,6 +46,9 @@ type connection struct {
 
 	// resting counts the replies after which the server will not linger, and rest is its next value.
 	resting, rest int
+	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
+	// answered meanwhile, so it may send notifications that wait for them.
+	beforeReply func()
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
@@ -64,6 +69,10 @@ func (c *connection) serve() {
 	defer close(c.done)
 	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
 	_ = c.raw.Read(c.answerAll)
+	// A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
+	// next one through during each reply, so an empty queue means that all have arrived.
+	c.resting = math.MaxInt
+	_ = c.raw.Control(func(device uintptr) { c.answerAll(device) })
 }
 
 // answerAll answers requests until there are none, and reports whether the connection has ended.
@@ -108,14 +117,21 @@ func (c *connection) answer(device int, b *buffers, size int) {
 		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(b.request[8:])}
 		size, _ = binary.Encode(b.reply[:], binary.NativeEndian, header) // there is room
 	}
-	if size > 0 {
+	if before := c.beforeReply; before != nil {
+		c.beforeReply = nil
+		reply := slices.Clone(b.reply[:size])
+		go func() {
+			before()
+			c.send(reply)
+		}()
+	} else if size > 0 {
 		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
 	}
 }
 
-// close ends the connection, and waits for the request in progress.
+// close answers the requests that are queued, and ends the connection.
 func (c *connection) close() {
-	c.device.Close()
+	_ = c.device.SetReadDeadline(time.Unix(0, 1)) // it may have ended already
 	<-c.done
 }
 
@@ -138,9 +154,16 @@ func (c *connection) dropContent(n *node) {
 	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.id}, nil)
 }
 
-// storeContent fills the kernel's cache of a file.
-func (c *connection) storeContent(n *node, content []byte) {
-	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.id, Size: uint32(len(content))}, content)
+// dropFirst is dropContent for only the pages that hold a file's first bytes.
+func (c *connection) dropFirst(n *node, bytes int64) {
+	if bytes > 0 { // to the kernel, none means all
+		c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.id, Length: bytes}, nil)
+	}
+}
+
+// storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
+func (c *connection) storeContent(n *node, offset int64, content []byte) {
+	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.id, Offset: uint64(offset), Size: uint32(len(content))}, content)
 }
 
 // notify sends a message that has no reply. It fails only if the kernel no longer knows the subject.
@@ -148,5 +171,9 @@ func (c *connection) notify(code int32, body any, payload []byte) {
 	message, _ := binary.Append(make([]byte, outHeaderBytes, 64), binary.NativeEndian, body) // every body has a fixed size
 	binary.NativeEndian.PutUint32(message, uint32(len(message)+len(payload)))
 	binary.NativeEndian.PutUint32(message[4:], uint32(-code))
-	_ = c.raw.Control(func(device uintptr) { _, _ = unix.Writev(int(device), [][]byte{message, payload}) })
+	c.send(message, payload)
+}
+
+func (c *connection) send(parts ...[]byte) {
+	_ = c.raw.Control(func(device uintptr) { _, _ = unix.Writev(int(device), parts) })
 }

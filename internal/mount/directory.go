@@ -39,9 +39,11 @@ func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) {
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
 	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
-	if m.planPush(request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}, info); n.pushBytes > 0 {
+	r := request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}
+	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}
+	m.tellSize(r, info.Size)
 	n.seen = true
 }
 

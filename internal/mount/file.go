@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"fmt"
 	"syscall"
 	"time"
 
@@ -86,7 +87,11 @@ func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut
 		if r.node.pushBytes > 0 && !r.removed {
 			m.push(r, 0)
 		}
-		return m.describe(r, out)
+		err := m.describe(r, out)
+		if err == nil {
+			m.tellSize(r, int64(out.Size))
+		}
+		return err
 	})
 }
 
@@ -114,7 +119,9 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 				return err
 			}
 		}
-		return m.describe(r, out)
+		err := m.describe(r, out)
+		r.node.size.Store(int64(out.Size)) // the kernel drops its pages if this reply changes the size
+		return err
 	})
 }
 
@@ -146,19 +153,36 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 			return err
 		}
 		offset := int64(in.Offset)
+		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+			return writeBack(r, file, data, offset)
+		}
 		// The kernel appends at the size that it last heard of, which a typed call may have changed since.
-		if in.Flags&syscall.O_APPEND != 0 && in.WriteFlags&fuse.WRITE_CACHE == 0 {
+		if in.Flags&syscall.O_APPEND != 0 {
 			info, err := file.Stat()
 			if err != nil {
 				return err
 			}
 			if offset != info.Size {
+				m.dropMisplaced(r.node, offset, offset+int64(len(data)))
 				offset = info.Size
-				go m.kernel.dropContent(r.node) // it waits for pages that this request has locked
 			}
 		}
-		return file.WriteAt(data, offset)
+		err = file.WriteAt(data, offset)
+		if end := offset + int64(len(data)); err == nil && end > r.node.size.Load() {
+			r.node.size.Store(end)
+		}
+		return err
 	})
+}
+
+// writeBack writes mapped pages. The program may never hear of an error, so it must not go on to commit
+// without them, unless their file is gone anyway.
+func writeBack(r request, file content, data []byte, offset int64) error {
+	err := file.WriteAt(data, offset)
+	if errno := branch.Errno(err); err != nil && !r.removed && errno != syscall.ENOENT && errno != syscall.ESTALE {
+		r.fs.Fail(fmt.Errorf("save the pages of a mapped file: %w", err))
+	}
+	return err
 }
 
 // Readlink returns a link's target.

@@ -4,7 +4,8 @@
 // name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
-// that nobody recorded. Writes go straight through to the branch, and locks stay in the kernel.
+// that nobody recorded. Writes go straight through to the branch, except those to mapped pages, and
+// locks stay in the kernel.
 // Changes that do not come through the mount are pushed to the kernel as invalidations.
 package mount
 
@@ -82,9 +83,16 @@ func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
 	return m, nil
 }
 
-// Close waits for the request in progress. The mount never touches the branch again.
+// Close takes the last writes, and then never touches the branch again. Call it once the processes are gone,
+// and before unmounting.
+//
+// Mapped pages are written when a process's memory is freed, which the kernel may put off until after the
+// process has been waited for. It does not say which files are mapped, but writes a page before it drops it.
 func (m *Mount) Close() {
 	m.branch.OnChange(nil)
+	for _, n := range m.nodes.files() {
+		m.kernel.dropContent(n)
+	}
 	m.kernel.close()
 	m.nodes.closeHandles()
 }

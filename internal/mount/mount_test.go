@@ -31,6 +31,12 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "typed" {
 		os.Exit(askTyped(os.Args[2:]))
 	}
+	if len(os.Args) > 1 && os.Args[1] == "fill" {
+		if err := fillMapping(os.Args[2]); err != nil {
+			panic(err)
+		}
+		return
+	}
 	for _, check := range sandbox.Doctor(context.Background()) {
 		if check.Name == sandbox.CheckMount {
 			unavailable = check.Problem

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -39,6 +40,9 @@ type node struct {
 	// inode, seen once the kernel has looked it up, and pushBytes is the size of a push that is planned.
 	placeholder, seen bool
 	pushBytes         int
+
+	// size is a file's, as the kernel was last told it. None of its cached pages is from a shorter file.
+	size atomic.Int64
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle
@@ -177,6 +181,18 @@ func (t *tree) handle(n *node) *branch.Handle {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.handle
+}
+
+// files returns the regular files that the kernel knows.
+func (t *tree) files() (files []*node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, n := range t.byID {
+		if n.kind == agent.ModeFile {
+			files = append(files, n)
+		}
+	}
+	return files
 }
 
 func (t *tree) closeHandles() {

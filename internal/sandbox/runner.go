@@ -169,7 +169,7 @@ func (r *Runner) takeIdle(shape shape) *sandbox {
 // release puts a sandbox back in the pool once its init has cleaned it, unless init chooses to exit.
 func (r *Runner) release(s *sandbox, reusable bool) {
 	defer r.leased.Done()
-	if !reusable || s.awaitReady() != nil {
+	if !reusable || s.control.Send(struct{}{}) != nil || s.awaitReady() != nil {
 		r.discard(s)
 		return
 	}

@@ -12,6 +12,7 @@
 //	Start, with the standard streams    ->
 //	                                    <-   Started, with a pidfd of the program
 //	                                    <-   Exited, once every process is gone
+//	an empty message, with the mount closed ->
 //	                                    <-   Ready again, or the end of the stream
 //
 // Nothing outlives the worker: the launcher exits when the worker dies, the kernel then kills each init,

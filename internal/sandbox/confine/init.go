@@ -51,6 +51,10 @@ func (s *sandbox) serve() error {
 		if err := s.runCommand(); err != nil {
 			return err
 		}
+		// Unmounting would drop the writes of mapped pages that the worker has yet to take.
+		if _, err := s.worker.Receive(&struct{}{}); err != nil {
+			return err
+		}
 		// Sockets outlive their processes, so a network that was used is never used again.
 		if used, err := networkUsed(); used || err != nil {
 			return err
