@@ -86,8 +86,8 @@ func (t *Tenant) create() error {
 	return errors.Join(writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks), t.applyWeight())
 }
 
-// SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter, and
-// the kernel keeps them up to about 1 in 10,000.
+// SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter. The kernel
+// takes whole numbers, so it blurs those that are under a thousandth of the largest.
 func (t *Tree) SetWeight(name string, weight float64) error {
 	tenant, err := t.Tenant(name)
 	if err != nil || !t.Enabled() {
@@ -96,28 +96,36 @@ func (t *Tree) SetWeight(name string, weight float64) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	tenant.weight = weight
-	if weight <= maxWeight*t.divisor() {
+	halvings := halvingsFor(weight)
+	if t.halvings > halvings {
+		for _, other := range t.tenants {
+			halvings = max(halvings, halvingsFor(other.weight))
+		}
+	}
+	if halvings == t.halvings {
 		return tenant.applyWeight()
 	}
-	// It does not fit the kernel's range, so all are scaled down, for good.
-	for weight > maxWeight*t.divisor() {
-		t.halvings++
-	}
+	t.halvings = halvings
 	for _, other := range t.tenants {
 		err = errors.Join(err, other.applyWeight())
 	}
 	return err
 }
 
-// The range of weights that both versions of cgroups take, relative to their default.
-const minWeight, maxWeight = 0.01, 100
+// maxWeight is the largest weight that both versions of cgroups take, relative to their default.
+const maxWeight = 100
 
-func (t *Tree) divisor() float64 { return math.Ldexp(1, t.halvings) }
+func halvingsFor(weight float64) (halvings int) {
+	for ; weight > maxWeight; weight /= 2 {
+		halvings++
+	}
+	return halvings
+}
 
 func (t *Tenant) applyWeight() error {
 	version := t.tree.version
-	scaled := max(t.weight/t.tree.divisor(), minWeight) * version.defaultWeight
-	return writeNumber(t.path(cpu, version.weight), uint64(scaled+0.5))
+	scaled := math.Ldexp(t.weight, -t.tree.halvings) * version.defaultWeight
+	return writeNumber(t.path(cpu, version.weight), uint64(max(scaled+0.5, 1))) // version 1 raises 1 to 2 itself
 }
 
 // Usage returns the CPU that each tenant has used since the tree was made, live commands included.
@@ -207,7 +215,8 @@ func (s *Sandbox) JoinFiles() []string {
 	return slices.Compact(files)
 }
 
-// OutOfMemory reports whether the kernel has ever killed one of the group's processes for lack of memory.
+// OutOfMemory reports whether the kernel has ever killed one of the group's processes for lack of memory:
+// its own limit's, or that of a group above it or the machine.
 func (s *Sandbox) OutOfMemory() (bool, error) {
 	if !s.tenant.tree.Enabled() {
 		return false, nil

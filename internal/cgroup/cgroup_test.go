@@ -3,6 +3,7 @@ package cgroup
 import (
 	"errors"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -42,15 +43,11 @@ func TestLocate(t *testing.T) {
 // Plain files stand in for version 2 here, since a machine has only one version.
 func TestVersion2Files(t *testing.T) {
 	top := t.TempDir()
-	files := map[string]string{
+	fakeGroups(t, top+"/tenant-a", map[string]string{
 		subtreeControl: "", pidsLimit: "", "cpu.weight": "", "cpu.stat": "usage_usec 1500\nuser_usec 7\n",
 		"sandbox-1/memory.max": "", "sandbox-1/memory.swap.max": "", "sandbox-1/pids.max": "",
 		"sandbox-1/memory.events": "low 0\noom 2\noom_kill 1\n",
-	}
-	must(t, os.MkdirAll(filepath.Join(top, "tenant-a/sandbox-1"), 0o755))
-	for name, content := range files {
-		must(t, os.WriteFile(filepath.Join(top, "tenant-a", name), []byte(content), 0o644))
-	}
+	})
 	tree := &Tree{version: &version2, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top}}
 	must(t, tree.SetWeight("a", 2.5))
 	tenant, err := tree.Tenant("a")
@@ -71,6 +68,32 @@ func TestVersion2Files(t *testing.T) {
 	tenant.Charge(time.Second)
 	if killed, err := sandbox.OutOfMemory(); !killed || err != nil || tree.Usage()["a"] != time.Second+1500*time.Microsecond {
 		t.Errorf("got %v, %v and %v", killed, err, tree.Usage())
+	}
+}
+
+// fakeGroups writes files beneath a folder.
+func fakeGroups(t *testing.T, root string, files map[string]string) {
+	t.Helper()
+	for name, content := range files {
+		path := filepath.Join(root, name)
+		must(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, []byte(content), 0o644)))
+	}
+}
+
+func TestSandboxesLeaveRoomUnderAnOuterLimit(t *testing.T) {
+	root := t.TempDir()
+	fakeGroups(t, root, map[string]string{
+		"slice/memory.max": "8000\n", "slice/pids.max": "max\n",
+		"slice/unit/memory.max": "max\n", "slice/unit/pids.max": "400\n",
+		"slice/unit/top/memory.max": "", "slice/unit/top/pids.max": "",
+	})
+	top := root + "/slice/unit/top"
+	tree := &Tree{version: &version2, tops: map[string]string{memory: top, pids: top}}
+	must(t, tree.limitAll())
+	for name, want := range map[string]uint64{"memory.max": 7000, pidsLimit: 200} {
+		if got, err := readNumber(filepath.Join(top, name), ""); got != want {
+			t.Errorf("%s is %d (%v), want %d", name, got, err, want)
+		}
 	}
 }
 
@@ -97,11 +120,16 @@ func TestRealGroups(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	must(t, errors.Join(tree.SetWeight("a/b", 8), tree.SetWeight("c", 800)))
-	for name, want := range map[string]float64{"a/b": 1, "c": 100} {
+	weight := func(name string) float64 {
 		got, err := readNumber(filepath.Join(tree.tops[cpu], FolderName(name), tree.version.weight), "")
-		if err != nil || float64(got) != want*tree.version.defaultWeight {
-			t.Errorf("%s has weight %d (%v)", name, got, err)
+		must(t, err)
+		return float64(got)
+	}
+	// A weight that is too large for the kernel must not blur the small ones once it is gone.
+	for _, weights := range [][2]float64{{8, 800}, {400, 40_000}, {1, 3}} {
+		must(t, errors.Join(tree.SetWeight("a/b", weights[0]), tree.SetWeight("c", weights[1])))
+		if got, want := weight("c")/weight("a/b"), weights[1]/weights[0]; math.Abs(got/want-1) > 0.01 {
+			t.Errorf("weights %v have the ratio %v in the kernel", weights, got)
 		}
 	}
 	all, err := readNumber(filepath.Join(tree.tops[pids], pidsLimit), "")

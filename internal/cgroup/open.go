@@ -69,7 +69,7 @@ func (t *Tree) open() error {
 }
 
 // limitAll keeps room for the worker, however many sandboxes there are: together they get seven eighths
-// of the machine's memory and half of its process ids, and one tenant gets half of those.
+// of the memory and half of the process ids that it may use, and one tenant gets half of those ids.
 func (t *Tree) limitAll() error {
 	var machine syscall.Sysinfo_t
 	ids, idsErr := readNumber("/proc/sys/kernel/pid_max", "")
@@ -77,12 +77,25 @@ func (t *Tree) limitAll() error {
 	if err := errors.Join(idsErr, threadsErr, syscall.Sysinfo(&machine)); err != nil {
 		return err
 	}
-	tasks := min(ids, threads) / 2
+	tasks := lowestAbove(t.tops[pids], pidsLimit, min(ids, threads)) / 2
+	bytes := lowestAbove(t.tops[memory], t.version.memoryLimit, machine.Totalram*uint64(machine.Unit)) / 8 * 7
 	t.tenantTasks = tasks / 2
 	return errors.Join(
 		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks),
-		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), machine.Totalram*uint64(machine.Unit)/8*7),
+		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), bytes),
 	)
+}
+
+// lowestAbove lowers a limit to that of each group above this one, such as a container's or a systemd unit's.
+// The kernel applies those to the worker and its sandboxes together.
+func lowestAbove(group, file string, limit uint64) uint64 {
+	for ; group != "/"; group = filepath.Dir(group) {
+		// A group with no limit says "max", and a folder that is no group has no such file.
+		if outer, err := readNumber(filepath.Join(filepath.Dir(group), file), ""); err == nil {
+			limit = min(limit, outer)
+		}
+	}
+	return limit
 }
 
 // locate finds the process's own group for each controller, given its cgroup and mountinfo files in /proc.
