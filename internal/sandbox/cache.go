@@ -82,7 +82,9 @@ func (c *caches) trimIfGrown(now time.Time) error {
 func (c *caches) trim() error {
 	tenants, err := os.ReadDir(c.dir)
 	for _, tenant := range tenants {
-		root, openErr := os.OpenRoot(filepath.Join(c.dir, tenant.Name()))
+		folder := filepath.Join(c.dir, tenant.Name())
+		err = errors.Join(err, os.Chmod(folder, 0o700)) // it is the agents' own, so they can close it to a worker that is not root
+		root, openErr := os.OpenRoot(folder)
 		if err = errors.Join(err, openErr); openErr != nil {
 			continue
 		}

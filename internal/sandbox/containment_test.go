@@ -120,7 +120,8 @@ func TestHostFilesAreOutOfReach(t *testing.T) {
 			t.Errorf("the root holds %s", name)
 		}
 	}
-	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /proc /run /tmp")
+	// The sandbox's /proc covers the launcher's.
+	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /proc /proc /run /tmp")
 	refused(t, runner, shell("touch /workspace/file"), "Read-only")
 }
 
@@ -147,10 +148,25 @@ func TestOtherProcessesAreOutOfReach(t *testing.T) {
 	}
 }
 
+func TestInitIsOneThreadThatProgramsCannotDisturb(t *testing.T) {
+	runner := newRunner(t, Options{})
+	expect(t, runner, shell(`for signal in $(seq 64); do kill -$signal 1; done 2>/dev/null; cat /proc/1/mem /proc/1/syscall 2>/dev/null
+		grep -E '^Sig(Blk|Ign)' /proc/self/status | cut -f2 | tr -d '0\n'`), "")
+	if settle(runner) != 1 {
+		t.Fatal("the sandbox was not kept")
+	}
+	if threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", runner.idle[0].initPID)); err != nil || len(threads) != 1 {
+		t.Errorf("init has %d threads (%v)", len(threads), err)
+	}
+}
+
 func TestSystemCallsAreFiltered(t *testing.T) {
 	runner := newRunner(t, Options{})
 	// Without the filter, each of these would succeed or give another error. None names anything.
 	expect(t, runner, call(unix.SYS_UNSHARE, 0), "EPERM")
+	expect(t, runner, call(unix.SYS_MOUNT), "EPERM")
+	expect(t, runner, call(unix.SYS_UMOUNT2, 0, -1), "EPERM")
+	expect(t, runner, call(unix.SYS_CLONE, unix.CLONE_NEWIPC|unix.CLONE_THREAD), "EPERM")
 	expect(t, runner, call(unix.SYS_CLONE, unix.CLONE_NEWUSER|unix.CLONE_FS), "EPERM")
 	expect(t, runner, call(unix.SYS_CLONE3), "ENOSYS")
 	expect(t, runner, call(unix.SYS_PTRACE, unix.PTRACE_PEEKDATA), "EPERM")

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
@@ -24,7 +23,6 @@ const (
 	CheckSandbox = "sandbox"
 	CheckMount   = "workspace mount"
 	CheckCgroups = "cgroups"
-	CheckBinary  = "binary"
 )
 
 // Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
@@ -33,7 +31,6 @@ func Doctor(context.Context) []Check {
 		newCheck(CheckSandbox, true, trySandbox(false)),
 		newCheck(CheckMount, false, trySandbox(true)),
 		newCheck(CheckCgroups, false, tryCgroups()),
-		newCheck(CheckBinary, false, checkBinary()),
 	}
 }
 
@@ -70,17 +67,4 @@ func tryCgroups() error {
 		return err
 	}
 	return groups.Close()
-}
-
-// checkBinary matters under root, whose agents are another user.
-func checkBinary() error {
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	info, err := os.Stat(binary)
-	if err == nil && os.Geteuid() == 0 && info.Mode()&0o001 == 0 {
-		return fmt.Errorf("agents cannot run %s: chmod 755 it", binary)
-	}
-	return err
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"runtime"
 	"sync"
 	"syscall"
@@ -15,17 +14,17 @@ import (
 // launcher is the worker's handle on its launcher process, which is started on first use and after its death.
 type launcher struct {
 	mu      sync.Mutex
-	process *exec.Cmd
+	process *os.Process
 	control confine.Channel
 	ended   chan struct{}
 }
 
 // launch asks for a new init, and returns the channel on which the answer will come.
-func (l *launcher) launch() (confine.Channel, error) {
+func (l *launcher) launch(setup *confine.Setup) (confine.Channel, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.process != nil {
-		if control, err := l.request(); !errors.Is(err, syscall.EPIPE) {
+		if control, err := l.request(setup); !errors.Is(err, syscall.EPIPE) {
 			return control, err
 		}
 		l.reap()
@@ -33,15 +32,15 @@ func (l *launcher) launch() (confine.Channel, error) {
 	if err := l.start(); err != nil {
 		return confine.Channel{}, fmt.Errorf("start the launcher: %w", err)
 	}
-	return l.request()
+	return l.request(setup)
 }
 
-func (l *launcher) request() (confine.Channel, error) {
+func (l *launcher) request(setup *confine.Setup) (confine.Channel, error) {
 	control, remote, err := confine.NewChannel()
 	if err != nil {
 		return control, err
 	}
-	if err = l.control.Send(struct{}{}, remote); err != nil {
+	if err = l.control.Launch(setup, remote); err != nil {
 		control.Close()
 	}
 	return control, err
@@ -54,19 +53,15 @@ func (l *launcher) start() error {
 	}
 	inherited := os.NewFile(uintptr(remote), "control")
 	defer inherited.Close()
-	process := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{confine.LauncherName}, Env: confine.Environment, Dir: "/",
-		Stderr: os.Stderr, ExtraFiles: []*os.File{inherited},
-		// A terminal's signals are for the worker.
-		SysProcAttr: &syscall.SysProcAttr{Setsid: true, Pdeathsig: confine.WorkerDeathSignal},
-	}
+	var process *os.Process
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		defer close(ended)
-		runtime.LockOSThread() // that signal comes when this thread ends
-		err := process.Start()
+		runtime.LockOSThread() // the launcher ends with this thread
+		var err error
+		process, err = confine.StartLauncher(inherited)
 		if started <- err; err == nil {
-			_ = process.Wait() // it has already printed any complaint
+			_, _ = process.Wait() // it has already printed any complaint
 		}
 	}()
 	if err := <-started; err != nil {
@@ -88,7 +83,7 @@ func (l *launcher) stop() {
 
 func (l *launcher) reap() {
 	l.control.Close()
-	_ = l.process.Process.Kill() // it may be dead already
+	_ = l.process.Kill() // it may be dead already
 	<-l.ended
 	l.process = nil
 }

@@ -2,7 +2,9 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,6 +17,19 @@ func openProcess(pidfd int) *process { return &process{os.NewFile(uintptr(pidfd)
 func (p *process) kill() {
 	// It fails only if the process is gone.
 	_ = p.call(func(fd int) error { return unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0) })
+}
+
+// id returns the process's id as the worker sees it.
+func (p *process) id() (pid int, err error) {
+	err = p.call(func(fd int) error {
+		info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+		if err == nil {
+			_, rest, _ := strings.Cut(string(info), "\nPid:")
+			_, err = fmt.Sscan(rest, &pid)
+		}
+		return err
+	})
+	return pid, err
 }
 
 // wait returns once the process has ended. An init ends only after everything else in its namespace.

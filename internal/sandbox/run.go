@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"path"
 	"strings"
 	"syscall"
 
@@ -46,12 +47,7 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 func (s *sandbox) execute(ctx context.Context, command *Command, streams []int) (Result, error) {
 	// Until the program has started, the only way to stop it is to give up the sandbox.
 	spare := context.AfterFunc(ctx, s.init.kill)
-	start := confine.Start{Argv: toBytes(command.Argv), Env: toBytes(environment(command))}
-	err := s.control.Send(start, streams...)
-	var fds []int
-	if err == nil {
-		_, fds, err = s.receive(1)
-	}
+	fds, err := s.start(command, streams)
 	if !spare() && err == nil {
 		confine.CloseAll(fds...)
 		err = ctx.Err()
@@ -62,8 +58,48 @@ func (s *sandbox) execute(ctx context.Context, command *Command, streams []int) 
 	program := openProcess(fds[0])
 	defer program.Close()
 	spare = context.AfterFunc(ctx, program.kill)
-	exited, _, err := s.receive(0)
-	return Result{ExitCode: exited.ExitCode, CPU: exited.CPU, Killed: !spare()}, err
+	exited, _, err := s.control.Receive(0)
+	result := Result{ExitCode: exited.Status.ExitStatus(), CPU: exited.CPU, Killed: !spare()}
+	if exited.Status.Signaled() {
+		result.ExitCode = 128 + int(exited.Status.Signal())
+	}
+	return result, err
+}
+
+// start returns the descriptors of the Started message.
+func (s *sandbox) start(command *Command, streams []int) (fds []int, err error) {
+	name, env := command.Argv[0], environment(command)
+	programs, search := []string{name}, ""
+	searched := !strings.Contains(name, "/")
+	if searched {
+		search, programs = searchPath(name, env)
+	}
+	if err = s.control.Start(programs, command.Argv, env, streams); err == nil {
+		_, fds, err = s.control.Receive(1)
+	}
+	if failure, ok := errors.AsType[confine.Failure](err); ok && searched && failure.NoProgram() {
+		err = fmt.Errorf("no such program on the sandbox's PATH (%s)", search)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%q: %w", name, err)
+	}
+	return fds, nil
+}
+
+// searchPath returns the PATH in env, and where it says to look for a program. Relative entries start at the workspace.
+func searchPath(name string, env []string) (search string, programs []string) {
+	for _, pair := range env {
+		if value, ok := strings.CutPrefix(pair, "PATH="); ok {
+			search = value
+		}
+	}
+	for folder := range strings.SplitSeq(search, ":") {
+		if !path.IsAbs(folder) {
+			folder = path.Join(confine.Workspace, folder)
+		}
+		programs = append(programs, path.Join(folder, name))
+	}
+	return search, programs
 }
 
 // services is what the worker serves to one command.
@@ -153,12 +189,4 @@ func environment(command *Command) []string {
 		}
 	}
 	return pairs
-}
-
-func toBytes(list []string) [][]byte {
-	converted := make([][]byte, len(list))
-	for i, item := range list {
-		converted[i] = []byte(item)
-	}
-	return converted
 }

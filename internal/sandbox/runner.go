@@ -23,8 +23,11 @@ import (
 )
 
 const (
-	maxIdle       = 128
-	idleLifetime  = 10 * time.Minute
+	// The pool may hold as many sandboxes as are in use, or this many. Each tenant's use rises and falls
+	// by itself, so a smaller pool would keep throwing away what is soon wanted again.
+	leastIdleLimit = 256
+	// lifetime is the age after which a sandbox gets no more commands.
+	lifetime      = 10 * time.Minute
 	sweepInterval = 250 * time.Millisecond
 )
 
@@ -42,7 +45,7 @@ type Options struct {
 // Runner runs commands in sandboxes. It is safe for concurrent use.
 type Runner struct {
 	log      *slog.Logger
-	binary   string
+	spare    string
 	groups   *cgroup.Tree
 	caches   *caches
 	launcher launcher
@@ -55,7 +58,9 @@ type Runner struct {
 	leased sync.WaitGroup
 
 	mu   sync.Mutex
-	idle []*sandbox // oldest first
+	idle []*sandbox // longest idle first
+	// busy is the count of leased.
+	busy int
 }
 
 // NewRunner prepares to run commands. If the kernel gives no sandboxes, each Run says what is missing.
@@ -63,14 +68,15 @@ type Runner struct {
 func NewRunner(options Options) (*Runner, error) {
 	r := &Runner{log: cmp.Or(options.Log, slog.Default()), groups: &cgroup.Tree{}}
 	var err error
-	if r.binary, err = os.Executable(); err != nil {
-		return nil, err
-	}
 	r.caches, err = openCaches(filepath.Join(options.Dir, "caches"), cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	if err != nil {
 		return nil, err
 	}
 	if err := checkPrivate(r.caches.dir, confine.SystemFolders...); err != nil {
+		return nil, err
+	}
+	r.spare = filepath.Join(filepath.Dir(r.caches.dir), "launcher")
+	if err := os.MkdirAll(r.spare, 0o700); err != nil {
 		return nil, err
 	}
 	if !options.NoCgroups {
@@ -140,6 +146,7 @@ func (r *Runner) acquire(shape shape) (*sandbox, error) {
 		return nil, errors.New("the worker is stopping")
 	}
 	r.leased.Add(1)
+	r.busy++
 	r.mu.Unlock()
 	for s := r.takeIdle(shape); s != nil; s = r.takeIdle(shape) {
 		if s.alive() {
@@ -149,7 +156,7 @@ func (r *Runner) acquire(shape shape) (*sandbox, error) {
 	}
 	s, err := r.create(shape)
 	if err != nil {
-		r.leased.Done()
+		r.endLease(nil)
 	}
 	return s, err
 }
@@ -166,22 +173,27 @@ func (r *Runner) takeIdle(shape shape) *sandbox {
 	return nil
 }
 
-// release puts a sandbox back in the pool once its init has cleaned it, unless init chooses to exit.
+// release puts a sandbox back in the pool once its init has cleaned it. Sockets outlive their processes,
+// so a network that was used is never used again.
 func (r *Runner) release(s *sandbox, reusable bool) {
-	defer r.leased.Done()
-	if !reusable || s.control.Send(struct{}{}) != nil || s.awaitReady() != nil {
+	if !reusable || s.expired(time.Now()) || !s.networkUnused() || s.makeReady() != nil {
 		r.discard(s)
-		return
+		s = nil
 	}
+	r.endLease(s)
+}
+
+// endLease adds a sandbox to the pool unless it is nil, and discards those that the pool has no more room for.
+func (r *Runner) endLease(s *sandbox) {
+	defer r.leased.Done()
 	r.mu.Lock()
-	s.idleSince = time.Now()
-	r.idle = append(r.idle, s)
-	oldest, full := r.idle[0], len(r.idle) > maxIdle
-	if full {
-		r.idle = slices.Delete(r.idle, 0, 1)
+	if r.busy--; s != nil {
+		r.idle = append(r.idle, s)
 	}
+	surplus := slices.Clone(r.idle[:max(0, len(r.idle)-max(leastIdleLimit, r.busy))])
+	r.idle = slices.Delete(r.idle, 0, len(surplus))
 	r.mu.Unlock()
-	if full {
+	for _, oldest := range surplus {
 		r.discard(oldest)
 	}
 }
@@ -215,7 +227,7 @@ func (r *Runner) sweep() {
 		case <-r.ctx.Done():
 			return
 		case now := <-ticker.C:
-			r.evict(func(s *sandbox) bool { return now.Sub(s.idleSince) > idleLifetime })
+			r.evict(func(s *sandbox) bool { return s.expired(now) })
 			if err := r.caches.trimIfGrown(now); err != nil {
 				r.log.Warn("cannot trim a build cache", "error", err)
 			}

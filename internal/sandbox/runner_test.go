@@ -104,7 +104,7 @@ func TestManyCommandsAtOnce(t *testing.T) {
 	var all sync.WaitGroup
 	for range 3 {
 		all.Go(func() {
-			for range 100 { // more than one init serves
+			for range 100 {
 				if result, err := runner.Run(t.Context(), shell("exit 3")); err != nil || result.ExitCode != 3 {
 					t.Errorf("got %+v and %v", result, err)
 				}
@@ -118,7 +118,7 @@ func TestLauncherIsReplacedAfterItsDeath(t *testing.T) {
 	runner := newRunner(t, Options{})
 	expect(t, runner, shell("echo one"), "one")
 	settle(runner)
-	if err := runner.launcher.process.Process.Kill(); err != nil {
+	if err := runner.launcher.process.Kill(); err != nil {
 		t.Fatal(err)
 	}
 	if err := runner.idle[0].init.wait(); err != nil {

@@ -8,16 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
-
-// initThreads is room in the process limit for init, whose threads may count against it.
-const initThreads = 8
 
 // shape is everything about a command that is fixed when its sandbox is made.
 type shape struct {
@@ -40,6 +36,7 @@ func shapeOf(command *Command) shape {
 // sandbox is the worker's handle on one init.
 type sandbox struct {
 	shape   shape
+	setup   confine.Setup
 	tenant  *cgroup.Tenant
 	group   *cgroup.Sandbox
 	control confine.Channel
@@ -47,16 +44,16 @@ type sandbox struct {
 	init    *process
 	// furnishings are the descriptors for the next command, in the order of the Ready message.
 	furnishings []int
-	idleSince   time.Time
+	createdAt   time.Time
 }
 
 // create makes a sandbox and waits until it is ready.
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{
-		Binary: r.binary, Mount: shape.mount, Proxy: shape.proxy,
+		Spare: r.spare, Mount: shape.mount, Proxy: shape.proxy,
 		ScratchBytes: shape.limits.ScratchBytes,
 		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
-		Processes:    uint64(shape.limits.Processes) + initThreads,
+		Processes:    uint64(shape.limits.Processes) + 1,                  // init
 	}
 	if !r.groups.Enabled() {
 		setup.DataBytes = shape.limits.MemoryBytes
@@ -70,18 +67,22 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if setup.Cache, err = r.caches.folder(shape.tenant); err != nil {
 		return nil, err
 	}
-	s := &sandbox{shape: shape}
+	s := &sandbox{shape: shape, setup: setup, createdAt: time.Now()}
 	if s.tenant, err = r.groups.Tenant(shape.tenant); err != nil {
 		return nil, err
 	}
+	if s.group, err = s.tenant.NewSandbox(shape.limits.MemoryBytes, setup.Processes); err != nil {
+		return nil, err
+	}
+	s.setup.JoinFiles = s.group.JoinFiles()
 	// A launcher that dies takes the requests in its queue with it. The next request starts another.
 	if err = s.launch(&r.launcher); errors.Is(err, io.EOF) {
 		err = s.launch(&r.launcher)
 	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, s.group.Remove())
 	}
-	if err := s.setUp(setup); err != nil {
+	if err := s.setUp(); err != nil {
 		r.discard(s)
 		return nil, err
 	}
@@ -110,55 +111,42 @@ func checkPrivate(private string, exposed ...string) error {
 }
 
 func (s *sandbox) launch(launcher *launcher) (err error) {
-	if s.control, err = launcher.launch(); err != nil {
+	if s.control, err = launcher.launch(&s.setup); err != nil {
 		return err
 	}
-	launched, fds, err := s.receive(1)
+	_, fds, err := s.control.Receive(1)
 	if err != nil {
 		s.control.Close()
 		return err
 	}
-	s.initPID, s.init = launched.PID, openProcess(fds[0])
+	s.init = openProcess(fds[0])
 	return nil
 }
 
-func (s *sandbox) setUp(setup confine.Setup) (err error) {
-	if s.group, err = s.tenant.NewSandbox(s.shape.limits.MemoryBytes, setup.Processes); err != nil {
+func (s *sandbox) setUp() (err error) {
+	if s.initPID, err = s.init.id(); err != nil {
 		return err
 	}
-	setup.JoinFiles = s.group.JoinFiles()
-	if err := s.control.Send(setup); err != nil {
-		return err
-	}
-	return s.awaitReady()
+	return s.makeReady()
 }
 
-func (s *sandbox) awaitReady() (err error) {
-	count := 1
-	for _, wanted := range []bool{s.shape.proxy, s.shape.mount} {
-		if wanted {
-			count++
-		}
+func (s *sandbox) makeReady() error {
+	err := s.control.Proceed()
+	if err != nil {
+		return err
 	}
-	_, s.furnishings, err = s.receive(count)
+	_, s.furnishings, err = s.control.Receive(s.setup.Furnishings())
 	return err
 }
 
-// receive returns the next report, which comes with count descriptors unless it tells of an error.
-func (s *sandbox) receive(count int) (confine.Report, []int, error) {
-	var report confine.Report
-	fds, err := s.control.Receive(&report)
-	switch {
-	case err != nil:
-		return report, nil, fmt.Errorf("the sandbox's init is gone: %w", err)
-	case report.Error != "":
-		return report, nil, errors.New(report.Error)
-	case len(fds) != count:
-		confine.CloseAll(fds...)
-		return report, nil, fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
-	}
-	return report, fds, nil
+// networkUnused reports whether the loopback interface has never carried a byte.
+func (s *sandbox) networkUnused() bool {
+	table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", s.initPID)) // without it, the answer is no
+	_, counters, _ := strings.Cut(string(table), " lo:")
+	return strings.HasPrefix(strings.TrimLeft(counters, " "), "0 ")
 }
+
+func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
 
 // alive reports whether an idle sandbox's init is still there.
 func (s *sandbox) alive() bool {
@@ -179,9 +167,5 @@ func (s *sandbox) program(pid uint32) string {
 func (s *sandbox) destroy() error {
 	confine.CloseAll(s.furnishings...)
 	s.init.kill()
-	err := errors.Join(s.control.Close(), s.init.wait(), s.init.Close())
-	if s.group != nil {
-		err = errors.Join(err, s.group.Remove())
-	}
-	return err
+	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
 }

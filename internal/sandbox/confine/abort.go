@@ -15,27 +15,29 @@ import (
 // of its threads is telling the kernel of a change, and waiting for a lock held by a program whose request
 // another thread had read. Neither wait can be interrupted, the waiting thread keeps the descriptors open,
 // and both processes would stay for good. Only an abort from outside frees them.
-func abortMounts() error {
-	children, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/children", os.Getpid()))
-	if err != nil {
-		return err
-	}
-	connections := openConnections()
+func abortMounts(forkingThread int) error {
+	children, err := os.ReadFile(fmt.Sprintf("/proc/self/task/%d/children", forkingThread))
 	for pid := range strings.FieldsSeq(string(children)) {
-		err = errors.Join(err, abortMount(connections, pid))
+		err = errors.Join(err, abortMount(fmt.Sprintf("/proc/self/fd/%d", connectionsFD), pid))
 	}
 	return err
 }
 
-// openConnections returns the folder of the kernel's FUSE connections. Root can have one even if none is mounted.
-func openConnections() string {
-	context, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC)
-	if err == nil && unix.FsconfigCreate(context) == nil {
-		if root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0); err == nil {
-			return fmt.Sprintf("/proc/self/fd/%d", root)
+// openConnections opens the folder of the kernel's FUSE connections. Root can have one even if none is mounted,
+// but not from the launcher's user namespace.
+func openConnections() (*os.File, error) {
+	if context, err := unix.Fsopen("fusectl", unix.FSOPEN_CLOEXEC); err == nil {
+		defer CloseAll(context)
+		if unix.FsconfigCreate(context) == nil {
+			if root, err := unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, 0); err == nil {
+				return os.NewFile(uintptr(root), "fusectl"), nil
+			}
 		}
 	}
-	return "/sys/fs/fuse/connections"
+	if mounted, err := os.Open("/sys/fs/fuse/connections"); err == nil {
+		return mounted, nil
+	}
+	return os.Open("/proc/self/ns") // any folder that has no connections
 }
 
 // abortMount aborts one init's workspace. An init or a mount that is already gone is no error.

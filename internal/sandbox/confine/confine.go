@@ -1,41 +1,37 @@
 // Package confine is the code of the launcher and of each sandbox's init, and their protocol with the worker.
 //
-// The worker starts one launcher. The launcher clones an init into new namespaces for each sandbox, because
-// cloning into a user namespace copies the caller's page tables, and a worker's are large. Init is process 1
-// of its sandbox. It builds the root once and then runs commands one at a time:
+// The worker starts one launcher. The launcher builds the sandboxes' root once, and forks an init into new
+// namespaces for each sandbox. Init is process 1 there. It is one thread with no Go runtime (init.go says how),
+// and runs commands one at a time:
 //
 //	worker                                   launcher or init
-//	an empty message with init's socket ->   (launcher)
+//	Setup, with init's socket           ->   (launcher)
 //	                                    <-   Launched, with a pidfd of init
-//	Setup                               ->
+//	Proceed                             ->
 //	                                    <-   Ready, with the listeners and the FUSE device
 //	Start, with the standard streams    ->
 //	                                    <-   Started, with a pidfd of the program
 //	                                    <-   Exited, once every process is gone
-//	an empty message, with the mount closed ->
-//	                                    <-   Ready again, or the end of the stream
+//	Proceed, once the mount is closed   ->
+//	                                    <-   Ready again
 //
-// Nothing outlives the worker: the launcher exits when the worker dies, the kernel then kills each init,
-// and the end of process 1 kills its namespace. Mounts exist only in those namespaces.
+// Init waits for that second Proceed because unmounting drops the writes of mapped pages that are still queued.
+//
+// Nothing outlives the worker: the launcher exits when the worker dies, and it is process 1 of a namespace
+// that holds every sandbox. Mounts exist only in those namespaces.
 //
 // Keep the imports few and early in the alphabet (path/filepath is too late): see package early.
 package confine
 
 import (
 	"fmt"
-	"math"
 	"os"
 	"runtime"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
-// The names, as argv[0], under which the binary does this package's jobs.
-const (
-	LauncherName = "branchyard-launcher"
-	initName     = "branchyard-init"
-)
+// launcherName is the argv[0] under which the binary is the launcher.
+const launcherName = "branchyard-launcher"
 
 // Where things are in a sandbox.
 const (
@@ -54,28 +50,15 @@ const AgentID = 1000
 // NobodyID is the host's user and group id that AgentID stands for when the worker is root.
 const NobodyID = 65534
 
-// controlFD is the socket that the launcher and init inherit.
-const controlFD = 3
+// The launcher inherits its socket, and the folder of the kernel's FUSE connections if the worker could open it.
+const controlFD, connectionsFD = 3, 4
 
-// Main does the launcher's or init's job and exits, if the process was started for one. Otherwise it returns.
+// Main does the launcher's job and exits, if the process was started for it. Otherwise it returns.
 func Main() {
-	var job func(Channel) error
-	switch os.Args[0] {
-	case LauncherName:
-		job = launch
-	case initName:
-		job = supervise
-	default:
-		return
+	if os.Args[0] == launcherName {
+		runtime.LockOSThread() // one thread moves between mount namespaces
+		exit(launch(channelAt(controlFD)))
 	}
-	// A child's parent-death signal follows the thread that started it.
-	runtime.LockOSThread()
-	// No descriptor that the worker was itself started with may reach a program.
-	err := os.NewSyscallError("close_range (this needs Linux 5.14 or later)", unix.CloseRange(controlFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC))
-	if err == nil {
-		err = job(channelAt(controlFD))
-	}
-	exit(err)
 }
 
 func exit(err error) {
@@ -85,6 +68,3 @@ func exit(err error) {
 	}
 	syscall.Exit(0)
 }
-
-// Environment is that of the launcher and of init. Each is one small thread of control.
-var Environment = []string{"GOMAXPROCS=1", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}

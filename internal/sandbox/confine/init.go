@@ -1,170 +1,254 @@
 package confine
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// commandsPerSandbox is how many commands one init runs. It then exits, so its heap never needs collecting.
-const commandsPerSandbox = 64
+// A Go program takes 3 ms to start, a megabyte, and five threads, each of which uses up a process id. So init
+// is not one. It is a fork of the launcher that never calls exec, and has only the thread that forked.
+//
+// The runtime's other threads do not exist there, and its locks may be held for good. The code in this file
+// therefore keeps to the rules of package syscall's own child: it does not allocate, grow its stack, write a
+// pointer or call anything that might. The linker checks the stack. Whatever can be decided beforehand is
+// decided by ordinary code, and arrives as a plan.
+//
+// Between commands init keeps descriptors 0 to 2 closed. The kernel always gives out the lowest free number,
+// so that is where the furnishings are opened, and then where the program's standard streams arrive.
 
-// sandbox is the state of an init.
-type sandbox struct {
-	Setup
-	worker  Channel
-	spawner *spawner
-	// fuseDevice names the host's FUSE device, which the sandbox's root does not hold.
-	fuseDevice string
+// initProcess is everything that an init knows.
+type initProcess struct {
+	socket      uintptr
+	furnishings int
+	// start is a buffer for Start messages.
+	start []uintptr
+
+	// Init carries out detach and setUp once, and furnish and clear around each command.
+	// Each program's process carries out enter.
+	detach, setUp, furnish, enter, clear plan
+
+	// The rest is here because the stack has no room for it.
+	header  messageHeader
+	pieces  [3]piece
+	rights  rights
+	length  uint32
+	report  rawReport
+	pidfd   int32
+	status  uint32
+	usage   syscall.Rusage
+	signals [2]uint64
 }
 
-// supervise is init: it builds the sandbox and runs the worker's commands in it.
-func supervise(worker Channel) error {
-	s := &sandbox{worker: worker}
-	err := s.serve()
-	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) {
-		return nil
+// These are struct msghdr, struct iovec and an SCM_RIGHTS message, with no pointers for the collector to see.
+type (
+	messageHeader struct{ _, _, pieces, pieceCount, rights, rightsBytes, _ uintptr }
+	piece         struct{ address, bytes uintptr }
+	rights        struct {
+		unix.Cmsghdr
+		fds [maxFiles + 1]int32
 	}
-	return worker.Send(Report{Error: err.Error()})
+)
+
+// call makes a system call, and returns its result or a negative errno. Unlike syscall.RawSyscall6 it takes no
+// stack, and can vfork: the child may then use its caller's frame, but must not return from it.
+func call(number, a, b, c, d, e, f uintptr) int
+
+// launch forks the init, and returns what fork does in the parent.
+//
+//go:norace
+func (n *initProcess) launch() int {
+	pid := n.fork()
+	if pid == 0 {
+		n.live()
+	}
+	return pid
 }
 
-func (s *sandbox) serve() error {
-	if _, err := s.worker.Receive(&s.Setup); err != nil {
-		return err
+// fork returns 0 in a child in new namespaces, which must call live and nothing else. In the parent it returns
+// a negative errno, or the child's id with a pidfd in n.pidfd.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) fork() int {
+	// Go's signal handlers must not run in the child before it has removed them.
+	n.signals[0] = ^uint64(0)
+	blocked, former := uintptr(unsafe.Pointer(&n.signals[0])), uintptr(unsafe.Pointer(&n.signals[1]))
+	call(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, blocked, former, signalSetBytes, 0, 0)
+	const flags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_PIDFD | uintptr(unix.SIGCHLD)
+	pid := call(unix.SYS_CLONE, flags, 0, uintptr(unsafe.Pointer(&n.pidfd)), 0, 0, 0)
+	if pid != 0 {
+		call(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, former, 0, signalSetBytes, 0, 0)
 	}
-	if err := s.build(); err != nil {
-		return err
-	}
-	for range commandsPerSandbox {
-		fds, err := s.furnish()
-		if err != nil {
-			return err
-		}
-		if err := s.worker.Send(Report{}, fds...); err != nil {
-			return err
-		}
-		if err := s.runCommand(); err != nil {
-			return err
-		}
-		// Unmounting would drop the writes of mapped pages that the worker has yet to take.
-		if _, err := s.worker.Receive(&struct{}{}); err != nil {
-			return err
-		}
-		// Sockets outlive their processes, so a network that was used is never used again.
-		if used, err := networkUsed(); used || err != nil {
-			return err
-		}
-		if err := s.clear(); err != nil {
-			return err
-		}
-	}
-	return nil
+	return pid
 }
 
-func (s *sandbox) build() error {
-	syscall.Umask(0o022)
-	if s.Mount {
-		fd, err := unix.Open("/dev/fuse", unix.O_PATH|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return explainFUSE(err)
-		}
-		s.fuseDevice = fmt.Sprintf("/proc/self/fd/%d", fd)
-	}
-	// When the machine runs out of memory, the kernel should pick a sandbox and not the worker.
-	if err := os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0); err != nil {
-		return err
-	}
-	var err error
-	if s.spawner, err = startSpawner(s.JoinFiles); err != nil {
-		return err
-	}
-	if err := buildRoot(&s.Setup); err != nil {
-		return err
-	}
-	return errors.Join(
-		os.NewSyscallError("sethostname", unix.Sethostname([]byte(hostname))),
-		os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)),
-		raiseLoopback(),
-		s.setLimits(),
-	)
-}
-
-// setLimits lowers init's own rlimits, which programs inherit and cannot raise.
-func (s *sandbox) setLimits() error {
-	const openFiles = 16384
-	limits := map[int]uint64{
-		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_FSIZE: s.FileBytes, unix.RLIMIT_NPROC: s.Processes,
-	}
-	if s.DataBytes != 0 {
-		limits[unix.RLIMIT_DATA] = s.DataBytes
-	}
-	for resource, value := range limits {
-		var limit syscall.Rlimit
-		err := syscall.Getrlimit(resource, &limit)
-		if err == nil {
-			value = min(value, limit.Max)
-			err = syscall.Setrlimit(resource, &syscall.Rlimit{Cur: value, Max: value})
-		}
-		if err != nil {
-			return fmt.Errorf("set rlimit %d: %w", resource, err)
-		}
-	}
-	return nil
-}
-
-// runCommand starts the worker's next command, and reports when all of its processes are gone.
-func (s *sandbox) runCommand() error {
-	var start Start
-	streams, err := s.worker.Receive(&start)
-	if err != nil {
-		return err
-	}
-	pid, pidfd, err := s.spawner.spawn(&start, streams)
-	CloseAll(streams...)
-	if err != nil {
-		return s.worker.Send(Report{Error: err.Error()})
-	}
-	if err := s.worker.Send(Report{}, pidfd); err != nil {
-		return err
-	}
-	exited, err := reap(pid)
-	if err != nil {
-		return err
-	}
-	return s.worker.Send(exited)
-}
-
-// reap collects children until there are none. Once the program has ended, it kills all the others.
-func reap(program int) (Report, error) {
-	var exited Report
+// live is init's whole life. It ends by exiting, after an error or once the worker has closed the socket.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) live() {
+	n.carryOut(&n.detach)
+	n.receive()
+	n.carryOut(&n.setUp)
 	for {
-		var status syscall.WaitStatus
-		var usage syscall.Rusage
-		pid, err := syscall.Wait4(-1, &status, unix.WALL, &usage)
-		switch {
-		case errors.Is(err, syscall.EINTR):
-			continue
-		case errors.Is(err, syscall.ECHILD):
-			return exited, nil
-		case err != nil:
-			return exited, os.NewSyscallError("wait4", err)
-		}
-		exited.CPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-		if pid != program {
-			continue
-		}
-		program = 0
-		if exited.ExitCode = status.ExitStatus(); status.Signaled() {
-			exited.ExitCode = 128 + int(status.Signal())
-		}
-		// One call is enough: the kernel fails any fork that races with it.
-		if err := syscall.Kill(-1, syscall.SIGKILL); err != nil && !errors.Is(err, syscall.ESRCH) {
-			return exited, os.NewSyscallError("kill", err)
+		n.carryOut(&n.furnish)
+		n.rights.fds[0], n.rights.fds[1], n.rights.fds[2] = 0, 1, 2
+		n.send(n.furnishings, "")
+		closeStreams()
+
+		n.receive()
+		program := n.spawn()
+		n.rights.fds[0] = n.pidfd
+		n.send(1, "")
+		call(unix.SYS_CLOSE, uintptr(n.pidfd), 0, 0, 0, 0, 0)
+		closeStreams()
+
+		n.reap(program)
+		n.send(0, "")
+		n.receive()
+		n.carryOut(&n.clear)
+	}
+}
+
+//go:nosplit
+//go:norace
+func (n *initProcess) carryOut(p *plan) {
+	for i := range p.steps {
+		s := &p.steps[i]
+		result := call(s.number, s.arguments[0], s.arguments[1], s.arguments[2], s.arguments[3], s.arguments[4], s.arguments[5])
+		if result < 0 {
+			n.fail(s.failure, syscall.Errno(-result))
 		}
 	}
 }
+
+// spawn starts the program that the Start message describes. It returns once that has called exec, or given up.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) spawn() (pid int) {
+	const flags = unix.CLONE_VM | unix.CLONE_VFORK | unix.CLONE_PIDFD | uintptr(unix.SIGCHLD)
+	if pid = call(unix.SYS_CLONE, flags, 0, uintptr(unsafe.Pointer(&n.pidfd)), 0, 0, 0); pid == 0 {
+		n.carryOut(&n.enter)
+		n.execute()
+	}
+	if pid < 0 {
+		n.fail("fork: "+errnoMark, syscall.Errno(-pid))
+	}
+	return pid
+}
+
+// execute runs in the program's process, which borrows init's memory.
+//
+//go:nosplit
+//go:norace
+//go:noinline
+func (n *initProcess) execute() {
+	base := uintptr(unsafe.Pointer(&n.start[0]))
+	for word := uintptr(programsWord); word < n.start[stringsWord]; word++ {
+		if n.start[word] != 0 {
+			n.start[word] += base
+		}
+	}
+	argv, env := base+n.start[argumentsWord]*wordBytes, base+n.start[environmentWord]*wordBytes
+	errno := unix.ENOENT
+	for word := programsWord; n.start[word] != 0 && passedOver(errno); word++ {
+		errno = syscall.Errno(-call(unix.SYS_EXECVE, n.start[word], argv, env, 0, 0, 0))
+	}
+	n.fail(errnoMark, errno)
+}
+
+// passedOver reports whether a search of the PATH goes on after this error.
+//
+//go:nosplit
+//go:norace
+func passedOver(errno syscall.Errno) bool {
+	return errno == unix.ENOENT || errno == unix.ENOTDIR || errno == unix.EACCES
+}
+
+// reap collects children until there are none. Once the program has ended, it kills any others.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) reap(program int) {
+	const everyone = ^uintptr(0)
+	for options := uintptr(unix.WALL); ; {
+		pid := call(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&n.status)), options, uintptr(unsafe.Pointer(&n.usage)), 0, 0)
+		switch errno := syscall.Errno(-pid); {
+		case errno == unix.ECHILD:
+			return
+		case pid < 0:
+			n.fail("wait4: "+errnoMark, errno)
+		case pid == 0:
+			// This visits every process on the machine, so it is made only when some are left.
+			// One call is enough: the kernel fails any fork that races with it.
+			if errno = syscall.Errno(-call(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)); errno != 0 && errno != unix.ESRCH {
+				n.fail("kill: "+errnoMark, errno)
+			}
+			options = unix.WALL
+			continue
+		case pid == program:
+			program, n.report.status, options = 0, n.status, unix.WALL|unix.WNOHANG
+		}
+		n.report.cpu += time.Duration(n.usage.Utime.Sec+n.usage.Stime.Sec)*time.Second +
+			time.Duration(n.usage.Utime.Usec+n.usage.Stime.Usec)*time.Microsecond
+	}
+}
+
+// receive reads a message into n.start. Init has no signal handlers, so no call of its is ever interrupted.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) receive() {
+	n.pieces[0] = piece{uintptr(unsafe.Pointer(&n.length)), 4}
+	if n.exchange(unix.SYS_RECVMSG, 1, unsafe.Sizeof(n.rights), unix.MSG_WAITALL) != 4 || n.length > maxStartBytes {
+		quit()
+	}
+	n.pieces[0] = piece{uintptr(unsafe.Pointer(&n.start[0])), uintptr(n.length)}
+	if n.length > 0 && n.exchange(unix.SYS_RECVMSG, 1, 0, unix.MSG_WAITALL) != int(n.length) {
+		quit()
+	}
+}
+
+// send sends n.report and clears it. The first count of n.rights.fds go with it.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) send(count int, failure string) {
+	n.length = uint32(rawReportBytes + len(failure))
+	n.pieces[0] = piece{uintptr(unsafe.Pointer(&n.length)), 4}
+	n.pieces[1] = piece{uintptr(unsafe.Pointer(&n.report)), rawReportBytes}
+	n.pieces[2] = piece{uintptr(unsafe.Pointer(unsafe.StringData(failure))), uintptr(len(failure))}
+	n.rights.Level, n.rights.Type, n.rights.Len = unix.SOL_SOCKET, unix.SCM_RIGHTS, uint64(unix.SizeofCmsghdr+4*count)
+	if n.exchange(unix.SYS_SENDMSG, 3, uintptr(n.rights.Len), unix.MSG_NOSIGNAL) < 0 {
+		quit()
+	}
+	n.report = rawReport{}
+}
+
+//go:nosplit
+//go:norace
+func (n *initProcess) exchange(number, pieceCount, rightsBytes, flags uintptr) int {
+	n.header.pieces, n.header.pieceCount = uintptr(unsafe.Pointer(&n.pieces)), pieceCount
+	n.header.rights, n.header.rightsBytes = uintptr(unsafe.Pointer(&n.rights)), rightsBytes
+	return call(number, n.socket, uintptr(unsafe.Pointer(&n.header)), flags, 0, 0, 0)
+}
+
+//go:nosplit
+//go:norace
+func (n *initProcess) fail(failure string, errno syscall.Errno) {
+	n.report.errno = uint32(errno)
+	n.send(0, failure)
+	quit()
+}
+
+//go:nosplit
+//go:norace
+func quit() { call(unix.SYS_EXIT_GROUP, 1, 0, 0, 0, 0, 0) }
+
+//go:nosplit
+//go:norace
+func closeStreams() { call(unix.SYS_CLOSE_RANGE, 0, 2, 0, 0, 0, 0) }

@@ -1,69 +1,40 @@
 package confine
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const namespaces = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
-	unix.CLONE_NEWIPC | unix.CLONE_NEWUTS
+// Go's monitor thread polls every 20 µs while a process is busy. The launcher has no use for it, so it has
+// lazy timers, and gives each init the kernel's default again.
+const launcherTimerSlack, defaultTimerSlack = 5 * time.Millisecond, 50 * time.Microsecond
 
-// Go's monitor thread polls every 20 µs while a process is busy, which would be a seventh of init's CPU.
-// Init has no use for it, so it inherits lazy timers, and gives programs the kernel's default again.
-const initTimerSlack, defaultTimerSlack = 5 * time.Millisecond, 50 * time.Microsecond
+// The launcher is one small thread of control. Each init keeps its heap as it was at the fork, so that stays small too.
+var launcherEnvironment = []string{"GOMAXPROCS=1", "GOGC=25", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}
 
-func setTimerSlack(slack time.Duration) error {
-	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0))
-}
+// workerDeathSignal comes even if the worker's socket stays open.
+const workerDeathSignal = syscall.SIGTERM
 
-// WorkerDeathSignal must be the launcher's parent-death signal. It comes even if the worker's socket stays open.
-const WorkerDeathSignal = syscall.SIGTERM
-
-// launch starts an init for each socket that the worker sends, until the worker is gone.
-func launch(worker Channel) error {
-	signal.Ignore(syscall.SIGCHLD) // the kernel reaps; the worker watches each init through its pidfd
-	workerDied := make(chan os.Signal, 1)
-	signal.Notify(workerDied, WorkerDeathSignal)
-	go func() {
-		<-workerDied
-		exit(abortMounts())
-	}()
-	if err := setTimerSlack(initTimerSlack); err != nil {
-		return err
+// StartLauncher starts a launcher, which lives no longer than the calling thread.
+//
+// It has a user namespace of its own, so that it can build roots whoever the worker's user is. Under root,
+// programs get another id, that of nobody. Any other user has just one id to give, which they share with init.
+func StartLauncher(socket *os.File) (*os.Process, error) {
+	attributes := &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID,
+		Setsid:     true, // a terminal's signals are for the worker
+		Pdeathsig:  workerDeathSignal,
 	}
-	for {
-		fds, err := worker.Receive(&struct{}{})
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		for _, fd := range fds {
-			pid, pidfd, err := cloneInit(fd)
-			// If the worker has given up on this sandbox, init finds its socket closed and exits.
-			control := channelAt(fd)
-			if err != nil {
-				_ = control.Send(Report{Error: explainClone(err)})
-			} else {
-				_ = control.Send(Report{PID: pid}, pidfd)
-			}
-			control.Close()
-		}
-	}
-}
-
-// cloneInit starts an init with the worker's own user id. Under root, programs get another id, that of
-// nobody. Any other user has just one id to give, which init and its programs share.
-func cloneInit(control int) (pid, pidfd int, err error) {
-	attributes := &syscall.SysProcAttr{Cloneflags: namespaces, Pdeathsig: syscall.SIGKILL, PidFD: &pidfd}
 	if os.Geteuid() == 0 {
 		ids := []syscall.SysProcIDMap{{Size: 1}, {ContainerID: AgentID, HostID: NobodyID, Size: 1}}
 		attributes.UidMappings, attributes.GidMappings = ids, ids
@@ -72,27 +43,157 @@ func cloneInit(control int) (pid, pidfd int, err error) {
 	} else {
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Getegid(), Size: 1}}
-		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_NET_ADMIN, unix.CAP_SETPCAP}
+		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_SYS_PTRACE}
 	}
-	pid, err = syscall.ForkExec("/proc/self/exe", []string{initName}, &syscall.ProcAttr{
-		Env:   Environment,
-		Files: []uintptr{0, 1, 2, uintptr(control)},
-		Sys:   attributes,
+	connections, err := openConnections()
+	if err != nil {
+		return nil, err
+	}
+	defer connections.Close()
+	process, err := os.StartProcess("/proc/self/exe", []string{launcherName}, &os.ProcAttr{
+		Dir: "/", Env: launcherEnvironment, Sys: attributes,
+		Files: []*os.File{2: os.Stderr, controlFD: socket, connectionsFD: connections}, // Go opens /dev/null for the others
 	})
-	return pid, pidfd, err
+	if err != nil {
+		return nil, explainClone(err)
+	}
+	return process, nil
 }
 
-func explainClone(err error) string {
+// launcher is the state of the thread that forks inits.
+type launcher struct {
+	roots *roots
+	// start is never touched here, so each init gets it empty.
+	start []uintptr
+}
+
+// launch starts an init for each socket that the worker sends, until the worker is gone.
+func launch(worker Channel) error {
+	signal.Ignore(syscall.SIGCHLD) // the kernel reaps; the worker watches each init through its pidfd
+	workerDied := make(chan os.Signal, 1)
+	signal.Notify(workerDied, workerDeathSignal)
+	thread := unix.Gettid()
+	go func() {
+		<-workerDied
+		exit(abortMounts(thread))
+	}()
+	l, unable := newLauncher()
+	for {
+		body, fds, err := worker.receive()
+		if errors.Is(err, io.EOF) {
+			return abortMounts(thread)
+		}
+		var setup Setup
+		if err = errors.Join(err, json.Unmarshal(body, &setup)); err != nil {
+			return err
+		}
+		for _, fd := range fds {
+			pidfd, err := 0, unable
+			if err == nil {
+				pidfd, err = l.forkInit(&setup, fd)
+			}
+			// If the worker has given up on this sandbox, init finds its socket closed and exits.
+			control := channelAt(fd)
+			if err != nil {
+				_ = control.report(err.Error())
+			} else {
+				_ = control.report("", pidfd)
+			}
+			control.Close()
+		}
+	}
+}
+
+func newLauncher() (*launcher, error) {
+	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(launcherTimerSlack), 0, 0, 0); err != nil {
+		return nil, os.NewSyscallError("prctl", err)
+	}
+	buffer, err := unix.Mmap(-1, 0, maxStartBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	if err != nil {
+		return nil, os.NewSyscallError("mmap", err)
+	}
+	_ = unix.Madvise(buffer, unix.MADV_NOHUGEPAGE) // it fails on a kernel that has none
+	roots, err := openRoots()
+	return &launcher{roots, unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes)}, err
+}
+
+func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
+	inherited := &inheritance{socket: socket}
+	defer func() { CloseAll(inherited.opened()...) }()
+	if err := inherited.open(setup); err != nil {
+		return 0, err
+	}
+	n, err := planInit(setup, inherited, l.start)
+	if err != nil {
+		return 0, err
+	}
+	var pid int
+	if err := l.roots.within(setup, func() { pid = n.launch() }); err != nil {
+		return 0, err
+	}
+	runtime.KeepAlive(n)
+	if pid < 0 {
+		return 0, explainClone(syscall.Errno(-pid))
+	}
+	if err := giveIdentity(pid); err != nil {
+		CloseAll(int(n.pidfd))
+		return 0, err
+	}
+	return int(n.pidfd), nil
+}
+
+func (i *inheritance) open(setup *Setup) (err error) {
+	if setup.Mount {
+		if i.fuse, err = unix.Open("/dev/fuse", unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
+			return fmt.Errorf("open /dev/fuse: %w: %s", err, fuseAdvice)
+		}
+	}
+	for _, file := range setup.JoinFiles {
+		fd, err := unix.Open(file, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return fmt.Errorf("join a cgroup: open %s: %w", file, err)
+		}
+		i.groups = append(i.groups, fd)
+	}
+	if i.cache, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE); err == nil {
+		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
+		err = unix.MountSetattr(i.cache, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, restrictions)
+	}
+	if err != nil {
+		return fmt.Errorf("mount %s (this needs Linux 5.14 or later): %w", setup.Cache, err)
+	}
+	return nil
+}
+
+// giveIdentity gives an init's user namespace the launcher's own ids. It also sees to it that when the machine
+// runs out of memory, the kernel picks a sandbox and not the worker.
+func giveIdentity(pid int) error {
+	ids := fmt.Sprintf("%d %[1]d 1\n", AgentID)
+	if os.Geteuid() == 0 {
+		ids += "0 0 1\n"
+	}
+	folder := fmt.Sprintf("/proc/%d/", pid)
+	return errors.Join(
+		os.WriteFile(folder+"uid_map", []byte(ids), 0),
+		os.WriteFile(folder+"gid_map", []byte(ids), 0),
+		os.WriteFile(folder+"oom_score_adj", []byte("1000"), 0),
+	)
+}
+
+func explainClone(err error) error {
 	switch {
 	case errors.Is(err, syscall.ENOSPC):
-		return "the machine allows no more namespaces: raise the sysctls user.max_user_namespaces and user.max_net_namespaces"
+		return errors.New("the machine allows no more namespaces: " + namespaceLimits)
 	case errors.Is(err, syscall.EPERM), errors.Is(err, syscall.EACCES):
-		return "the kernel does not let this user create user namespaces: " + namespaceAdvice
+		return errors.New("the kernel does not let this user create user namespaces: " + namespaceAdvice)
 	case errors.Is(err, syscall.EINVAL):
-		return "the kernel lacks namespaces: it needs CONFIG_USER_NS, CONFIG_PID_NS, CONFIG_NET_NS, CONFIG_IPC_NS and CONFIG_UTS_NS"
+		return errors.New("the kernel lacks namespaces: it needs CONFIG_USER_NS, CONFIG_PID_NS, CONFIG_NET_NS, CONFIG_IPC_NS and CONFIG_UTS_NS")
 	}
-	return fmt.Sprintf("create a sandbox's namespaces: %v", err)
+	return fmt.Errorf("create a sandbox's namespaces: %w", err)
 }
 
-const namespaceAdvice = "run the worker as root, or set the sysctl kernel.unprivileged_userns_clone=1 (Debian) or " +
-	"kernel.apparmor_restrict_unprivileged_userns=0 (Ubuntu); a container must be privileged"
+const (
+	namespaceAdvice = "run the worker as root, or set the sysctl kernel.unprivileged_userns_clone=1 (Debian) or " +
+		"kernel.apparmor_restrict_unprivileged_userns=0 (Ubuntu); a container must be privileged"
+	namespaceLimits = "see that the sysctls user.max_*_namespaces leave room for every sandbox"
+)

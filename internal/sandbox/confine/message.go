@@ -4,8 +4,9 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
-	"os"
+	"fmt"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -14,8 +15,9 @@ import (
 type Setup struct {
 	// Rootfs replaces the host's system folders, if it is not empty.
 	Rootfs string
-	Binary string
 	Cache  string
+	// Spare is an empty folder that the launcher may mount on, the same for all of its sandboxes.
+	Spare string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.
 	JoinFiles    []string
 	Mount, Proxy bool
@@ -26,127 +28,114 @@ type Setup struct {
 	DataBytes uint64
 }
 
-// Start is a program to run. Its strings are bytes because they need not be UTF-8.
-type Start struct {
-	Argv, Env [][]byte
+// Furnishings counts the descriptors in a Ready message.
+func (s *Setup) Furnishings() int {
+	count := 1
+	for _, wanted := range []bool{s.Proxy, s.Mount} {
+		if wanted {
+			count++
+		}
+	}
+	return count
+}
+
+// Launch asks the launcher for an init, which takes over socket.
+func (c Channel) Launch(setup *Setup, socket int) error {
+	body, _ := json.Marshal(setup) // it has only strings and numbers
+	return c.send(body, socket)
+}
+
+// Proceed tells init to make ready for a command.
+func (c Channel) Proceed() error { return c.send(nil) }
+
+// A Start message is laid out for execve, so that init has only to add its address to each offset. It has
+// three words, then three lists of offsets that each end in 0 (programs, arguments, environment), then the strings.
+const (
+	argumentsWord, environmentWord, stringsWord = 0, 1, 2 // each holds the number of the word at which that part begins
+	programsWord                                = 3
+	wordBytes                                   = 8
+	// maxStartBytes is more than the kernel lets any program have.
+	maxStartBytes = 8 << 20
+)
+
+// Start has init run the first of programs that can be executed, and closes its three standard streams.
+func (c Channel) Start(programs, argv, env []string, streams []int) error {
+	argumentsAt := programsWord + len(programs) + 1
+	environmentAt := argumentsAt + len(argv) + 1
+	stringsAt := environmentAt + len(env) + 1
+	words := []uint64{argumentsWord: uint64(argumentsAt), environmentWord: uint64(environmentAt), stringsWord: uint64(stringsAt)}
+	body := make([]byte, stringsAt*wordBytes, stringsAt*wordBytes+1024)
+	var err error
+	for _, list := range [][]string{programs, argv, env} {
+		for _, text := range list {
+			if strings.ContainsRune(text, 0) {
+				err = syscall.EINVAL
+			} else if len(body)+len(text) >= maxStartBytes {
+				err = syscall.E2BIG
+			}
+			if err != nil {
+				CloseAll(streams...)
+				return err
+			}
+			words, body = append(words, uint64(len(body))), append(append(body, text...), 0)
+		}
+		words = append(words, 0)
+	}
+	_, _ = binary.Encode(body, binary.NativeEndian, words) // there is room
+	return c.send(body, streams...)
 }
 
 // Report is every message to the worker. The package's documentation gives their order.
 type Report struct {
-	// Error says why the step failed.
-	Error string `json:",omitempty"`
-	// PID is init's process id on the host, in Launched.
-	PID int `json:",omitempty"`
-	// ExitCode and CPU are set in Exited.
-	ExitCode int           `json:",omitempty"`
-	CPU      time.Duration `json:",omitempty"`
+	// Status and CPU are set in Exited.
+	Status syscall.WaitStatus
+	CPU    time.Duration
 }
 
-// maxFiles is the most descriptors that one message carries.
-const maxFiles = 3
+// A report of a failure is followed by its text, in which errnoMark stands for the errno's.
+const errnoMark = "\x00"
 
-// Channel carries messages and file descriptors over a Unix stream socket.
-type Channel struct{ *os.File }
-
-func channelAt(fd int) Channel { return Channel{os.NewFile(uintptr(fd), "control")} }
-
-// NewChannel returns the worker's end of a new channel, and the descriptor of the other end.
-func NewChannel() (Channel, int, error) {
-	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
-	if err == nil {
-		err = syscall.SetNonblock(ends[0], true)
-	}
-	if err != nil {
-		return Channel{}, 0, os.NewSyscallError("socketpair", err)
-	}
-	return channelAt(ends[0]), ends[1], nil
+// rawReport is the start of a report, as init writes it.
+type rawReport struct {
+	errno, status uint32
+	cpu           time.Duration
 }
 
-// Send writes a message, and closes the descriptors that go with it.
-func (c Channel) Send(message any, fds ...int) error {
-	defer CloseAll(fds...)
-	body, err := json.Marshal(message)
-	if err != nil {
-		return err
-	}
-	frame := append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...)
-	var rights []byte
-	if len(fds) > 0 {
-		rights = syscall.UnixRights(fds...)
-	}
-	var sent int
-	err = c.retry(syscall.RawConn.Write, func(fd int) (err error) {
-		sent, err = syscall.SendmsgN(fd, frame, rights, nil, syscall.MSG_NOSIGNAL)
-		return err
-	})
-	if err == nil && sent < len(frame) {
-		_, err = c.Write(frame[sent:])
-	}
-	return err
+const rawReportBytes = 16
+
+// Failure is a report that a step failed. If no program could be executed, it is just the last one's errno.
+type Failure struct {
+	text  string
+	errno syscall.Errno
 }
 
-// Receive reads a message and returns its descriptors. It returns io.EOF once the other end is closed.
-func (c Channel) Receive(message any) ([]int, error) {
-	var header [4]byte
-	rights := make([]byte, syscall.CmsgSpace(4*maxFiles))
-	var got, rightsSize int
-	err := c.retry(syscall.RawConn.Read, func(fd int) (err error) {
-		got, rightsSize, _, _, err = syscall.Recvmsg(fd, header[:], rights, syscall.MSG_CMSG_CLOEXEC)
-		return err
-	})
-	if errors.Is(err, syscall.ECONNRESET) || err == nil && got == 0 {
-		return nil, io.EOF
-	}
-	if err != nil {
-		return nil, err
-	}
-	fds, err := parseRights(rights[:rightsSize])
-	if err == nil {
-		_, err = io.ReadFull(c, header[got:])
-	}
-	if err == nil {
-		body := make([]byte, binary.LittleEndian.Uint32(header[:]))
-		if _, err = io.ReadFull(c, body); err == nil {
-			err = json.Unmarshal(body, message)
-		}
-	}
-	if err != nil {
-		CloseAll(fds...)
-		return nil, err
-	}
-	return fds, nil
+func (f Failure) Error() string { return strings.Replace(f.text, errnoMark, f.errno.Error(), 1) }
+
+// NoProgram reports whether every program in a Start message was missing or not executable.
+func (f Failure) NoProgram() bool {
+	return f.text == errnoMark && passedOver(f.errno)
 }
 
-// retry makes a system call on the socket, waiting in Go's poller for as long as it would block.
-func (c Channel) retry(direction func(syscall.RawConn, func(uintptr) bool) error, call func(fd int) error) error {
-	conn, err := c.SyscallConn()
-	if err != nil {
-		return err
+// Receive returns the next report, which must come with count descriptors unless it is a Failure.
+func (c Channel) Receive(count int) (Report, []int, error) {
+	body, fds, err := c.receive()
+	switch {
+	case err != nil:
+		err = fmt.Errorf("the sandbox's init is gone: %w", err)
+	case len(body) < rawReportBytes:
+		err = errors.New("the sandbox's init sent a short report")
+	case len(body) > rawReportBytes:
+		err = Failure{string(body[rawReportBytes:]), syscall.Errno(binary.NativeEndian.Uint32(body))}
+	case len(fds) != count:
+		err = fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
+	default:
+		return Report{syscall.WaitStatus(binary.NativeEndian.Uint32(body[4:])), time.Duration(binary.NativeEndian.Uint64(body[8:]))}, fds, nil
 	}
-	var callErr error
-	err = direction(conn, func(fd uintptr) bool {
-		for callErr = call(int(fd)); errors.Is(callErr, syscall.EINTR); {
-			callErr = call(int(fd))
-		}
-		return !errors.Is(callErr, syscall.EAGAIN)
-	})
-	if err != nil {
-		return err
-	}
-	return callErr
+	CloseAll(fds...)
+	return Report{}, nil, err
 }
 
-func parseRights(control []byte) ([]int, error) {
-	messages, err := syscall.ParseSocketControlMessage(control)
-	if err != nil || len(messages) == 0 {
-		return nil, err
-	}
-	return syscall.ParseUnixRights(&messages[0])
-}
-
-// CloseAll closes descriptors.
-func CloseAll(fds ...int) {
-	for _, fd := range fds {
-		_ = syscall.Close(fd) // the descriptor is gone whatever close says
-	}
+// report is how the launcher answers. The text is empty unless it failed.
+func (c Channel) report(failure string, fds ...int) error {
+	return c.send(slices.Concat(make([]byte, rawReportBytes), []byte(failure)), fds...)
 }

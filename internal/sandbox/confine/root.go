@@ -21,11 +21,11 @@ var systemSettings = []string{
 	"ssl/certs", "ssl/cert.pem", "ssl/openssl.cnf", "ca-certificates", "pki/tls/certs", "pki/ca-trust", "crypto-policies",
 }
 
-// hidden are covered up: they hold the host's own settings, or facts about it that no program needs.
-var hidden = []string{
-	"/usr/etc", "/usr/local/etc", "/usr/local/var",
-	"/proc/cmdline", "/proc/kallsyms", "/proc/keys", "/proc/key-users", "/proc/timer_list", "/proc/acpi", "/proc/scsi",
-}
+// These are covered up: they hold the host's own settings, or facts about it that no program needs.
+var (
+	hiddenSettings = []string{"/usr/etc", "/usr/local/etc", "/usr/local/var"}
+	hiddenFacts    = []string{"/proc/cmdline", "/proc/kallsyms", "/proc/keys", "/proc/key-users", "/proc/timer_list", "/proc/acpi", "/proc/scsi"}
+)
 
 // ownFolders are made by the sandbox, and never taken from a tenant's root file system.
 var ownFolders = []string{"/dev", "/proc", "/run", "/tmp", Workspace, Cache, path.Dir(BinaryDir), host}
@@ -53,24 +53,24 @@ const (
 )
 
 // buildRoot replaces this mount namespace's root with a read-only one that holds only what is listed above.
-func buildRoot(setup *Setup) error {
+func buildRoot(rootfs, binary string) error {
 	if err := enterEmptyRoot(); err != nil {
 		return err
 	}
 	var err error
-	if setup.Rootfs == "" {
+	if rootfs == "" {
 		err = addHostSystem()
 	} else {
-		err = addRootfs(setup.Rootfs)
+		err = addRootfs(rootfs)
 	}
 	if err == nil {
-		err = addOwn(setup)
+		err = addOwn(binary)
 	}
 	if err == nil {
 		err = addTools()
 	}
 	if err == nil {
-		err = hide()
+		err = hideSettings()
 	}
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func buildRoot(setup *Setup) error {
 func enterEmptyRoot() error {
 	const staging = "/tmp" // any folder will do: pivot_root uncovers it again
 	if err := mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return fmt.Errorf("%w: %s", err, namespaceAdvice)
+		return err
 	}
 	if err := mount("root", staging, "tmpfs", inert, "mode=755,size=1m"); err != nil {
 		return err
@@ -143,7 +143,7 @@ func addRootfs(rootfs string) error {
 	return nil
 }
 
-func addOwn(setup *Setup) error {
+func addOwn(binary string) error {
 	for _, folder := range append(ownFolders, "/dev/pts") {
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return err
@@ -159,33 +159,38 @@ func addOwn(setup *Setup) error {
 			return err
 		}
 	}
-	if err := mount("proc", "/proc", "proc", inert|unix.MS_NOEXEC, "hidepid=invisible"); err != nil {
-		return fmt.Errorf("%w: a container must not mask parts of its /proc", err)
+	// The kernel lets a sandbox mount a /proc of its own only if it has one already. That will cover this one.
+	if err := procMount.make(); err != nil {
+		return err
 	}
-	return errors.Join(
-		mount("devpts", "/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "ptmxmode=666,max=32"),
-		expose(setup.Binary, BinaryDir+"/branchyard", readOnly),
-		expose(setup.Cache, Cache, readOnly&^unix.MOUNT_ATTR_RDONLY),
-	)
+	return expose(binary, BinaryDir+"/branchyard", readOnly)
 }
 
-func hide() error {
-	for _, name := range hidden {
+var procMount = mounting{"proc", "/proc", "proc", inert | unix.MS_NOEXEC, "hidepid=invisible"}
+
+func hideSettings() error {
+	mounts, err := covers(hiddenSettings)
+	for _, cover := range mounts {
+		err = errors.Join(err, cover.make())
+	}
+	return err
+}
+
+// covers returns the mounts that hide those of the paths that exist.
+func covers(paths []string) (mounts []mounting, err error) {
+	for _, name := range paths {
 		info, err := os.Lstat(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
-			continue
 		case err != nil:
+			return nil, err
 		case info.IsDir():
-			err = mount("hidden", name, "tmpfs", inert|unix.MS_RDONLY, "mode=755")
+			mounts = append(mounts, mounting{"hidden", name, "tmpfs", inert | unix.MS_RDONLY, "mode=755"})
 		case info.Mode().IsRegular():
-			err = mount("/dev/null", name, "", unix.MS_BIND, "")
-		}
-		if err != nil {
-			return err
+			mounts = append(mounts, mounting{"/dev/null", name, "", unix.MS_BIND, ""})
 		}
 	}
-	return nil
+	return mounts, nil
 }
 
 // expose shows a path of the host at target. A link is copied, and so leads only to what else is exposed.
@@ -220,6 +225,15 @@ func expose(source, target string, attributes uint64) error {
 	}
 	return nil
 }
+
+// mounting is the arguments of mount, for one that is either made at once or planned.
+type mounting struct {
+	source, target, kind string
+	flags                uintptr
+	options              string
+}
+
+func (m mounting) make() error { return mount(m.source, m.target, m.kind, m.flags, m.options) }
 
 func mount(source, target, kind string, flags uintptr, options string) error {
 	if err := unix.Mount(source, target, kind, flags, options); err != nil {

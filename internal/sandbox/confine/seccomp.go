@@ -1,10 +1,7 @@
 package confine
 
 import (
-	"fmt"
-	"runtime"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,7 +9,7 @@ import (
 // forbidden calls fail with EPERM. Most need a capability anyway; the filter keeps their code out of reach.
 var forbidden = []uint32{
 	// Namespaces and mounts.
-	unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT,
+	unix.SYS_SETNS, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT,
 	unix.SYS_OPEN_TREE, unix.SYS_MOVE_MOUNT, unix.SYS_FSOPEN, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSPICK,
 	unix.SYS_MOUNT_SETATTR, unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_OPEN_BY_HANDLE_AT,
 	// Other processes.
@@ -28,6 +25,12 @@ var forbidden = []uint32{
 	unix.SYS_SETTIMEOFDAY, unix.SYS_CLOCK_SETTIME, unix.SYS_CLOCK_ADJTIME, unix.SYS_VHANGUP,
 }
 
+// initsCalls are forbidden too, but init needs them between commands, and shares its filter with its programs:
+// compiling one for each program would cost more than starting it. So the filter lets these through if their
+// sixth argument, which none of them uses, is a random 64-bit password. No program can read init's memory
+// or the filter, and one that guessed the password would still lack the capability that each call needs.
+var initsCalls = []uint32{unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_UNSHARE}
+
 // newestCall is the last system call that the lists here were checked against. Later ones get ENOSYS, as on
 // an older kernel, and so do those of the x32 ABI.
 const newestCall = unix.SYS_FCHMODAT2
@@ -35,35 +38,20 @@ const newestCall = unix.SYS_FCHMODAT2
 // socketFamilies are confined by a network namespace. Others, such as AF_VSOCK, are not.
 var socketFamilies = []uint32{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6}
 
-var architectures = map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}
-
 // Offsets in the kernel's struct seccomp_data. Arguments are the low halves, on a little-endian machine.
 const (
 	numberOffset       = 0
 	architectureOffset = 4
 	firstArgument      = 16
 	thirdArgument      = 32
+	sixthArgument      = 56
 )
 
 type filter = []unix.SockFilter
 
-// installFilter confines the calling thread and everything that it starts.
-func installFilter() error {
-	architecture, ok := architectures[runtime.GOARCH]
-	if !ok {
-		return fmt.Errorf("there is no filter for %s", runtime.GOARCH)
-	}
-	code := buildFilter(architecture)
-	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program))); errno != 0 {
-		return errno
-	}
-	return nil
-}
-
-func buildFilter(architecture uint32) filter {
-	// The spawner itself asks for CLONE_NEWIPC, which needs a capability that no program has.
-	const namespaceFlags = namespaces&^unix.CLONE_NEWIPC | unix.CLONE_NEWCGROUP
+func buildFilter(password uint64) filter {
+	const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
+		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
 
 	socket := load(firstArgument)
@@ -89,8 +77,12 @@ func buildFilter(architecture uint32) filter {
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
 	)
+	for _, call := range initsCalls {
+		secondHalf := join(load(sixthArgument+4), ifEqual(uint32(password>>32), allow))
+		calls = append(calls, ifEqual(call, load(sixthArgument), ifEqual(uint32(password), secondHalf), fail(unix.EPERM))...)
+	}
 	for _, call := range forbidden {
-		calls = join(calls, ifEqual(call, fail(unix.EPERM)))
+		calls = append(calls, ifEqual(call, fail(unix.EPERM))...)
 	}
 	return join(load(architectureOffset), ifEqual(architecture, calls, allow), verdict(unix.SECCOMP_RET_KILL_PROCESS))
 }
@@ -105,7 +97,7 @@ func fail(errno unix.Errno) filter { return verdict(unix.SECCOMP_RET_ERRNO | uin
 
 func ifEqual(value uint32, body ...filter) filter { return when(unix.BPF_JEQ, value, body...) }
 
-// when runs body, which must end in a verdict, if the loaded word passes the test.
+// when runs body if the loaded word passes the test.
 func when(test uint16, value uint32, body ...filter) filter {
 	code := join(body...)
 	if len(code) > 255 {
