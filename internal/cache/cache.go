@@ -1,4 +1,4 @@
-// Package cache is a map that is bounded by the weight of what it holds.
+// Package cache has maps that are bounded by the weight of what they hold.
 package cache
 
 // A Cache keeps what was used recently, in two generations. When the young one holds half the capacity,
@@ -10,7 +10,6 @@ type Cache[K comparable, V any] struct {
 	young, old map[K]item[V]
 	weight     int64 // of the young generation
 	capacity   int64
-	losses     uint64
 }
 
 type item[V any] struct {
@@ -39,30 +38,8 @@ func (c *Cache[K, V]) Put(key K, value V, weight int64) {
 	c.weight -= c.young[key].weight
 	if c.weight+weight > c.capacity/2 && c.weight > 0 {
 		c.young, c.old, c.weight = make(map[K]item[V], len(c.young)), c.young, 0
-		c.losses++
 	}
 	delete(c.old, key)
 	c.young[key] = item[V]{value, weight}
 	c.weight += weight
 }
-
-// Delete forgets key.
-func (c *Cache[K, V]) Delete(key K) {
-	c.losses++
-	c.weight -= c.young[key].weight
-	delete(c.young, key)
-	delete(c.old, key)
-}
-
-// Clear forgets everything.
-func (c *Cache[K, V]) Clear() {
-	c.losses++
-	c.young, c.old, c.weight = map[K]item[V]{}, nil, 0
-}
-
-// Losses returns a number that changes whenever a key may have been forgotten. While it stays the same,
-// a key that is absent has not been put.
-func (c *Cache[K, V]) Losses() uint64 { return c.losses }
-
-// Crowded reports whether the cache has begun to make room by forgetting, or is about to.
-func (c *Cache[K, V]) Crowded() bool { return c.old != nil || c.weight > c.capacity/16*7 }

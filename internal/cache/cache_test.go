@@ -22,11 +22,7 @@ func TestOldValuesNeverComeBack(t *testing.T) {
 		c.Put(key, 0, 1)
 	}
 	c.Put(0, 1, 1)
-	c.Delete(1)
 	if value, _ := c.Get(0); value != 1 {
 		t.Errorf("a replaced key has the value %d", value)
-	}
-	if _, ok := c.Get(1); ok {
-		t.Error("a deleted key is there")
 	}
 }

@@ -43,6 +43,9 @@ func NewFeed(request *pb.FeedRequest, reply *pb.FeedReply) (*Feed, error) {
 // Apply rolls the feed's shards forward, skipping what each has applied already. If pieces are missing
 // it stops before them and returns them: Stage those, and call it again with the same feed.
 func (r *Replica) Apply(feed *Feed) (missing []*pb.Piece, err error) {
+	if err := r.settlePast(overdue * r.deferLimit); err != nil {
+		return nil, err
+	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	for more := true; more && len(missing) == 0 && err == nil; {
@@ -52,34 +55,43 @@ func (r *Replica) Apply(feed *Feed) (missing []*pb.Piece, err error) {
 	return missing, err
 }
 
-// An applier turns some entries of the log into one batch of rows.
+// An applier turns some entries of the log into one batch of rows, and Replica.listed.
 type applier struct {
 	*Replica
 	batch *pebble.Batch
-	moved map[*shard]*position
-	// targets holds, for each shard number, the shard if the entry in hand is new to it.
+	// For each shard number: its position as the entries move it, and the shard if the entry in hand is new to it.
+	moved   []*position
 	targets []*shard
-	// written holds what the batch sets, for its own later mutations and then for the caches.
-	written map[name]current
-	order   [][]name // the keys of written, for each shard
-	evicted [][]name
+	// cached holds what the batch sets, and evicted the names of which only the rows can tell what they stand for.
+	cached, evicted []sighting
+	written         map[name]current // the first indexedNames of cached
+	indexedNames    int
 	// published is the version of the batch's last import, if it has one. That may have changed any cached path.
 	published uint64
-	located   map[pieceID]location
+	located   []location // of the pieces that the entry in hand has yet to use, in that order
 	used      []pieceID
 	edited    []editedFile
+
+	key []byte
+	row change
 }
 
 func (r *Replica) newApplier(feed *Feed) *applier {
-	count := len(r.shards)
+	count, expected := len(r.shards), 0
+	for _, entry := range feed.entries {
+		expected += 2 * len(entry.batch.Records)
+	}
 	a := &applier{
-		Replica: r, moved: make(map[*shard]*position, len(feed.shards)), targets: make([]*shard, count),
-		written: map[name]current{}, order: make([][]name, count), evicted: make([][]name, count), located: map[pieceID]location{},
+		Replica: r, moved: make([]*position, count), targets: make([]*shard, count), row: change{Entry: &pb.Entry{}},
+		cached: make([]sighting, 0, expected), used: make([]pieceID, 0, expected),
+	}
+	for number := range r.listed {
+		r.listed[number].reset()
 	}
 	for _, number := range feed.shards {
 		s := r.shards[number]
 		if at := s.at.Load(); at != nil && at.index+1 >= feed.from && at.index < feed.through {
-			a.moved[s] = new(*at)
+			a.moved[number] = new(*at)
 		}
 	}
 	return a
@@ -88,7 +100,7 @@ func (r *Replica) newApplier(feed *Feed) *applier {
 // run applies entries until the feed ends, pieces are missing, or it has filed a chunk. Later entries
 // may publish that chunk and read its rows, so they must wait for the next batch.
 func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
-	if len(a.moved) == 0 {
+	if cmp.Or(a.moved...) == nil {
 		return false, nil, nil
 	}
 	a.batch = a.db.NewBatch()
@@ -116,13 +128,18 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 	if len(feed.entries) > 0 {
 		reached = feed.entries[0].index - 1
 	}
-	for _, at := range a.moved {
-		at.index = max(at.index, reached)
-	}
 	feed.from = reached + 1
-	if err := a.commit(a.batch, a.moved, a.updateCache); err != nil {
+	// The batch has the sizes of the segments, which go before any row that points into them.
+	if err := a.commit(a.batch); err != nil {
 		return false, nil, err
 	}
+	for number, at := range a.moved {
+		if at != nil {
+			at.index = max(at.index, reached)
+			a.shards[number].deferred.take(&a.listed[number])
+		}
+	}
+	a.show()
 	a.staged.remove(a.used)
 	for _, file := range a.edited {
 		a.merged.noteEdit(file)
@@ -133,7 +150,7 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 func (a *applier) aim(index uint64) {
 	for number, s := range a.shards {
 		a.targets[number] = nil
-		if at := a.moved[s]; at != nil && at.index < index {
+		if at := a.moved[number]; at != nil && at.index < index {
 			a.targets[number] = s
 		}
 	}
@@ -141,10 +158,11 @@ func (a *applier) aim(index uint64) {
 
 // locatePieces finds the pieces that entries commit to their target shards, and returns those that are not here.
 func (a *applier) locatePieces(entries []feedEntry) (missing []*pb.Piece, err error) {
+	a.located = a.located[:0]
 	locate := func(id pieceID) {
 		at, found, failure := a.locate(id)
 		if err = cmp.Or(err, failure); found {
-			a.located[id] = at
+			a.located = append(a.located, at)
 		} else {
 			missing = append(missing, id.piece(nil))
 		}
@@ -152,18 +170,18 @@ func (a *applier) locatePieces(entries []feedEntry) (missing []*pb.Piece, err er
 	for _, entry := range entries {
 		a.aim(entry.index)
 		for _, record := range entry.batch.Records {
-			mutations := record.GetChunk().GetMutations()
-			if end := record.GetEnd(); end != nil {
+			mutations, end := record.GetChunk().GetMutations(), record.GetEnd()
+			if end != nil {
 				mutations = end.Commit.GetMutations()
-				if s := a.receiptShard(end); s != nil {
-					piecesOf(s.number, end.Output, locate)
-					piecesOf(s.number, end.KeptChanges, locate)
-				}
 			}
 			for _, m := range mutations {
 				if s := a.targets[keys.ShardOf(m, len(a.shards))]; s != nil && m.Op == pb.Mutation_PUT_FILE {
 					piecesOf(s.number, m.Body, locate)
 				}
+			}
+			if s := a.receiptShard(end); s != nil {
+				piecesOf(s.number, end.Output, locate)
+				piecesOf(s.number, end.KeptChanges, locate)
 			}
 		}
 	}
@@ -171,7 +189,7 @@ func (a *applier) locatePieces(entries []feedEntry) (missing []*pb.Piece, err er
 }
 
 func (a *applier) receiptShard(end *pb.End) *shard {
-	if end.Receipt == nil {
+	if end.GetReceipt() == nil {
 		return nil
 	}
 	return a.targets[keys.ShardOfName(end.Receipt.Id, len(a.shards))]
@@ -189,8 +207,8 @@ func (a *applier) applyEntry(entry feedEntry) (chunked bool, err error) {
 			return false, fmt.Errorf("apply log entry %d: %w", entry.index, err)
 		}
 	}
-	for _, s := range a.targets {
-		if at := a.moved[s]; at != nil {
+	for number, s := range a.targets {
+		if at := a.moved[number]; s != nil {
 			at.index, at.version = entry.index, max(at.version, entry.batch.Head)
 			at.horizon, at.oldestLive = max(at.horizon, entry.batch.Horizon), max(at.oldestLive, entry.batch.OldestLiveSerial)
 		}
@@ -216,7 +234,8 @@ func (a *applier) applyEnd(end *pb.End) error {
 		a.usePieces(s, end.Output)
 		a.usePieces(s, end.KeptChanges)
 		end.Commit = nil
-		setMessage(a.batch, receiptKey(s.number, end.Receipt.Id), end)
+		a.listed[s.number].addMessage(receiptKey(s.number, end.Receipt.Id), end)
+		s.receipts.add(end.Receipt.Id)
 		end.Commit = commit
 	}
 	if s := a.targets[keys.ShardOfVersion(end.Head, len(a.shards))]; s != nil {
@@ -249,8 +268,8 @@ func (a *applier) applyChunk(chunk *pb.Chunk) error {
 
 func (a *applier) usePieces(s *shard, body *pb.Body) {
 	piecesOf(s.number, body, func(id pieceID) {
-		_ = a.batch.Set(id.key(tablePieces), a.located[id].encode(), nil)
-		a.used = append(a.used, id)
+		a.located[0].appendTo(a.listed[s.number].add(id.key(tablePieces), locationSize)[:0])
+		a.used, a.located = append(a.used, id), a.located[1:]
 	})
 }
 
@@ -264,19 +283,24 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 		if s == nil {
 			continue
 		}
-		n := name{storeapi.SpaceOf(m), m.Key}
+		n, located := name{storeapi.SpaceOf(m), m.Key}, a.located
 		row, err := a.mutate(s, n, m, inline)
 		if err != nil {
 			return fmt.Errorf("%s of %q: %w", m.Op, m.Key, err)
 		}
 		directory := m.Op == pb.Mutation_ADD_DIR || m.Op == pb.Mutation_REMOVE_DIR
-		setMessage(a.batch, nameKey(groupKey(s.number, n.space, n.text, directory), version, serial), row)
+		a.key = nameKey(appendGroupKey(a.key[:0], s.number, n.space, n.text, directory), version, serial)
+		if n.space == pb.Space_PATHS && serial == 0 {
+			a.listed[s.number].addMessage(a.key, row)
+		} else {
+			setMessage(a.batch, a.key, row)
+		}
 		if serial != 0 {
 			continue
 		}
 		if directory || m.Op == pb.Mutation_DELETE_FILE {
 			// What the path stands for now depends on both of its groups.
-			a.evicted[s.number] = append(a.evicted[s.number], n)
+			a.evicted = append(a.evicted, sightingOf(s, n))
 		}
 		if !directory {
 			row.Entry.Version = version
@@ -286,26 +310,27 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 			case pb.Mutation_EDIT_FILE:
 				a.edited = append(a.edited, editedFile{strings.Clone(m.Key), row.Entry.CloneVT()})
 			}
-			c := newCurrent(n, row.Entry)
-			if piece, staged := c.piece(s.number); staged {
-				c.locate(a.located[piece])
+			written := sightingOf(s, n)
+			written.found = newCurrent(n, row.Entry)
+			if _, staged := written.found.piece(s.number); staged && m.Op == pb.Mutation_PUT_FILE {
+				written.found.locate(located[0])
 			}
-			a.written[n] = c
-			a.order[s.number] = append(a.order[s.number], n)
+			a.cached = append(a.cached, written)
 		}
 	}
 	return nil
 }
 
-// mutate returns the row that a mutation makes, and writes any others that go with it.
+// mutate returns the row that a mutation makes, and writes any others that go with it. The row lasts until the next call.
 func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*change, error) {
 	switch m.Op {
 	case pb.Mutation_PUT_FILE:
 		a.usePieces(s, m.Body)
-		return &change{Entry: &pb.Entry{
+		*a.row.Entry = pb.Entry{
 			Kind: pb.Entry_FILE, Mode: m.Mode, MtimeNs: m.MtimeNs, Size: m.Body.GetSize(), Body: m.Body,
 			Content: inline, HasContent: m.Body.GetSerial() == 0,
-		}}, nil
+		}
+		return &a.row, nil
 	case pb.Mutation_ADD_DIR:
 		return &change{Entry: &pb.Entry{Kind: pb.Entry_DIRECTORY}}, nil
 	case pb.Mutation_PUT_CONTEXT:
@@ -343,7 +368,7 @@ func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*chan
 
 // previous returns a name's entry as the mutations so far have left it, without its version.
 func (a *applier) previous(s *shard, n name) (*pb.Entry, error) {
-	found, err := a.written[n], error(nil)
+	found, err := a.lastWritten(n), error(nil)
 	if found == nil && a.published > s.at.Load().version {
 		found, err = a.loadCurrent(s, n, a.published)
 	} else if found == nil {
@@ -357,15 +382,36 @@ func (a *applier) previous(s *shard, n name) (*pb.Entry, error) {
 	return entry, err
 }
 
-func (a *applier) updateCache(s *shard) {
-	if a.published > 0 {
-		s.forget()
-		return
+// lastWritten returns what the batch has set a name to, or nil. Most batches never ask, so it indexes on demand.
+func (a *applier) lastWritten(n name) current {
+	if a.written == nil {
+		a.written = make(map[name]current, cap(a.cached))
 	}
-	for _, n := range a.order[s.number] {
-		s.remember(n.hash(), a.written[n])
+	for ; a.indexedNames < len(a.cached); a.indexedNames++ {
+		a.written[a.cached[a.indexedNames].name] = a.cached[a.indexedNames].found
 	}
-	for _, n := range a.evicted[s.number] {
-		s.current.Delete(n.hash())
+	return a.written[n]
+}
+
+// show updates the caches and the positions, all at once.
+func (a *applier) show() {
+	a.caching.Lock()
+	defer a.caching.Unlock()
+	for _, written := range a.cached {
+		written.shard.currents.table.Touch(written.hash)
+	}
+	for _, written := range a.cached {
+		written.shard.currents.remember(written.hash, written.found)
+	}
+	for _, gone := range a.evicted {
+		gone.shard.currents.evict(gone.hash, a.moved[gone.shard.number].version)
+	}
+	for number, at := range a.moved {
+		if s := a.shards[number]; at != nil {
+			if a.published > 0 {
+				s.forget(at.version)
+			}
+			s.at.Store(at)
+		}
 	}
 }

@@ -45,6 +45,9 @@ func (r *Replica) Audit(request *pb.AuditRequest) (*pb.AuditReply, error) {
 	}
 	return a.reply, r.reading(int(request.Shard), request.Base, request.Version, func(s *shard) error {
 		a.shard = s
+		if err := r.settle(s); err != nil {
+			return err
+		}
 		return r.scan(later(tableKey(s.number, 0), start), tableKey(s.number, tablePieces), a.visit)
 	})
 }

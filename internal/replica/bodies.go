@@ -66,8 +66,9 @@ func (s *staged) end() location {
 	return s.youngEnd
 }
 
-// indexStaged gives rows to the old generation and ages the young one. The caller holds writing.
-func (r *Replica) indexStaged() error {
+// indexStaged gives rows to the old generation and ages the young one. It returns the place before which
+// every piece that is wanted now has a row, perhaps a deferred one. The caller holds writing.
+func (r *Replica) indexStaged() (indexed location, err error) {
 	batch := r.db.NewBatch()
 	r.staged.mutex.Lock()
 	for _, id := range sortedIDs(r.staged.old) {
@@ -76,15 +77,15 @@ func (r *Replica) indexStaged() error {
 			_ = batch.Set(id.key(tableStaged), r.staged.old[id].encode(), nil)
 		}
 	}
-	r.indexed = r.staged.oldEnd
+	indexed = r.staged.oldEnd
 	r.staged.mutex.Unlock()
-	if err := r.commit(batch, nil, nil); err != nil {
-		return err
+	if err := r.commit(batch); err != nil {
+		return indexed, err
 	}
 	r.staged.mutex.Lock()
 	defer r.staged.mutex.Unlock()
 	r.staged.old, r.staged.oldEnd, r.staged.young = r.staged.young, r.staged.youngEnd, map[pieceID]location{}
-	return nil
+	return indexed, nil
 }
 
 func sortedIDs[V any](pieces map[pieceID]V) []pieceID {
@@ -141,6 +142,12 @@ func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	// A deferred row would otherwise come later, and point at the old copy again.
+	for _, piece := range pieces {
+		if err := r.reveal(idOf(piece).key(tablePieces)); err != nil {
+			return err
+		}
+	}
 	batch := r.db.NewBatch()
 	r.staged.mutex.Lock()
 	for i, piece := range pieces {
@@ -151,7 +158,7 @@ func (r *Replica) rewrite(table byte, pieces []*pb.Piece) error {
 		r.staged.youngEnd = locations[i].end()
 	}
 	r.staged.mutex.Unlock()
-	return r.commit(batch, nil, nil)
+	return r.commit(batch)
 }
 
 // locate finds a piece, staged or committed. It looks in the order in which pieces move, so it misses none.
@@ -167,7 +174,13 @@ func (r *Replica) locate(id pieceID) (location, bool, error) {
 }
 
 func (r *Replica) locateIn(table byte, id pieceID) (location, bool, error) {
-	value, found, err := r.get(id.key(table))
+	key := id.key(table)
+	if table == tablePieces {
+		if err := r.reveal(key); err != nil {
+			return location{}, false, err
+		}
+	}
+	value, found, err := r.get(key)
 	if !found {
 		return location{}, false, err
 	}
@@ -224,6 +237,9 @@ func (r *Replica) Fetch(request *pb.Pieces) (reply *pb.Pieces, err error) {
 	reply = &pb.Pieces{}
 	for i, size := 0, 0; i < len(request.Pieces) && size < 4*storeapi.PageSize; i++ {
 		id := idOf(request.Pieces[i])
+		if int(id.shard) >= len(r.shards) {
+			continue
+		}
 		at, found := seekCommitted(rows, id)
 		if !found {
 			if at, found, err = r.locate(id); err != nil {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -32,23 +33,38 @@ type Collection struct {
 // NewCollection starts a pass. From now on, peers that are copying the shard from before its horizon fail.
 func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 	r.writing.Lock()
-	defer r.writing.Unlock()
 	s, at, err := r.held(number)
+	if err == nil && at.collected != at.horizon {
+		at = new(*at)
+		at.collected = at.horizon
+		r.move(s, at, nil)
+	}
+	r.writing.Unlock()
 	if err != nil {
 		return nil, err
 	}
-	c := &Collection{replica: r, shard: s, at: *at}
-	c.at.collected = c.at.horizon
-	batch := r.db.NewBatch()
-	err = c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive))
-	if err == nil {
-		err = c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))
+	// No deletion may be saved without the position that allows it.
+	if err := r.settle(s); err != nil {
+		return nil, err
 	}
-	if err != nil || batch.Empty() && c.at == *at {
+	c, batch := &Collection{replica: r, shard: s, at: *at}, r.db.NewBatch()
+	return c, c.commit(batch, cmp.Or(
+		c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive)),
+		c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
+}
+
+// commit writes a batch of deletions, unless making it ended with err or the shard has gone meanwhile.
+func (c *Collection) commit(batch *pebble.Batch, err error) error {
+	c.replica.writing.Lock()
+	defer c.replica.writing.Unlock()
+	if now := c.shard.settled.Load(); now == nil || now.index < c.at.index {
+		err = ErrNotHeld
+	}
+	if err != nil || batch.Empty() {
 		_ = batch.Close()
-		return c, err
+		return err
 	}
-	return c, r.commit(batch, map[*shard]*position{s: new(c.at)}, nil)
+	return c.replica.commit(batch)
 }
 
 // deleteRange leaves no tombstone for later reads to step over if the range is empty already.
@@ -81,16 +97,7 @@ func (c *Collection) Step() (done bool, err error) {
 			return true, nil
 		})
 	}
-	r.writing.Lock()
-	defer r.writing.Unlock()
-	if now := c.shard.at.Load(); now == nil || now.index < c.at.index {
-		err = ErrNotHeld
-	}
-	if err != nil || batch.Empty() {
-		_ = batch.Close()
-		return done, err
-	}
-	return done, r.commit(batch, nil, nil)
+	return done, c.commit(batch, err)
 }
 
 func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {

@@ -15,6 +15,9 @@ import (
 // Copy answers a CopyRequest.
 func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	s, at, err := r.held(request.Shard)
+	if err == nil {
+		err = r.settle(s)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -80,6 +83,8 @@ func (b *Rebuild) Target() uint64 {
 func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
 	if len(page.Pieces) == 0 {
 		return nil, nil
+	} else if err := b.replica.settle(b.shard); err != nil {
+		return nil, err
 	}
 	number := b.shard.number
 	rows, err := b.replica.db.NewIter(&pebble.IterOptions{LowerBound: tableKey(number, tablePieces), UpperBound: tableKey(number, tablePieces+1)})
@@ -120,7 +125,7 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	}
 	if err != nil {
 		return false, errors.Join(err, batch.Close())
-	} else if err := r.commit(batch, nil, nil); err != nil {
+	} else if err := r.commit(batch); err != nil {
 		return false, err
 	}
 	b.target, b.collected = target, max(b.collected, peer.collected)
@@ -133,5 +138,7 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	reached := *target
 	reached.collected = max(at.collected, b.collected)
 	reached.horizon = max(reached.horizon, reached.collected)
-	return true, r.commit(r.db.NewBatch(), map[*shard]*position{s: &reached}, (*shard).forget)
+	s.receipts.forget()
+	r.move(s, &reached, func() { s.forget(reached.version) })
+	return true, nil
 }

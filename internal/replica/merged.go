@@ -188,7 +188,7 @@ func (r *Replica) writeCheckpoint(s *shard, path string, file *pb.Entry) error {
 		}
 		batch := r.db.NewBatch()
 		_ = batch.Set(nameKey(checkpointsKey(s.number, path), file.Version, uint64(part)), data, nil)
-		return r.commit(batch, nil, nil)
+		return r.commit(batch)
 	}
 	for offset := int64(0); offset < content.Len() && err == nil; offset += storeapi.SmallFile {
 		err = write(1+offset/storeapi.SmallFile, content.Slice(offset, min(storeapi.SmallFile, content.Len()-offset)))

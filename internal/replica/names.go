@@ -10,29 +10,6 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// remember needs the shard's mutex.
-func (s *shard) remember(hash uint64, c current) {
-	const overhead = 80
-	s.current.Put(hash, c, int64(overhead+len(c)))
-}
-
-// offer caches an entry that was read from the rows at the position that went with losses. Every change
-// since then has been put in the cache, so if nothing was lost and the name is absent, the entry still holds.
-func (s *shard) offer(n name, c current, losses uint64) {
-	hash := n.hash()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if _, present := s.current.Get(hash); !present && s.current.Losses() == losses {
-		s.remember(hash, c)
-	}
-}
-
-// forget empties the cache, and has it filled again in the background. It needs the shard's mutex.
-func (s *shard) forget() {
-	s.current.Clear()
-	s.cold = spaceKey(s.number, pb.Space_PATHS)
-}
-
 func (s *shard) publish(serial, version uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -68,6 +45,11 @@ func parseChange(value []byte, version uint64) (*change, error) {
 
 // changes visits the changes in one group that are visible at version, newest first.
 func (r *Replica) changes(s *shard, group []byte, version uint64, visit func(*change) bool) error {
+	if pb.Space(group[tablePrefix]) == pb.Space_PATHS {
+		if err := r.reveal(group); err != nil {
+			return err
+		}
+	}
 	return r.scan(nameKey(bytes.Clone(group), version, 0), successor(group), func(key, value []byte) (bool, error) {
 		_, filed, serial := splitNameKey(key)
 		from, visible := s.visibleFrom(filed, serial)
@@ -102,44 +84,8 @@ func (r *Replica) entryAt(s *shard, n name, version uint64) (*pb.Entry, error) {
 	return directory, err
 }
 
-// find returns what a name stands for at a version that the shard has reached, from the cache if it can.
-func (r *Replica) find(s *shard, n name, version uint64) (current, error) {
-	s.mutex.Lock()
-	found, _ := s.current.Get(n.hash())
-	at, losses := s.at.Load(), s.current.Losses()
-	s.mutex.Unlock()
-	if at == nil {
-		return nil, ErrNotHeld
-	}
-	if !found.is(n) {
-		var err error
-		if found, err = r.loadCurrent(s, n, at.version); err != nil {
-			return nil, err
-		}
-		s.offer(n, found, losses)
-	}
-	if found.version() <= version {
-		return found, nil
-	}
-	return r.loadCurrent(s, n, version)
-}
-
-func (r *Replica) loadCurrent(s *shard, n name, version uint64) (current, error) {
-	entry, err := r.entryAt(s, n, version)
-	if err != nil {
-		return nil, err
-	}
-	c := newCurrent(n, entry)
-	if piece, staged := c.piece(s.number); staged {
-		var at location
-		at, _, err = r.locateIn(tablePieces, piece)
-		c.locate(at)
-	}
-	return c, err
-}
-
 // groups visits each group from lower up to upper that has an entry at version, or if asked once had. It seeks past the
-// versions that it does not need, so a name with a long history costs about as much as any other.
+// versions that it does not need, so a name with a long history costs about as much as any other. The caller reveals them.
 func (r *Replica) groups(s *shard, lower, upper []byte, version uint64, removed bool, visit func(group []byte, entry *pb.Entry) bool) error {
 	if bytes.Compare(lower, upper) >= 0 {
 		return nil

@@ -7,10 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
-
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -61,58 +58,6 @@ func (r *Replica) reading(number int, oldest, newest uint64, read func(*shard) e
 	return cmp.Or(s.covers(oldest, newest), err)
 }
 
-var scratchPool = sync.Pool{New: func() any { return new([headerSize + storeapi.SmallFile]byte) }}
-
-// Lookup answers a LookupRequest.
-func (r *Replica) Lookup(request *pb.LookupRequest) (*pb.LookupReply, error) {
-	shards := make([]*shard, len(request.Names))
-	for i, text := range request.Names {
-		shards[i] = r.shards[storeapi.ShardOf(request.Space, text, len(r.shards))]
-		if err := shards[i].covers(request.Version, request.Version); err != nil {
-			return nil, err
-		}
-	}
-	scratch := scratchPool.Get().(*[headerSize + storeapi.SmallFile]byte)
-	defer scratchPool.Put(scratch)
-	reply, size := &pb.LookupReply{Entries: make([][]byte, 0, len(shards))}, 0
-	for i, s := range shards {
-		found, err := r.find(s, name{request.Space, request.Names[i]}, request.Version)
-		if err = cmp.Or(s.covers(request.Version, request.Version), err); err != nil {
-			return nil, err
-		}
-		encoded := found.encoded()
-		if i < len(request.Known) && request.Known[i] == found.version() && found.version() != 0 {
-			encoded = nil
-		} else if request.Content && found.small() {
-			encoded = r.withContent(s, found, scratch[:])
-		}
-		reply.Entries = append(reply.Entries, encoded)
-		if size += len(encoded); size >= storeapi.PageSize {
-			break
-		}
-	}
-	return reply, nil
-}
-
-// withContent returns a small file's encoded entry with its content. It leaves out content that is damaged,
-// and the caller then asks for that by itself, here and at other replicas.
-func (r *Replica) withContent(s *shard, found current, scratch []byte) []byte {
-	content := found.inline()
-	if piece, staged := found.piece(s.number); staged {
-		var sound bool
-		var err error
-		if content, sound = r.segments.read(piece, found.location(), scratch); !sound {
-			if content, err = r.readPiece(piece); err != nil {
-				return found.encoded()
-			}
-		}
-	}
-	const contentField, hasContentField = 9, 10
-	encoded := append(make([]byte, 0, len(found.encoded())+len(content)+8), found.encoded()...)
-	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, contentField, protowire.BytesType), content)
-	return protowire.AppendVarint(protowire.AppendTag(encoded, hasContentField, protowire.VarintType), 1)
-}
-
 // List answers a ListRequest.
 func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 	prefix := appendPartialText(spaceKey(request.Shard, request.Space), request.Prefix)
@@ -125,6 +70,11 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 	}
 	reply, size := &pb.ListReply{}, 0
 	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
+		if request.Space == pb.Space_PATHS {
+			if err := r.reveal(prefix); err != nil {
+				return err
+			}
+		}
 		return r.groups(s, lower, successor(prefix), request.Version, request.Removed, func(group []byte, entry *pb.Entry) bool {
 			if size >= storeapi.PageSize {
 				reply.NextPage = bytes.Clone(group)
@@ -223,24 +173,6 @@ func (r *Replica) Messages(request *pb.MessagesRequest) (*pb.MessagesReply, erro
 			return size < storeapi.PageSize, nil
 		})
 	})
-}
-
-// Receipt answers a ReceiptRequest.
-func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
-	s, at, err := r.held(uint32(keys.ShardOfName(request.Run, len(r.shards))))
-	if err != nil {
-		return nil, err
-	} else if at.index < request.Index {
-		return nil, BehindError{s.number}
-	}
-	end := &pb.End{}
-	found, err := r.getMessage(receiptKey(s.number, request.Run), end)
-	if now := s.at.Load(); now == nil || now.index < at.index {
-		return nil, ErrNotHeld
-	} else if !found {
-		end = nil
-	}
-	return &pb.ReceiptReply{End: end, Index: at.index}, err
 }
 
 // History answers a HistoryRequest.

@@ -3,7 +3,7 @@
 //
 // Rows are facts. The log determines each one, none is ever changed, and a read at a version ignores
 // those after it. So applying an entry twice, or merging in a peer's rows, is harmless. That lets Pebble
-// run without a write-ahead log: a shard's position is written in the same batch as its rows, a crash
+// run without a write-ahead log: a shard's position is written after its rows, a crash
 // returns both to some earlier moment, and the cluster's log supplies the rest. Bodies cannot be replayed,
 // so they go to synced segments before any row refers to them. docs/storage.md has the formats.
 //
@@ -28,7 +28,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/cache"
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -60,6 +59,8 @@ type Options struct {
 	MemoryBytes int64
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes uint32
+	// Seed keeps the layout of the caches from those who choose names.
+	Seed uint64
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -74,10 +75,15 @@ type Replica struct {
 	merged   merged
 	broken   atomic.Bool // Pebble found damage
 
+	deferLimit  int64 // bytes, for each shard
+	filterWords int64 // the most for each shard
+
+	caching   sync.Mutex // the mutex of every shard's currents; no other is taken under it
 	appending sync.Mutex // held from writing pieces until they can be found; taken before writing
 	writing   sync.Mutex // held by whoever writes rows
 	indexed   location   // guarded by writing: as in StoreState
 	dirty     bool       // guarded by writing: there is something for Sync to do
+	listed    []rowList  // guarded by writing: for each shard, the rows that the batch in hand will defer
 }
 
 // A position is a ShardState.
@@ -96,24 +102,29 @@ func positionOf(s *pb.ShardState) position {
 // A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
 type shard struct {
 	number uint32
-	// at is nil unless the store holds the shard. It changes under mutex, together with current.
-	at      atomic.Pointer[position]
+	// at is nil unless the store holds the shard. It changes together with currents.
+	at atomic.Pointer[position]
+	// settled is a position up to which Pebble has every row. It is the one that is saved.
+	settled atomic.Pointer[position]
 	durable atomic.Uint64
 
+	deferred deferred
+	receipts receipts
+	currents *currents
+	cold     []byte // the key from which Warm goes on, or nil
+
 	mutex     sync.Mutex
-	current   *cache.Cache[uint64, current]
-	cold      []byte            // the key from which Warm goes on, or nil
-	published map[uint64]uint64 // tableImports
+	published map[uint64]uint64 // tableImports; guarded by mutex
 }
 
 // Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]struct{}{}}, merged: newMerged(memory / 4)}
-	for number := range options.Shards {
-		r.shards = append(r.shards, &shard{
-			number: uint32(number), published: map[uint64]uint64{}, current: cache.New[uint64, current](memory / 2 / int64(options.Shards)),
-		})
+	share := memory / int64(options.Shards)
+	r.deferLimit, r.filterWords, r.listed = share/16, share/8/8, make([]rowList, options.Shards)
+	for number := range uint32(options.Shards) {
+		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, share/2, options.Seed)})
 	}
 	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
 	err := cmp.Or(disk.MakeDir(fs, dir), disk.MakeDir(fs, rows), disk.MakeDir(fs, bodies))
@@ -198,7 +209,8 @@ func (r *Replica) load() error {
 	for _, saved := range state.Shards {
 		s, at := r.shards[saved.Shard], positionOf(saved)
 		s.at.Store(&at)
-		s.forget()
+		s.settled.Store(&at)
+		s.forget(0)
 		s.durable.Store(at.index)
 		if err := r.loadImports(s); err != nil {
 			return err
@@ -248,16 +260,20 @@ func (r *Replica) Hold(number uint32) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	s := r.shards[number]
-	return r.commit(r.db.NewBatch(), map[*shard]*position{s: cmp.Or(s.at.Load(), &position{})}, nil)
+	r.move(s, cmp.Or(s.at.Load(), &position{}), nil)
+	return nil
 }
 
 // Drop deletes a shard that has moved away. Its bodies go when their segments are next compacted.
 func (r *Replica) Drop(number uint32) error {
 	s := r.shards[number]
+	s.deferred.settling.Lock()
+	defer s.deferred.settling.Unlock()
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	r.staged.removeShard(number)
-	present := s.at.Load() != nil
+	at := s.at.Load()
+	present := at != nil
 	err := r.scan(tableKey(number, 0), tableKey(number, 0xff), func(_, _ []byte) (bool, error) {
 		present = true
 		return false, nil
@@ -266,26 +282,41 @@ func (r *Replica) Drop(number uint32) error {
 		return err
 	}
 	// Readers look at the position again when they finish, so it must go before the rows do.
-	s.mutex.Lock()
+	r.caching.Lock()
 	s.at.Store(nil)
-	s.forget()
+	s.forget(cmp.Or(at, &position{}).version + 1)
+	r.caching.Unlock()
+	s.mutex.Lock()
 	clear(s.published)
 	s.mutex.Unlock()
+	s.receipts.forget()
+	s.deferred.discard()
+	s.settled.Store(nil)
 	s.durable.Store(0)
 	batch := r.db.NewBatch()
 	_ = batch.DeleteRange(tableKey(number, 0), tableKey(number, 0xff), nil)
-	return r.commit(batch, nil, nil)
+	return r.commit(batch)
 }
 
-// commit writes a batch together with the shards' positions, some of them new, and then shows readers those.
-// It calls update for each moved shard under its lock. The caller holds writing.
+// move shows readers a shard's new position, together with what update does to its cache. The caller holds writing.
+func (r *Replica) move(s *shard, to *position, update func()) {
+	r.dirty = true
+	r.caching.Lock()
+	defer r.caching.Unlock()
+	if update != nil {
+		update()
+	}
+	s.at.Store(to)
+}
+
+// commit writes a batch together with the shards' settled positions. The caller holds writing.
 //
 // A batch without an index cannot fail to take a key, which is why callers drop those errors.
-func (r *Replica) commit(batch *pebble.Batch, moved map[*shard]*position, update func(*shard)) error {
+func (r *Replica) commit(batch *pebble.Batch) error {
 	defer batch.Close()
 	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards)), IndexedSegment: r.indexed.segment, IndexedOffset: r.indexed.offset}
 	for _, s := range r.shards {
-		if at := cmp.Or(moved[s], s.at.Load()); at != nil {
+		if at := s.settled.Load(); at != nil {
 			state.Shards = append(state.Shards, at.state(s.number))
 		}
 	}
@@ -293,42 +324,30 @@ func (r *Replica) commit(batch *pebble.Batch, moved map[*shard]*position, update
 	state.Damaged = condition.Suspect || condition.Listed > 0
 	r.recordSizes(batch)
 	setMessage(batch, stateKey, state)
-	if err := batch.Commit(pebble.NoSync); err != nil {
-		return err
-	}
 	r.dirty = true
-	for _, s := range r.shards {
-		if at := moved[s]; at != nil {
-			s.mutex.Lock()
-			if update != nil {
-				update(s)
-			}
-			s.at.Store(at)
-			s.mutex.Unlock()
-		}
-	}
-	return nil
+	return batch.Commit(pebble.NoSync)
 }
 
 // Sync makes everything applied so far survive power loss, and moves the durable indexes up to it.
-func (r *Replica) Sync() error {
+func (r *Replica) Sync() (err error) {
 	r.writing.Lock()
 	if !r.dirty && r.indexed == r.staged.end() {
 		r.writing.Unlock()
 		return nil
 	}
-	err := r.indexStaged()
-	r.dirty = err != nil
+	indexed, err := r.indexStaged()
+	r.dirty = false
 	flushed := r.Progress()
 	r.writing.Unlock()
-	if err != nil {
-		return err
-	}
-	if err := r.db.Flush(); err != nil {
-		return err
+	if err == nil {
+		err = r.flush(indexed)
 	}
 	r.writing.Lock()
 	defer r.writing.Unlock()
+	if err != nil {
+		r.dirty = true
+		return err
+	}
 	for _, progress := range flushed {
 		s := r.shards[progress.Shard]
 		if at := s.at.Load(); at != nil && at.index >= progress.AppliedIndex {
@@ -336,6 +355,23 @@ func (r *Replica) Sync() error {
 		}
 	}
 	return nil
+}
+
+// flush syncs every row. Only once they are settled may a restart stop looking for pieces before indexed.
+func (r *Replica) flush(indexed location) error {
+	if err := r.settlePast(0); err != nil {
+		return err
+	}
+	r.writing.Lock()
+	dirty := r.dirty
+	r.indexed = indexed
+	err := r.commit(r.db.NewBatch())
+	r.dirty = dirty
+	r.writing.Unlock()
+	if err != nil {
+		return err
+	}
+	return r.db.Flush()
 }
 
 type message interface {

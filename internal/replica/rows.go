@@ -64,7 +64,11 @@ func spaceKey(shard uint32, space pb.Space) []byte {
 // groupKey is the prefix of every version of a name. A path is written as its directory and then its
 // last name, which puts a directory's entries together. A file and a directory at one path are two groups.
 func groupKey(shard uint32, space pb.Space, name string, directory bool) []byte {
-	key := spaceKey(shard, space)
+	return appendGroupKey(make([]byte, 0, 96), shard, space, name, directory)
+}
+
+func appendGroupKey(key []byte, shard uint32, space pb.Space, name string, directory bool) []byte {
+	key = append(key, byte(shard>>8), byte(shard), tableNames, byte(space))
 	if space == pb.Space_PATHS {
 		key = appendText(key, keys.Parent(name))
 		name = name[strings.LastIndexByte(name, '/')+1:]

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
@@ -81,6 +82,9 @@ func (s *Scrub) Step() (done bool, err error) {
 
 func (s *Scrub) walk() error {
 	r, bounds := s.replica, s.ranges[0]
+	if err := r.settle(r.shards[binary.BigEndian.Uint16(bounds[0])]); err != nil {
+		return err
+	}
 	var moved []*pb.Piece
 	var next []byte
 	work := 0
@@ -128,7 +132,7 @@ func (s *Scrub) removeEmptied() error {
 		r.segments.resize(number, 0)
 	}
 	r.writing.Lock()
-	err := r.commit(r.db.NewBatch(), nil, nil)
+	err := r.commit(r.db.NewBatch())
 	r.writing.Unlock()
 	if err != nil {
 		return err

@@ -31,7 +31,9 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A location is where a piece's record starts, and the length of its data. Segments count from 1.
 type location struct{ segment, offset, length uint32 }
 
-func (l location) encode() []byte { return l.appendTo(make([]byte, 0, 12)) }
+const locationSize = 12
+
+func (l location) encode() []byte { return l.appendTo(make([]byte, 0, locationSize)) }
 
 func (l location) appendTo(value []byte) []byte {
 	order := binary.BigEndian

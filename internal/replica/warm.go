@@ -9,29 +9,35 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// Warm reads some paths of a cold shard into its cache, and reports whether there was such a shard.
-// Reading them in order costs a fraction of what a lookup pays for each miss.
+// Warm does a little to fill the caches of some cold shard, and reports whether there was one.
+// Reading paths in order costs a fraction of what a lookup pays for each miss.
 func (r *Replica) Warm() (more bool, err error) {
 	for _, s := range r.shards {
-		s.mutex.Lock()
-		at, from, losses, crowded := s.at.Load(), s.cold, s.current.Losses(), s.current.Crowded()
+		if more, err := r.fillFilter(s); more || err != nil {
+			return more, err
+		}
+		r.caching.Lock()
+		at, from, crowded := s.at.Load(), s.cold, s.currents.table.Crowded()
 		s.cold = nil
-		s.mutex.Unlock()
+		r.caching.Unlock()
 		if at == nil || from == nil || crowded {
 			continue
 		}
-		next, err := r.warm(s, from, at.version, losses)
-		s.mutex.Lock()
+		next, err := r.warm(s, from, at.version)
+		r.caching.Lock()
 		if s.cold == nil {
 			s.cold = next
 		}
-		s.mutex.Unlock()
+		r.caching.Unlock()
 		return err == nil, err
 	}
 	return false, nil
 }
 
-func (r *Replica) warm(s *shard, from []byte, version, losses uint64) (next []byte, err error) {
+func (r *Replica) warm(s *shard, from []byte, version uint64) (next []byte, err error) {
+	if err := r.settle(s); err != nil {
+		return nil, err
+	}
 	pieces, err := r.db.NewIter(&pebble.IterOptions{LowerBound: tableKey(s.number, tablePieces), UpperBound: tableKey(s.number, tablePieces+1)})
 	if err != nil {
 		return nil, err
@@ -49,7 +55,7 @@ func (r *Replica) warm(s *shard, from []byte, version, losses uint64) (next []by
 			at, _ := seekCommitted(pieces, piece)
 			c.locate(at)
 		}
-		s.offer(n, c, losses)
+		s.currents.offer(n, c, version)
 		return true
 	})
 	return next, errors.Join(err, pieces.Close())

@@ -201,6 +201,9 @@ func (n *storeNode) repair() {
 	for {
 		n.sim.Sleep(500 * time.Millisecond)
 		n.check(n.replica.Checkpoint())
+		for more, err := true, error(nil); more && n.check(err); {
+			more, err = n.replica.Warm()
+		}
 		if damaged := n.replica.Damaged(); len(damaged) > 0 {
 			n.sim.Events[BodyRepaired] += n.fetch(damaged, n.replica.Restore)
 		}

@@ -17,13 +17,16 @@ const (
 	hedgeFactor        = 6
 	// Reads go first to one replica for a turn, and then to the next, so that they share its writes.
 	turn = 2 * time.Millisecond
-	// avoidFor is how long a store that failed, or lost to a hedge, is asked last.
-	avoidFor = time.Second
+	// A store that failed, or lost to a hedge, is asked last until it proves quick again. It is tried this often.
+	trialInterval = 500 * time.Millisecond
 	// When every replica has failed, the pause before the next round doubles between these.
 	minPause, maxPause = 5 * time.Millisecond, 200 * time.Millisecond
 )
 
-var errNoStores = errors.New("no store holds the shard yet")
+var (
+	errNoStores = errors.New("no store holds the shard yet")
+	errNoAnswer = errors.New("no answer yet")
+)
 
 // placed waits until the configuration has a shard map.
 func (c *Client) placed(ctx context.Context) (*routes, error) {
@@ -58,13 +61,20 @@ func (c *Client) order(g *group, now time.Duration) []*store {
 	order, sound, first := make([]*store, 0, len(g.stores)), 0, c.phase+int(now/turn)
 	for i := range g.replicas {
 		s := g.stores[(first+i)%g.replicas]
-		if time.Duration(s.avoidUntil.Load()) > now || s.wire.Silence() > maxHedge {
+		if s.nextTrial.Load() != 0 || s.wire.Silence() > maxHedge {
 			order = append(order, s)
 		} else {
 			order, sound = slices.Insert(order, sound, s), sound+1
 		}
 	}
 	return append(order, g.stores[g.replicas:]...)
+}
+
+// dueForTrial says yes to one caller for each trial. A trial is a copy of a read that another store is
+// answering, so no caller waits to find out that the store is still slow.
+func (s *store) dueForTrial(now time.Duration) bool {
+	due := s.nextTrial.Load()
+	return due != 0 && due <= int64(now) && s.nextTrial.CompareAndSwap(due, int64(now+trialInterval))
 }
 
 type answer[Reply any] struct {
@@ -115,7 +125,16 @@ func askGroup[Request, Reply any](ctx context.Context, c *Client, method wire.Me
 		}
 	}
 	askNext()
-	last := errors.New("no answer yet")
+	for _, s := range order[1:] {
+		if s.dueForTrial(start) {
+			method.Go(s.wire, request, func(_ *Reply, err error) {
+				if err == nil && time.Since(c.started)-start < delay/2 {
+					s.nextTrial.Store(0)
+				}
+			})
+		}
+	}
+	last := errNoAnswer
 	for failed := 0; failed < len(order); {
 		select {
 		case a := <-answers:
@@ -125,7 +144,10 @@ func askGroup[Request, Reply any](ctx context.Context, c *Client, method wire.Me
 			now := time.Since(c.started)
 			if a.err == nil {
 				for _, loser := range order[:slices.Index(order, a.from)] {
-					loser.avoidUntil.Store(int64(now + avoidFor))
+					loser.nextTrial.Store(int64(now + trialInterval))
+				}
+				if a.from.nextTrial.Load() != 0 {
+					a.from.nextTrial.Store(0)
 				}
 				average := c.latency.Load()
 				c.latency.Store(average + (int64(min(now-start, maxHedge))-average)/64)

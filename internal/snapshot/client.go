@@ -33,7 +33,7 @@ type Client struct {
 	stores  sync.Map     // *store by address
 	latency atomic.Int64 // a moving average of reads, in nanoseconds
 
-	files  *shared[uint64, *file] // small files with their content, by the hash of their path
+	files  *files
 	blocks *shared[block, []byte]
 	ropes  *shared[string, *ropes]
 }
@@ -42,9 +42,9 @@ type Client struct {
 func New(peers *wire.Pool, config func() *pb.Config, cacheBytes int64) *Client {
 	return &Client{
 		peers: peers, config: config, started: time.Now(), phase: rand.IntN(1 << 16),
-		files:  newShared[uint64, *file](cacheBytes/2, 16),
-		blocks: newShared[block, []byte](cacheBytes/4, 4),
-		ropes:  newShared[string, *ropes](cacheBytes/4, 1),
+		files:  newFiles(cacheBytes / 3 * 2),
+		blocks: newShared[block, []byte](cacheBytes/6, 4),
+		ropes:  newShared[string, *ropes](cacheBytes/6, 1),
 	}
 }
 
@@ -55,8 +55,8 @@ func (c *Client) Shards() int { return len(c.config().GetShards()) }
 type store struct {
 	name string
 	wire *wire.Client
-	// avoidUntil is a time since the client started. Until then the store is asked last.
-	avoidUntil atomic.Int64
+	// nextTrial is a time since the client started. Unless it is zero, the store is asked last.
+	nextTrial atomic.Int64
 }
 
 // A group is a set of stores that hold the same shards, so that one request can serve all of those.

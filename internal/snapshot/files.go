@@ -2,7 +2,10 @@ package snapshot
 
 import (
 	"hash/maphash"
+	"math/rand/v2"
+	"sync"
 
+	"github.com/branchyard/branchyard/internal/cache"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -37,18 +40,66 @@ func fileOf(e *pb.Entry) *file {
 	}}
 }
 
-// cached returns some version of a small file, or nil.
-func (c *Client) cached(path string) *pb.Entry {
-	if f := c.files.get(maphash.String(c.files.seed, path)); f != nil && string(f.path) == path {
-		return &f.entry
+// version is zero for a nil file.
+func (f *file) version() uint64 {
+	if f == nil {
+		return 0
 	}
-	return nil
+	return f.entry.Version
+}
+
+// files caches some version of each small file that was read lately, with its content.
+type files struct {
+	seed  maphash.Seed
+	mutex sync.Mutex
+	table *cache.Table[*file]
+}
+
+func newFiles(capacity int64) *files {
+	return &files{seed: maphash.MakeSeed(), table: cache.NewTable[*file](capacity, rand.Uint64(), nil)}
+}
+
+// A wanted is one name of a lookup.
+type wanted struct {
+	place        int // among the caller's names
+	name         string
+	hash         uint64
+	known, fresh *file // from the cache, and from the store if that one did not hold
+}
+
+// recall sets what is known of some paths, in passes whose loads do not depend on each other.
+func (c *files) recall(paths []wanted) {
+	for i := range paths {
+		paths[i].hash = maphash.String(c.seed, paths[i].name)
+	}
+	c.mutex.Lock()
+	for i := range paths {
+		c.table.Touch(paths[i].hash)
+	}
+	for i := range paths {
+		paths[i].known, _ = c.table.Get(paths[i].hash)
+	}
+	c.mutex.Unlock()
+	for i := range paths {
+		if f := paths[i].known; f != nil {
+			cache.Touch(uint64(len(f.path)+len(f.entry.Content)) + f.entry.Version)
+		}
+	}
+	for i := range paths {
+		if f := paths[i].known; f != nil && string(f.path) != paths[i].name {
+			paths[i].known = nil
+		}
+	}
 }
 
 // keep caches a file that came with its content, and that nobody else has yet.
-func (c *Client) keep(path string, f *file) {
+func (c *files) keep(path string, f *file) {
 	if f.entry.HasContent {
+		const overhead = 600
 		f.path = append(f.short[:0], path...)
-		c.files.put(maphash.String(c.files.seed, path), f, len(path)+len(f.entry.Content))
+		hash := maphash.String(c.seed, path)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.table.Put(hash, f, uint32(overhead+len(path)+len(f.entry.Content)))
 	}
 }

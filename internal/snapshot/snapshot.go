@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,8 @@ func (s Snapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*
 
 // A lookup is the names of one call that have no entry yet, and that one group of stores holds.
 type lookup struct {
-	group  *group
-	places []int
+	group *group
+	names []wanted
 }
 
 func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
@@ -62,11 +63,11 @@ func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, co
 			g := r.groups[storeapi.ShardOf(space, name, len(r.groups))]
 			i := slices.IndexFunc(lookups, func(l lookup) bool { return l.group == g })
 			if i < 0 {
-				i, lookups = len(lookups), append(lookups, lookup{g, make([]int, 0, min(len(names), 32))})
+				i, lookups = len(lookups), append(lookups, lookup{g, make([]wanted, 0, min(len(names)-place, 32))})
 			}
-			lookups[i].places = append(lookups[i].places, place)
+			lookups[i].names = append(lookups[i].names, wanted{place: place, name: name})
 		}
-		err = each(len(lookups), func(i int) error { return s.lookupIn(ctx, lookups[i], space, names, content, entries) })
+		err = each(len(lookups), func(i int) error { return s.lookupIn(ctx, lookups[i], space, content, entries) })
 		if again, err := retry(ctx, wait, err); err != nil {
 			return nil, err
 		} else if !again {
@@ -88,48 +89,46 @@ func each(count int, do func(int) error) error {
 }
 
 // lookupIn tells the store which version of each file is cached here, so that an unchanged one costs two bytes.
-func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, names []string, content bool, entries []*pb.Entry) error {
-	for len(l.places) > 0 {
-		count := min(len(l.places), maxNames)
-		request := &pb.LookupRequest{
-			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, Names: make([]string, count), Known: make([]uint64, count),
+func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, content bool, entries []*pb.Entry) error {
+	for len(l.names) > 0 {
+		asked := l.names[:min(len(l.names), maxNames)]
+		if space == pb.Space_PATHS {
+			s.client.files.recall(asked)
 		}
-		known, fresh := make([]*pb.Entry, count), make([]*file, count)
-		for i, place := range l.places[:count] {
-			if request.Names[i] = names[place]; space == pb.Space_PATHS {
-				known[i] = s.client.cached(names[place])
-				request.Known[i] = known[i].GetVersion()
-			}
+		request := &pb.LookupRequest{
+			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, Names: make([]string, len(asked)), Known: make([]uint64, len(asked)),
+		}
+		for i, w := range asked {
+			request.Names[i], request.Known[i] = w.name, w.known.version()
 		}
 		reply, err := askGroup(ctx, s.client, storeapi.Lookup, l.group, request, func(reply *pb.LookupReply) error {
-			return decodeEntries(reply.Entries, known, fresh)
+			return decodeEntries(reply.Entries, asked)
 		})
 		if err != nil {
 			return err
 		}
-		for i, f := range fresh[:len(reply.Entries)] {
-			if f == nil {
-				entries[l.places[i]] = known[i]
-			} else if entries[l.places[i]] = &f.entry; f.entry.Version > known[i].GetVersion() {
-				s.client.keep(request.Names[i], f)
+		for i, w := range asked[:len(reply.Entries)] {
+			if entries[w.place] = &cmp.Or(w.fresh, w.known).entry; w.fresh.version() > request.Known[i] {
+				s.client.files.keep(w.name, w.fresh)
 			}
 		}
-		l.places = l.places[len(reply.Entries):]
+		l.names = l.names[len(reply.Entries):]
 	}
 	return nil
 }
 
-// decodeEntries leaves nil where the known entry holds.
-func decodeEntries(encoded [][]byte, known []*pb.Entry, into []*file) error {
+// decodeEntries leaves no fresh file where the known one holds.
+func decodeEntries(encoded [][]byte, into []wanted) error {
 	if len(encoded) == 0 || len(encoded) > len(into) {
 		return fmt.Errorf("it sent %d entries for %d names", len(encoded), len(into))
 	}
 	for i := range encoded {
-		if into[i] = nil; len(encoded[i]) == 0 && known[i] != nil {
+		w := &into[i]
+		if w.fresh = nil; len(encoded[i]) == 0 && w.known != nil {
 			continue
 		}
-		into[i] = &file{}
-		if err := into[i].decode(encoded[i]); err != nil {
+		w.fresh = &file{}
+		if err := w.fresh.decode(encoded[i]); err != nil {
 			return err
 		}
 	}
@@ -146,7 +145,7 @@ func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Ent
 	entries, err := s.list(ctx, shard, pb.Space_PATHS, dir, content)
 	for _, entry := range entries {
 		if entry.HasContent {
-			s.client.keep(strings.TrimPrefix(dir+"/"+entry.Name, "/"), fileOf(entry))
+			s.client.files.keep(strings.TrimPrefix(dir+"/"+entry.Name, "/"), fileOf(entry))
 		}
 	}
 	return entries, err

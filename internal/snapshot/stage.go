@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/pb"
@@ -58,42 +59,75 @@ type staging struct {
 	tenant    string
 	routes    *routes
 	shards    []int
-	transfers []*transfer
-	answers   chan stageAnswer
+	transfers []transfer
+	inbox     *inbox
+	last      part // most stores are sent the same as the one before
+}
+
+// An inbox gathers a staging's answers, and wakes it only once they may let it do something.
+// A slow store's calls outlive the staging, and keep nothing else of it.
+type inbox struct {
+	answers chan stageAnswer
+	awaited atomic.Int32
+	wake    chan struct{}
+}
+
+func (in *inbox) put(a stageAnswer) {
+	if in.answers <- a; a.err != nil || len(in.answers) >= int(in.awaited.Load()) {
+		select {
+		case in.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// A cursor is the next piece to send of some uploads.
+type cursor struct {
+	upload int
+	piece  uint32
+}
+
+// A part is the request that covers some uploads from one cursor up to another.
+type part struct {
+	uploads  []*Upload
+	from, to cursor
+	request  *pb.StageRequest
 }
 
 // A transfer is everything that goes to one store. It counts only if one incarnation synced all of it.
 type transfer struct {
 	store       *store
 	uploads     []*Upload
-	upload      int    // the next to send
-	piece       uint32 // its next piece
+	next        cursor
 	inFlight    int
 	incarnation uint64
 	failure     error // set until the transfer starts again
 }
 
 type stageAnswer struct {
-	transfer    *transfer
+	transfer    int
 	incarnation uint64
 	err         error
 }
 
 func (t *transfer) complete() bool {
-	return t.failure == nil && t.inFlight == 0 && t.upload == len(t.uploads)
+	return t.failure == nil && t.inFlight == 0 && t.next.upload == len(t.uploads)
 }
 
+// transferTo returns a pointer that lasts until the next call.
 func (s *staging) transferTo(to *store) *transfer {
-	for _, t := range s.transfers {
-		if t.store == to {
-			return t
+	for i := range s.transfers {
+		if s.transfers[i].store == to {
+			return &s.transfers[i]
 		}
 	}
-	s.transfers = append(s.transfers, &transfer{store: to})
-	return s.transfers[len(s.transfers)-1]
+	s.transfers = append(s.transfers, transfer{store: to})
+	return &s.transfers[len(s.transfers)-1]
 }
 
 func (s *staging) plan(uploads []Upload) error {
+	const usual = 3
+	s.shards, s.transfers = make([]int, 0, usual), make([]transfer, 0, usual)
 	for i := range uploads {
 		upload := &uploads[i]
 		if upload.Shard >= len(s.routes.groups) || upload.Source == nil && uint64(len(upload.Data)) != upload.Body.Size {
@@ -104,10 +138,10 @@ func (s *staging) plan(uploads []Upload) error {
 		}
 		for _, to := range s.routes.groups[upload.Shard].stores {
 			t := s.transferTo(to)
-			t.uploads = append(t.uploads, upload)
+			t.uploads = append(slices.Grow(t.uploads, min(usual, len(uploads)-i)), upload)
 		}
 	}
-	s.answers = make(chan stageAnswer, stageWindow*len(s.transfers))
+	s.inbox = &inbox{answers: make(chan stageAnswer, stageWindow*len(s.transfers)), wake: make(chan struct{}, 1)}
 	return nil
 }
 
@@ -115,15 +149,10 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 	tick := time.NewTicker(stageRetry)
 	defer tick.Stop()
 	var last error
-	for !s.done() {
-		for _, t := range s.transfers {
-			if err := s.send(t); err != nil {
-				return nil, err
-			}
-		}
-		select {
-		case a := <-s.answers:
-			t := a.transfer
+	for {
+		for len(s.inbox.answers) > 0 {
+			a := <-s.inbox.answers
+			t := &s.transfers[a.transfer]
 			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
 				a.err = errors.New("it restarted")
 			}
@@ -133,20 +162,36 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 				}
 				t.failure, last = a.err, fmt.Errorf("%s: %w", t.store.name, a.err)
 			}
+		}
+		awaited := s.lacking()
+		if awaited == 0 {
+			return s.proofs(), nil
+		}
+		for i := range s.transfers {
+			if err := s.send(i); err != nil {
+				return nil, err
+			} else if t := &s.transfers[i]; t.next.upload < len(t.uploads) && t.failure == nil {
+				awaited = 1
+			}
+		}
+		if s.inbox.awaited.Store(int32(awaited)); len(s.inbox.answers) >= awaited {
+			continue
+		}
+		select {
+		case <-s.inbox.wake:
 		case <-tick.C:
 			if s.moved() {
 				return nil, errMoved
 			}
-			for _, t := range s.transfers {
+			for i, t := range s.transfers {
 				if t.failure != nil && t.inFlight == 0 {
-					*t = transfer{store: t.store, uploads: t.uploads}
+					s.transfers[i] = transfer{store: t.store, uploads: t.uploads}
 				}
 			}
 		case <-ctx.Done():
 			return nil, gaveUp(ctx, last)
 		}
 	}
-	return s.proofs(), nil
 }
 
 func (s *staging) moved() bool {
@@ -158,26 +203,36 @@ func (s *staging) moved() bool {
 }
 
 // send fills a transfer's window.
-func (s *staging) send(t *transfer) error {
-	for t.failure == nil && t.inFlight < stageWindow && t.upload < len(t.uploads) {
-		request := &pb.StageRequest{Tenant: s.tenant}
-		for size := 0; size < stageBytes && t.upload < len(t.uploads); {
-			upload := t.uploads[t.upload]
-			piece, err := upload.piece(t.piece)
-			if err != nil {
+func (s *staging) send(number int) (err error) {
+	t, in := &s.transfers[number], s.inbox
+	for t.failure == nil && t.inFlight < stageWindow && t.next.upload < len(t.uploads) {
+		if s.last.from != t.next || !slices.Equal(s.last.uploads, t.uploads) {
+			if s.last, err = s.partOf(t.uploads, t.next); err != nil {
 				return err
 			}
-			request.Pieces, size = append(request.Pieces, piece), size+64+len(piece.Data)
-			if t.piece++; t.piece == storeapi.Pieces(upload.Body.Size) {
-				t.upload, t.piece = t.upload+1, 0
-			}
 		}
-		t.inFlight++
-		storeapi.Stage.Go(t.store.wire, request, func(reply *pb.StageReply, err error) {
-			s.answers <- stageAnswer{t, reply.GetIncarnation(), err}
+		t.next, t.inFlight = s.last.to, t.inFlight+1
+		storeapi.Stage.Go(t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
+			in.put(stageAnswer{number, reply.GetIncarnation(), err})
 		})
 	}
 	return nil
+}
+
+func (s *staging) partOf(uploads []*Upload, from cursor) (part, error) {
+	next, pieces := from, make([]*pb.Piece, 0, min(len(uploads)-from.upload, 1024))
+	for size := 0; size < stageBytes && next.upload < len(uploads); {
+		upload := uploads[next.upload]
+		piece, err := upload.piece(next.piece)
+		if err != nil {
+			return part{}, err
+		}
+		pieces, size = append(pieces, piece), size+64+len(piece.Data)
+		if next.piece++; next.piece == storeapi.Pieces(upload.Body.Size) {
+			next = cursor{upload: next.upload + 1}
+		}
+	}
+	return part{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces}}, nil
 }
 
 func (u *Upload) piece(number uint32) (*pb.Piece, error) {
@@ -195,7 +250,8 @@ func (u *Upload) piece(number uint32) (*pb.Piece, error) {
 	return piece, nil
 }
 
-func (s *staging) done() bool {
+// lacking returns how many more transfers must complete, at the least.
+func (s *staging) lacking() (most int) {
 	for _, shard := range s.shards {
 		g, count := s.routes.groups[shard], 0
 		for _, replica := range g.stores[:g.replicas] {
@@ -203,11 +259,9 @@ func (s *staging) done() bool {
 				count++
 			}
 		}
-		if count < g.quorum {
-			return false
-		}
+		most = max(most, g.quorum-count)
 	}
-	return true
+	return most
 }
 
 func (s *staging) proofs() []*pb.StageProof {

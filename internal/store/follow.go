@@ -173,7 +173,7 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 	for patient := reply.ThroughIndex+nearby >= reply.CommitIndex; ; {
 		synced := f.stager.synced.next()
 		missing, err := r.Apply(feed)
-		f.applied.fire()
+		f.readers.retry()
 		if err != nil || len(missing) == 0 {
 			return err
 		}

@@ -1,9 +1,6 @@
 package store
 
 import (
-	"context"
-	"errors"
-	"runtime"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
@@ -13,20 +10,16 @@ import (
 	"github.com/branchyard/branchyard/internal/wire"
 )
 
-const (
-	// A read waits for its version for starvedAfter before the feed is doubted, and then fails at readPatience.
-	starvedAfter = 100 * time.Millisecond
-	readPatience = time.Second
-)
+// briefNames is the most names in a lookup that counts as brief.
+const briefNames = 64
 
 func (s *server) handle() {
-	s.reads = fair.NewGate(2*runtime.GOMAXPROCS(0), fair.Options{FIFO: s.node.Settings.FIFO})
-	serve(s, storeapi.Lookup, (*replica.Replica).Lookup)
+	s.serveLookups()
+	s.serveReceipts()
 	serve(s, storeapi.List, (*replica.Replica).List)
 	serve(s, storeapi.Read, (*replica.Replica).Read)
 	serve(s, storeapi.Versions, (*replica.Replica).Versions)
 	serve(s, storeapi.Messages, (*replica.Replica).Messages)
-	serve(s, storeapi.Receipt, (*replica.Replica).Receipt)
 	serve(s, storeapi.History, (*replica.Replica).History)
 	serve(s, storeapi.Chunk, (*replica.Replica).Chunk)
 	serve(s, storeapi.Audit, (*replica.Replica).Audit)
@@ -36,54 +29,63 @@ func (s *server) handle() {
 		s.copiedAt.Store(time.Now().UnixNano())
 		return r.Copy(request)
 	})
-	storeapi.Stage.HandleAsync(s.node.Server, s.stager.add)
+	s.stager.handle()
 }
 
-// serve answers a read in its tenant's turn, and again whenever the replica moves while it is behind.
-// Tenants are charged the microseconds that their reads take. Calls between stores name no tenant, and go first.
-func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], read func(*replica.Replica, *Request) (*Reply, error)) {
-	const usualCost = 20
+// An answerer makes the reply to a read. The reply may point into the scratch.
+type answerer[Request, Reply any] func(*replica.Replica, *replica.Scratch, *Request) (*Reply, error)
+
+// queuer returns a function that gives a method's calls to the readers. Calls between stores name no tenant, and go first.
+func queuer[Request, Reply any](s *server, method wire.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
 	seconds := s.metrics.callSeconds.WithLabelValues(method.Name)
-	method.Handle(s.node.Server, func(ctx context.Context, request *Request) (reply *Reply, err error) {
-		tenant := fair.Cluster
+	return func(request *Request, reply func(*Reply, error), brief bool) {
+		call := &read{tenant: fair.Cluster, brief: brief, arrived: time.Now(), seconds: seconds, fail: func(err error) { reply(nil, err) }}
 		if charged, ok := any(request).(interface{ GetTenant() string }); ok {
-			tenant = charged.GetTenant()
+			call.tenant = charged.GetTenant()
 		}
-		arrived := time.Now()
-		defer func() { seconds.Observe(time.Since(arrived).Seconds()) }()
-		var doubt <-chan time.Time
-		for starved := false; ; {
-			moved := s.applied.next()
-			if err := s.reads.Acquire(ctx, tenant, usualCost); err != nil {
-				return nil, err
+		call.try = func(r *replica.Replica, scratch *replica.Scratch) error {
+			answered, err := answer(r, scratch, request)
+			if err == nil {
+				reply(answered, nil)
 			}
-			started := time.Now()
-			err = s.with(func(r *replica.Replica) (err error) {
-				reply, err = read(r, request)
-				return err
-			})
-			if cost := uint64(time.Since(started).Microseconds()); cost > usualCost {
-				s.reads.Charge(tenant, cost-usualCost)
-			}
-			s.reads.Release()
-			// A shard that will not be there soon sends the caller elsewhere at once.
-			if behind, ok := errors.AsType[replica.BehindError](err); !ok || !s.shards[behind.Shard].current.Load() || s.halted() {
-				return reply, err
-			}
-			if doubt == nil {
-				doubt = time.After(starvedAfter)
-			}
-			select {
-			case <-moved:
-			case <-doubt:
-				if starved {
-					return nil, err
-				}
-				s.starved.Store(true)
-				starved, doubt = true, time.After(readPatience-starvedAfter)
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
+			return err
+		}
+		s.readers.add(call)
+	}
+}
+
+func plain[Request, Reply any](answer func(*replica.Replica, *Request) (*Reply, error)) answerer[Request, Reply] {
+	return func(r *replica.Replica, _ *replica.Scratch, request *Request) (*Reply, error) {
+		return answer(r, request)
+	}
+}
+
+// serve is for reads that may take long.
+func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], answer func(*replica.Replica, *Request) (*Reply, error)) {
+	queue := queuer(s, method, plain(answer))
+	method.HandleAsync(s.node.Server, func(request *Request, reply func(*Reply, error)) { queue(request, reply, false) })
+}
+
+func (s *server) serveLookups() {
+	queue := queuer(s, storeapi.Lookup, (*replica.Replica).LookupWith)
+	storeapi.Lookup.HandleAsync(s.node.Server, func(request *pb.LookupRequest, reply func(*pb.LookupReply, error)) {
+		queue(request, reply, len(request.Names) <= briefNames)
+	})
+}
+
+// serveReceipts answers for a new run at once, since that costs less than queueing the call would.
+func (s *server) serveReceipts() {
+	queue := queuer(s, storeapi.Receipt, plain((*replica.Replica).Receipt))
+	storeapi.Receipt.HandleAsync(s.node.Server, func(request *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
+		var none *pb.ReceiptReply
+		_ = s.with(func(r *replica.Replica) error {
+			none = r.NoReceipt(request)
+			return nil
+		})
+		if none != nil {
+			reply(none, nil)
+		} else {
+			queue(request, reply, true)
 		}
 	})
 }

@@ -136,7 +136,7 @@ func (s *server) rebuild(ctx context.Context, r *replica.Replica) {
 						s.metrics.rebuilds.Inc()
 					}
 					s.shards[order.shard].copying.Store(false)
-					s.applied.fire()
+					s.readers.retry()
 					s.assigned.fire()
 				case <-ctx.Done():
 					return

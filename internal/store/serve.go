@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -15,7 +16,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -38,14 +38,13 @@ type server struct {
 	disk    *disk.Patient
 	link    atomic.Pointer[link.Link]
 	metrics *metrics
-	reads   *fair.Gate
+	readers *readers
 	stager  *stager
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
 	replica *replica.Replica
 
-	applied  signal // some shard has moved
 	assigned signal // the set of shards may have changed
 
 	shards []standing
@@ -66,7 +65,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	s := &server{node: n, disk: disk.NewPatient(ctx, vfs.Default, n.Log), shards: make([]standing, n.Settings.Shards)}
 	defer s.disk.Release()
 	s.metrics = newMetrics(s)
-	s.stager = newStager(s)
+	s.readers, s.stager = newReaders(s), newStager(s)
 	s.handle()
 	if err := n.Listen(); err != nil {
 		return err
@@ -87,7 +86,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
-	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Log: s.node.Log})
+	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Seed: rand.Uint64(), Log: s.node.Log})
 	if err != nil {
 		return err
 	}
@@ -95,7 +94,7 @@ func (s *server) run(parent context.Context) error {
 	ctx, cancel := context.WithCancel(parent)
 	var loops sync.WaitGroup
 	front, behind := &follower{server: s, front: true}, &follower{server: s}
-	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.repair, s.warm, s.tidy} {
+	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
 	for !r.Broken() && sleep.For(ctx, 250*time.Millisecond) {
@@ -151,7 +150,7 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 	for {
 		changed, config := s.link.Load().Changed(), s.config()
 		for _, tenant := range config.Tenants {
-			s.reads.SetWeight(tenant.Name, tenant.Weight)
+			s.readers.setWeight(tenant.Name, tenant.Weight)
 			s.stager.setWeight(tenant.Name, tenant.Weight)
 		}
 		for number, shard := range config.Shards[:min(len(config.Shards), s.node.Settings.Shards)] {
@@ -164,7 +163,7 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 		}
 		s.configured.Store(len(config.Nodes) > 0)
 		s.assigned.fire()
-		s.applied.fire()
+		s.readers.retry()
 		s.noteReady(r)
 		select {
 		case <-changed:
@@ -216,8 +215,6 @@ func (s *server) complain(doing string, err error) bool {
 	}
 	return true
 }
-
-// sleep reports whether ctx is still live afterwards.
 
 // A signal wakes everyone who waits for the next event of some kind. Take next before looking at the state.
 type signal struct {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/branchyard/branchyard/internal/disk"
@@ -10,6 +11,8 @@ import (
 	"github.com/branchyard/branchyard/internal/pace"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/wire"
 )
 
 const (
@@ -40,7 +43,30 @@ type stager struct {
 type stageCall struct {
 	pieces []*pb.Piece
 	size   int
-	reply  func(*pb.StageReply, error)
+	buffer *[]byte // holds the pieces' data
+	answer func(*pb.StageReply, error)
+}
+
+// reply is the last use of the call's pieces.
+func (c stageCall) reply(reply *pb.StageReply, err error) {
+	c.answer(reply, err)
+	stageBuffers.Put(c.buffer)
+}
+
+var stageBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A stageRequest decodes into a buffer that is used again. Bodies would otherwise be most of a store's garbage.
+type stageRequest struct {
+	pb.StageRequest
+	buffer *[]byte
+}
+
+func (r *stageRequest) UnmarshalVT(frame []byte) error {
+	r.buffer = stageBuffers.Get().(*[]byte)
+	*r.buffer = append((*r.buffer)[:0], frame...)
+	err := r.UnmarshalVTUnsafe(*r.buffer)
+	r.Tenant = strings.Clone(r.Tenant)
+	return err
 }
 
 func newStager(s *server) *stager {
@@ -54,14 +80,18 @@ func (s *stager) setWeight(tenant string, weight uint32) {
 	s.queue.SetWeight(tenant, weight)
 }
 
-func (s *stager) add(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
-	call := stageCall{pieces: request.Pieces, reply: reply}
+func (s *stager) handle() {
+	wire.Method[stageRequest, pb.StageReply](storeapi.Stage).HandleAsync(s.server.node.Server, s.add)
+}
+
+func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
+	call := stageCall{pieces: request.Pieces, buffer: request.buffer, answer: reply}
 	for _, piece := range request.Pieces {
 		const overhead = 256
 		call.size += overhead + len(piece.Data)
 	}
 	if err := s.push(request.Tenant, call); err != nil {
-		reply(nil, err)
+		call.reply(nil, err)
 		return
 	}
 	select {
@@ -126,7 +156,7 @@ func (s *stager) run(ctx context.Context, r *replica.Replica) {
 }
 
 func (s *stager) sync(r *replica.Replica, calls []stageCall) {
-	var pieces []*pb.Piece
+	pieces := make([]*pb.Piece, 0, 4*len(calls))
 	accepted, size := calls[:0], 0
 	for _, call := range calls {
 		if err := r.CheckPieces(call.pieces); err != nil {

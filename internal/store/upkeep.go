@@ -123,6 +123,13 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 	}
 }
 
+// settle writes out deferred rows, so that applying the log need not stop to do it.
+func (s *server) settle(ctx context.Context, r *replica.Replica) {
+	for sleep.For(ctx, warmInterval) {
+		s.complain("writing rows", r.Settle())
+	}
+}
+
 // tidy collects garbage and scrubs the disk: slowly, unless damage has been found.
 func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time

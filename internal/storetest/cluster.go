@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
+	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/slice"
 	"github.com/branchyard/branchyard/internal/snapshot"
 	"github.com/branchyard/branchyard/internal/store"
@@ -160,6 +161,14 @@ func (c *Cluster) Start(i int) {
 		serving.Wait()
 		n.Close()
 	})
+	// A call that came before the store listened would make later ones fail for a while.
+	for c.Context.Err() == nil {
+		if conn, err := net.Dial("tcp", port.Addr().String()); err == nil {
+			conn.Close()
+			return
+		}
+		sleep.For(c.Context, time.Millisecond)
+	}
 }
 
 // Stop stops a store if it runs.

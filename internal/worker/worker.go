@@ -30,7 +30,7 @@ import (
 
 const (
 	// cacheBytes is the memory for cached entries and file content.
-	cacheBytes = 512 << 20
+	cacheBytes = 768 << 20
 	// inlineSlots is how many runs that need no sandbox execute at once.
 	inlineSlots = 50_000
 )

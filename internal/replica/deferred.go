@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Deferred rows
+//
+// A commit's paths, pieces and receipt land at random places among the rows, and putting one in Pebble's
+// memtable walks a skiplist that misses the processor's cache at every step. Hardly any of them is read in its
+// first seconds, since lookups come from the cache. So these three kinds are only appended to a list, and a
+// shard settles now and then: it sorts the list and gives it to Pebble in order, at a quarter of the cost.
+//
+// Nothing reads the list. A reader first reveals what it is about to read, which moves the rows of that
+// directory, piece or run to Pebble at once; a pass over a whole table settles the shard. Either is harmless,
+// because a row may be stored ahead of its shard's position. The position that is saved with the rows is the
+// one at which the shard last settled, so a crash loses only what the log will supply again.
+
+const (
+	// chains is how many ways a list is split for revealing. What shares a chain is revealed together.
+	chains = 1 << 14
+	// settleRows is how many rows go to Pebble under one hold of the lock.
+	settleRows = 256
+	// overdue is how many times its limit a list may reach before Apply stops to settle it.
+	overdue = 2
+)
+
+// deferred holds one shard's rows that Pebble does not have yet.
+type deferred struct {
+	settling sync.Mutex // held throughout a settlement; taken before Replica.writing
+	order    []sortable // guarded by settling
+
+	mutex      sync.Mutex // held while rows move, so that none is in neither place; taken after Replica.writing
+	young, old rowList    // old has rows only during a settlement, or after one has failed
+	size       atomic.Int64
+}
+
+// A rowList is rows in the order in which they were added. It keeps its memory when it is emptied.
+type rowList struct {
+	data  []byte
+	rows  []listedRow
+	heads []uint32 // for each chain, the number of its last row, counting from 1
+}
+
+type listedRow struct {
+	start, keyEnd, end int
+	previous           uint32 // in its chain
+	moved              bool
+}
+
+// A sortable stands for a row, with enough of its key to decide most comparisons.
+type sortable struct {
+	high, low uint64
+	row       uint32
+}
+
+func (l *rowList) key(row *listedRow) []byte { return l.data[row.start:row.keyEnd] }
+
+// add returns the room for a row's value.
+func (l *rowList) add(key []byte, valueSize int) []byte {
+	start, keyEnd := len(l.data), len(l.data)+len(key)
+	l.data = slices.Grow(append(l.data, key...), valueSize)[:keyEnd+valueSize]
+	l.rows = append(l.rows, listedRow{start: start, keyEnd: keyEnd, end: len(l.data)})
+	return l.data[keyEnd:]
+}
+
+func (l *rowList) addMessage(key []byte, m message) {
+	_, _ = m.MarshalToSizedBufferVT(l.add(key, m.SizeVT()))
+}
+
+func (l *rowList) reset() {
+	l.data, l.rows = l.data[:0], l.rows[:0]
+	clear(l.heads)
+}
+
+// chainOf takes a key, or a prefix that has all of a path's directory.
+func chainOf(key []byte) uint64 {
+	if key[tablePrefix-1] == tableNames {
+		key = key[:tablePrefix+1+bytes.IndexByte(key[tablePrefix+1:], 0)]
+	}
+	return xxhash.Sum64(key) % chains
+}
+
+// take moves a batch's rows here.
+func (d *deferred) take(batch *rowList) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	l := &d.young
+	if l.heads == nil && len(batch.rows) > 0 {
+		l.heads = make([]uint32, chains)
+	}
+	for _, row := range batch.rows {
+		head, shift := &l.heads[chainOf(batch.key(&row))], len(l.data)
+		l.rows = append(l.rows, listedRow{start: row.start + shift, keyEnd: row.keyEnd + shift, end: row.end + shift, previous: *head})
+		*head = uint32(len(l.rows))
+	}
+	l.data = append(l.data, batch.data...)
+	d.size.Store(int64(len(l.data)))
+}
+
+// discard needs settling.
+func (d *deferred) discard() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.young, d.old, d.order = rowList{}, rowList{}, nil
+	d.size.Store(0)
+}
+
+// move gives Pebble those of some rows that it has not had. It needs the mutex.
+func (l *rowList) move(db *pebble.DB, order []sortable) error {
+	batch := db.NewBatch()
+	defer batch.Close()
+	for _, next := range order {
+		if row := &l.rows[next.row]; !row.moved {
+			_ = batch.Set(l.key(row), l.data[row.keyEnd:row.end], nil)
+		}
+	}
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	for _, next := range order {
+		l.rows[next.row].moved = true
+	}
+	return nil
+}
+
+// reveal makes sure that Pebble has a piece's row, a receipt's, or every row of a path's directory.
+func (r *Replica) reveal(key []byte) error {
+	d, chain := &r.shards[binary.BigEndian.Uint16(key)].deferred, chainOf(key)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, l := range []*rowList{&d.old, &d.young} {
+		if l.heads == nil || l.heads[chain] == 0 {
+			continue
+		}
+		var order []sortable
+		for number := l.heads[chain]; number != 0; number = l.rows[number-1].previous {
+			order = append(order, sortable{row: number - 1})
+		}
+		slices.Reverse(order) // Of two rows with one key, the later must win.
+		if err := l.move(r.db, order); err != nil {
+			return err
+		}
+		l.heads[chain] = 0
+	}
+	return nil
+}
+
+// settle gives Pebble every row of a shard up to its position, which may be saved from then on.
+func (r *Replica) settle(s *shard) error {
+	d := &s.deferred
+	d.settling.Lock()
+	defer d.settling.Unlock()
+	if err := d.drain(r.db); err != nil {
+		return err
+	}
+	at := s.at.Load() // It is stored after its rows are added.
+	d.mutex.Lock()
+	d.young, d.old = d.old, d.young
+	d.size.Store(0)
+	d.mutex.Unlock()
+	if err := d.drain(r.db); err != nil {
+		return err
+	}
+	s.settled.Store(at)
+	return nil
+}
+
+// drain empties the old list. Its keys do not change meanwhile, so sorting them needs no lock.
+func (d *deferred) drain(db *pebble.DB) error {
+	l := &d.old
+	if len(l.rows) == 0 {
+		return nil
+	}
+	d.order = d.order[:0]
+	for i := range l.rows {
+		var start [16]byte
+		copy(start[:], l.key(&l.rows[i])[tablePrefix-1:])
+		d.order = append(d.order, sortable{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), uint32(i)})
+	}
+	slices.SortFunc(d.order, func(a, b sortable) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		} else if a.low != b.low {
+			return cmp.Compare(a.low, b.low)
+		}
+		return cmp.Or(bytes.Compare(l.key(&l.rows[a.row]), l.key(&l.rows[b.row])), cmp.Compare(a.row, b.row))
+	})
+	for order := range slices.Chunk(d.order, settleRows) {
+		d.mutex.Lock()
+		err := l.move(db, order)
+		d.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	l.reset()
+	return nil
+}
+
+// Settle writes out the rows of shards that have deferred enough of them. If nobody calls it, Apply does that later.
+func (r *Replica) Settle() error { return r.settlePast(r.deferLimit) }
+
+func (r *Replica) settlePast(size int64) error {
+	for _, s := range r.shards {
+		if s.deferred.size.Load() >= size {
+			if err := r.settle(s); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
