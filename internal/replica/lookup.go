@@ -70,8 +70,8 @@ func (r *Replica) withContent(s *shard, found current, scratch *Scratch) []byte 
 	}
 	const contentField, hasContentField = 9, 10
 	start := len(scratch.contents)
-	encoded := append(scratch.contents, found.encoded()...)
-	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, contentField, protowire.BytesType), content)
-	scratch.contents = protowire.AppendVarint(protowire.AppendTag(encoded, hasContentField, protowire.VarintType), 1)
+	scratch.contents = append(scratch.contents, found.encoded()...)
+	scratch.contents = protowire.AppendBytes(protowire.AppendTag(scratch.contents, contentField, protowire.BytesType), content)
+	scratch.contents = protowire.AppendVarint(protowire.AppendTag(scratch.contents, hasContentField, protowire.VarintType), 1)
 	return scratch.contents[start:]
 }

@@ -66,7 +66,7 @@ func TestReadsPassAHangingAndAWrongReplica(t *testing.T) {
 	client := clientOf(t, hanging, serving("wrong", &sent), serving("right", &sent))
 	for i := range 30 {
 		for _, s := range client.currentRoutes().groups[0].stores {
-			s.avoidUntil.Store(0)
+			s.nextTrial.Store(0)
 		}
 		if entries := must(client.At("", 3).Lookup(t.Context(), []string{fmt.Sprint(i)}, true)); string(entries[0].Content) != "right" {
 			t.Fatalf("the content is %q", entries[0].Content)

@@ -61,7 +61,7 @@ type staging struct {
 	shards    []int
 	transfers []transfer
 	inbox     *inbox
-	last      part // most stores are sent the same as the one before
+	last      parcel // most stores are sent the same as the one before
 }
 
 // An inbox gathers a staging's answers, and wakes it only once they may let it do something.
@@ -87,8 +87,8 @@ type cursor struct {
 	piece  uint32
 }
 
-// A part is the request that covers some uploads from one cursor up to another.
-type part struct {
+// A parcel is the request that covers some uploads from one cursor up to another.
+type parcel struct {
 	uploads  []*Upload
 	from, to cursor
 	request  *pb.StageRequest
@@ -207,7 +207,7 @@ func (s *staging) send(number int) (err error) {
 	t, in := &s.transfers[number], s.inbox
 	for t.failure == nil && t.inFlight < stageWindow && t.next.upload < len(t.uploads) {
 		if s.last.from != t.next || !slices.Equal(s.last.uploads, t.uploads) {
-			if s.last, err = s.partOf(t.uploads, t.next); err != nil {
+			if s.last, err = s.parcelOf(t.uploads, t.next); err != nil {
 				return err
 			}
 		}
@@ -219,20 +219,20 @@ func (s *staging) send(number int) (err error) {
 	return nil
 }
 
-func (s *staging) partOf(uploads []*Upload, from cursor) (part, error) {
+func (s *staging) parcelOf(uploads []*Upload, from cursor) (parcel, error) {
 	next, pieces := from, make([]*pb.Piece, 0, min(len(uploads)-from.upload, 1024))
 	for size := 0; size < stageBytes && next.upload < len(uploads); {
 		upload := uploads[next.upload]
 		piece, err := upload.piece(next.piece)
 		if err != nil {
-			return part{}, err
+			return parcel{}, err
 		}
 		pieces, size = append(pieces, piece), size+64+len(piece.Data)
 		if next.piece++; next.piece == storeapi.Pieces(upload.Body.Size) {
 			next = cursor{upload: next.upload + 1}
 		}
 	}
-	return part{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces}}, nil
+	return parcel{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces}}, nil
 }
 
 func (u *Upload) piece(number uint32) (*pb.Piece, error) {
