@@ -168,13 +168,14 @@ func (t *Tenant) path(controller string, names ...string) string {
 
 // Sandbox is one sandbox's group.
 type Sandbox struct {
-	tenant *Tenant
-	folder string
+	tenant      *Tenant
+	folder      string
+	memoryBytes uint64
 }
 
 // NewSandbox makes a group with the given limits.
 func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
-	s := &Sandbox{tenant: t, folder: fmt.Sprintf("sandbox-%d", t.tree.sandboxes.Add(1))}
+	s := &Sandbox{tenant: t, folder: fmt.Sprintf("sandbox-%d", t.tree.sandboxes.Add(1)), memoryBytes: memoryBytes}
 	if !t.tree.Enabled() {
 		return s, nil
 	}
@@ -223,6 +224,16 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	}
 	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
 	return kills > 0, err
+}
+
+// HoldsMemory reports whether over a sixteenth of the group's limit is in use. That can be so with no program
+// left, since the kernel frees shared memory segments later, and kills a process rather than wait for that.
+func (s *Sandbox) HoldsMemory() bool {
+	if !s.tenant.tree.Enabled() {
+		return false
+	}
+	used, err := readNumber(s.path(memory, s.tenant.tree.version.memoryUsed), "")
+	return err != nil || used > s.memoryBytes/16
 }
 
 // Runnable reports whether any thread in the group is running, or waiting for a CPU or a disk.

@@ -39,6 +39,7 @@ type version struct {
 	usageUnit     time.Duration
 	memoryLimit   string
 	swapLimit     string
+	memoryUsed    string
 	memoryEvents  string
 }
 
@@ -46,14 +47,16 @@ var version1 = version{
 	join: "tasks", threads: "tasks",
 	weight: "cpu.shares", defaultWeight: 1024,
 	usage: "cpuacct.usage", usageUnit: time.Nanosecond,
-	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes", memoryEvents: "memory.oom_control",
+	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes",
+	memoryUsed: "memory.usage_in_bytes", memoryEvents: "memory.oom_control",
 }
 
 var version2 = version{
 	join: "cgroup.procs", threads: "cgroup.threads",
 	weight: "cpu.weight", defaultWeight: 100,
 	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
-	memoryLimit: "memory.max", swapLimit: "memory.swap.max", memoryEvents: "memory.events",
+	memoryLimit: "memory.max", swapLimit: "memory.swap.max",
+	memoryUsed: "memory.current", memoryEvents: "memory.events",
 }
 
 func write(path, value string) error {

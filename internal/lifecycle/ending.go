@@ -38,7 +38,7 @@ var (
 	errKilled = &ending{outcome: api.Killed, reason: api.ReasonKill,
 		detail: "It was killed on request. Nothing that it did was kept."}
 	errOutOfMemory = &ending{outcome: api.Killed, reason: api.ReasonMemoryLimit,
-		detail: "It passed its tenant's memory limit. The operator can raise that with `branchyard tenant set`."}
+		detail: "It passed its tenant's memory limit, or its worker ran out of memory. The operator can raise the limit with `branchyard tenant set`."}
 )
 
 func timedOut(limit time.Duration) *ending {

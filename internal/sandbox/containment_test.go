@@ -37,6 +37,18 @@ func init() {
 		fmt.Println(unix.ErrnoName(errno))
 		return nil
 	}
+	// share fills 200 MiB of System V shared memory, and leaves it behind.
+	roles["share"] = func([]string) error {
+		id, err := unix.SysvShmGet(unix.IPC_PRIVATE, 200<<20, 0o600)
+		if err != nil {
+			return err
+		}
+		segment, err := unix.SysvShmAttach(id, 0, 0)
+		if err != nil {
+			return err
+		}
+		return unix.Madvise(segment, unix.MADV_POPULATE_WRITE)
+	}
 	// hold opens connections to the socket, says so, and waits.
 	roles["hold"] = func(args []string) error {
 		count, err := strconv.Atoi(args[0])
@@ -206,6 +218,20 @@ func TestMemoryIsLimited(t *testing.T) {
 	settle(runner)
 	if result, _ := run(t, runner, hog(32)); result.OutOfMemory || result.ExitCode != 0 {
 		t.Errorf("the next command got %+v", result)
+	}
+}
+
+// The kernel frees an IPC namespace some time after its last process has gone.
+func TestSharedMemoryDoesNotCountAgainstTheNextCommand(t *testing.T) {
+	need(t, CheckCgroups)
+	runner := newRunner(t, Options{})
+	for range 10 {
+		for _, script := range []string{"branchyard share", "dd if=/dev/zero of=/dev/null count=1 status=none bs=128M"} {
+			command := shell(script)
+			command.Limits.MemoryBytes = 256 << 20
+			expect(t, runner, command, "")
+			settle(runner)
+		}
 	}
 }
 

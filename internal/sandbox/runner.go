@@ -2,8 +2,8 @@
 //
 // A sandbox belongs to one tenant and runs one command at a time. Its namespaces, root and cgroups are made
 // once and kept in a pool. Each command gets new scratch space, a new IPC namespace, a new socket and a new
-// mount, and ends with every process dead. A sandbox whose network was used, or that ran out of memory,
-// is thrown away. Package confine holds the half that runs inside; docs/security.md has the threat model.
+// mount, and ends with every process dead. A sandbox whose network was used, or that ran out of memory or still
+// holds much, is thrown away. Package confine holds the half that runs inside; docs/security.md has the threat model.
 package sandbox
 
 import (
@@ -176,7 +176,7 @@ func (r *Runner) takeIdle(shape shape) *sandbox {
 // release puts a sandbox back in the pool once its init has cleaned it. Sockets outlive their processes,
 // so a network that was used is never used again.
 func (r *Runner) release(s *sandbox, reusable bool) {
-	if !reusable || s.expired(time.Now()) || !s.networkUnused() || s.makeReady() != nil {
+	if !reusable || s.expired(time.Now()) || !s.networkUnused() || s.makeReady() != nil || s.group.HoldsMemory() {
 		r.discard(s)
 		s = nil
 	}
