@@ -69,13 +69,14 @@ type checker struct {
 	// commits are by version, from the receipts alone.
 	commits map[uint64]*run
 	end     *event
+	profile string
 }
 
 // newChecker sorts a record's events by kind. Its end is nil if the record is not whole.
 func newChecker(events []*event) *checker {
 	c := &checker{
 		verdict: verdict{violations: map[string][]string{}, counts: map[string]int{}},
-		byKind:  map[string][]*event{}, runs: map[string]*run{}, commits: map[uint64]*run{},
+		byKind:  map[string][]*event{}, runs: map[string]*run{}, commits: map[uint64]*run{}, profile: basicProfile,
 	}
 	for _, e := range events {
 		if e.Error != "" && e.Kind != kindRun {
@@ -84,6 +85,9 @@ func newChecker(events []*event) *checker {
 		}
 		c.byKind[e.Kind] = append(c.byKind[e.Kind], e)
 		c.counts[strings.TrimSpace("events: "+e.Kind+" "+e.Fault)]++
+	}
+	for _, e := range c.byKind[kindProfile] {
+		c.profile = e.ID
 	}
 	if ends := c.byKind[kindEnd]; len(ends) > 0 {
 		c.end = ends[0]

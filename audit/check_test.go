@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -66,6 +67,24 @@ func (s story) flood(every int) {
 	}
 }
 
+func (s story) profile(name string) { s["profile"] = &event{Kind: kindProfile, ID: name} }
+
+// spin adds 20 s in which each busy tenant has an agent open, and the steady one gets so many hundredths of a core.
+func (s story) spin(percent int) {
+	s.profile("cpu")
+	s["outage"] = &event{Kind: kindFault, Sent: s["end"].Sent, Got: at(30), Outage: true}
+	for i, tenant := range []string{steadyTenant, floodTenant} {
+		s.run(tenant, 28+float64(i)/100, &job{Label: "press", Tenant: tenant, Steps: []step{{Op: "spin"}}}, committed(uint64(4+i)))
+		s[tenant].Sent, s[tenant].Usage = at(8), fmt.Sprintf("%d 0\n%d %d\n", at(8).UnixNano(), at(28).UnixNano(), 20*percent)
+		percent = 100 - percent
+	}
+}
+
+// overread adds a run that met the read quota after so many reads.
+func (s story) overread(reads int, detail string) {
+	s.run("overread", 4.2, &job{Label: "overread", Tenant: limited.Name}, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonReadQuota, Detail: detail}, make([]string, reads)...)
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule  string
@@ -73,6 +92,16 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}{
 		"nothing":               {"", func(story) {}},
 		"equal shares":          {"", func(s story) { s.flood(2) }},
+		"weighted CPU":          {"", func(s story) { s.spin(75) }},
+		"read quota met":        {"", func(s story) { s.overread(5, `"sh" read too much`) }},
+		"unweighted CPU":        {"4 share", func(s story) { s.spin(55) }},
+		"flood without CPU":     {"4 share", func(s story) { s.spin(85) }},
+		"unweighted commits":    {"4 share", func(s story) { s.flood(2); s.profile("commits") }},
+		"starved flood":         {"4 share", func(s story) { s.flood(1); s.profile("sandboxes") }},
+		"restart loses a run":   {"3 lost run", func(s story) { s["fault"].Gentle = true }},
+		"trespasser commits":    {"3 ending", func(s story) { s["b"].Job.Tenant = limited.Name }},
+		"late read quota":       {"6 read quota", func(s story) { s.overread(wideFiles, `"sh" read too much`) }},
+		"unnamed reader":        {"6 read quota", func(s story) { s.overread(5, "it read too much") }},
 		"lost commit":           {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
 		"commit applied twice":  {"1 history", func(s story) { s["log b"].ID = "a" }},
 		"rewritten history":     {"1 watch", func(s story) { s["watch a"].Hash = nil }},
@@ -100,6 +129,22 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		found := check(slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) })).violations
 		if test.rule == "" && len(found) > 0 || test.rule != "" && found[test.rule] == nil {
 			t.Errorf("%s: want %q, got %q", name, test.rule, found)
+		}
+	}
+}
+
+func TestShareCountsOnlyWhatWasDeliveredAfterAsking(t *testing.T) {
+	// The steady tenant asks for 10 a second throughout. For 7 s it gets them and the flood gets 90, and then nobody gets any.
+	u := &resource{
+		asked: map[string]series{steadyTenant: series{}.spread(at(0), at(10), 100)},
+		got:   map[string]series{steadyTenant: series{}.spread(at(0), at(7), 70), floodTenant: series{}.spread(at(0), at(7), 630)},
+	}
+	for _, s := range []series{u.asked[steadyTenant], u.got[steadyTenant], u.got[floodTenant]} {
+		s.seal()
+	}
+	for step, want := range map[time.Duration]float64{window: 100, slide: 70} {
+		if owed := u.share(steadyTenant, 0.5, at(0), step); math.Abs(owed-want) > 1 {
+			t.Errorf("in steps of %v it is owed %.1f, want %.0f", step, owed, want)
 		}
 	}
 }

@@ -21,6 +21,7 @@ const (
 	kindWatch    = "watch"    // a commit, as the watcher saw it at the time
 	kindLog      = "log"      // a commit, as the history has it at the end
 	kindEnd      = "end"      // the head, once every run has ended; Sent is when the load stopped
+	kindProfile  = "profile"  // ID names the load's profile, unless it is the basic one
 	kindFault    = "fault"    // written by a fault driver
 )
 
@@ -35,6 +36,7 @@ type event struct {
 	Job        *job          `json:"job,omitempty"`
 	Receipt    *api.Receipt  `json:"receipt,omitempty"`
 	Output     string        `json:"output,omitempty"`
+	Usage      string        `json:"usage,omitempty"` // what a spinning agent printed of its CPU time
 	Refused    bool          `json:"refused,omitempty"`
 	Quota      string        `json:"quota,omitempty"`
 	RetryAfter time.Duration `json:"retry_after,omitempty"`
@@ -48,6 +50,7 @@ type event struct {
 	Fault  string   `json:"fault,omitempty"`
 	Nodes  []string `json:"nodes,omitempty"`
 	Outage bool     `json:"outage,omitempty"` // too many nodes are out for commits to be promised
+	Gentle bool     `json:"gentle,omitempty"` // it excuses no lost run
 }
 
 // abridge keeps a short value as it is, and stands for a long one by its length and hash.

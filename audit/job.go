@@ -15,9 +15,11 @@ type job struct {
 	Steps  []step `json:"steps,omitempty"`
 	// Applies is the dry run that an "apply" lands.
 	Applies string `json:"applies,omitempty"`
+	// Piped jobs have no agent, like a pulse, and go through a pipeline.
+	Piped bool `json:"piped,omitempty"`
 }
 
-// The main tenant stays within its share. The other two have equal weights and both ask for more than theirs.
+// The main tenant stays within its share. The other two are busy, as a profile says.
 const (
 	mainTenant   = "main"
 	steadyTenant = "steady"
@@ -136,12 +138,17 @@ func duel(side int) []step {
 // spec returns the request for a job. An import has none.
 func (j *job) spec(id string) *api.RunSpec {
 	spec := &api.RunSpec{Id: id, Tenant: j.Tenant, Command: command(j.Steps)}
-	switch j.Label {
-	case "pulse":
+	if j.Label == "pulse" || j.Piped {
 		spec.Command = nil
 		for _, s := range j.Steps {
-			spec.Effects = append(spec.Effects, &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: s.Key, Amount: int64(s.N)})
+			effect := &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: s.Key, Amount: int64(s.N)}
+			if s.Op == "append" {
+				effect = &api.Effect{Kind: api.Effect_KIND_APPEND, Key: s.Key, Value: []byte(s.Text + "\n")}
+			}
+			spec.Effects = append(spec.Effects, effect)
 		}
+	}
+	switch j.Label {
 	case "apply":
 		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies}
 	case "reserve":

@@ -19,6 +19,8 @@ const (
 	agents = 12
 	// receiptPatience is how long one run is asked for before it counts as having no receipt.
 	receiptPatience = 3 * time.Minute
+	// floodDelay is how long the steady tenant is alone.
+	floodDelay = 10 * time.Second
 )
 
 // A load is one recording in progress.
@@ -26,13 +28,23 @@ type load struct {
 	*recorder
 	// clients each prefer another gateway. Each of pinned knows only one, so it stays on a minority's side.
 	clients, pinned []*client.Client
+	pipelines       []*client.Pipeline // one for each of clients
+	group           sync.WaitGroup     // all that offers runs, waits for them, or reads
 	serial          atomic.Uint64
 	ids             sync.Map
 }
 
+// A plan says what to record.
+type plan struct {
+	seed     uint64
+	duration time.Duration
+	profile  string
+	scale    int
+}
+
 // record offers runs until ctx ends or the duration has passed, waits for their receipts, and reads everything back.
-func record(ctx context.Context, options client.Options, out *recorder, seed uint64, duration time.Duration) error {
-	l := &load{recorder: out}
+func record(ctx context.Context, options client.Options, out *recorder, p plan) error {
+	l, busy := &load{recorder: out}, profiles[p.profile]
 	for i := range options.Addresses {
 		rotated, pinned := options, options
 		rotated.Addresses, rotated.NoRetryOnRefusal = slices.Concat(options.Addresses[i:], options.Addresses[:i]), true
@@ -44,61 +56,82 @@ func record(ctx context.Context, options client.Options, out *recorder, seed uin
 		}
 		l.clients, l.pinned = append(l.clients, first), append(l.pinned, second)
 	}
-	if err := l.prepare(ctx); err != nil {
+	if err := l.prepare(ctx, busy.steadyWeight); err != nil {
 		return err
+	}
+	if p.profile != basicProfile {
+		if err := l.widen(ctx, p.profile); err != nil {
+			return err
+		}
 	}
 	fmt.Println("recording")
 
-	ctx, cancel := context.WithTimeout(ctx, duration)
+	ctx, cancel := context.WithTimeout(ctx, p.duration)
 	defer cancel()
-	var group sync.WaitGroup
 	for i := range uint64(agents) {
-		group.Go(func() {
-			for random := rand.New(rand.NewPCG(seed, i)); ctx.Err() == nil; {
+		l.group.Go(func() {
+			for random := rand.New(rand.NewPCG(p.seed, i)); ctx.Err() == nil; {
 				id := l.newID()
 				l.play(id, randomJob(random, id))
 			}
 		})
 	}
-	every := func(interval time.Duration, call func()) {
-		group.Go(func() {
-			for tick := time.Tick(interval); ctx.Err() == nil; <-tick {
-				group.Go(call)
-			}
-		})
-	}
-	every(50*time.Millisecond, func() {
+	l.every(ctx, 50*time.Millisecond, func() {
 		l.run(l.newID(), &job{Label: "pulse", Tenant: api.DefaultTenant, Steps: []step{{Op: "counter_add", Key: "counter/pulse", N: 1}}})
 	})
-	every(50*time.Millisecond, func() { l.press(steadyTenant) })
-	floodStart := time.Now().Add(10 * time.Second)
-	every(10*time.Millisecond, func() {
-		if time.Now().After(floodStart) {
-			l.press(floodTenant)
-		}
+	busy.offer(l, ctx, steadyTenant, busy.steady*p.scale)
+	l.group.Go(func() {
+		time.Sleep(floodDelay)
+		busy.offer(l, ctx, floodTenant, busy.flood*p.scale)
 	})
-	for _, gateway := range l.pinned {
-		group.Go(func() { l.browse(ctx, gateway) })
+	if p.profile != basicProfile {
+		l.offerTrespassers(ctx)
 	}
-	group.Go(func() { l.watch(ctx) })
+	for _, gateway := range l.pinned {
+		l.group.Go(func() { l.browse(ctx, gateway) })
+	}
+	l.group.Go(func() { l.watch(ctx) })
 	<-ctx.Done()
 	stopped := time.Now()
-	group.Wait()
+	l.group.Wait()
 	return errors.Join(l.readBack(stopped), l.err)
+}
+
+// every starts a call at each interval until ctx ends, whether or not the earlier ones have returned.
+func (l *load) every(ctx context.Context, interval time.Duration, call func()) {
+	l.group.Go(func() {
+		for tick := time.Tick(interval); ctx.Err() == nil; <-tick {
+			l.group.Go(call)
+		}
+	})
+}
+
+// widen prepares what every profile but the basic one needs.
+func (l *load) widen(ctx context.Context, profile string) error {
+	l.add(&event{Kind: kindProfile, ID: profile}, nil)
+	for _, cluster := range l.clients {
+		pipeline, err := cluster.NewPipeline(context.WithoutCancel(ctx))
+		if err != nil {
+			return err
+		}
+		l.pipelines = append(l.pipelines, pipeline)
+	}
+	_, err := l.anyClient().SetTenant(ctx, limited)
+	return err
 }
 
 func (l *load) newID() string { return fmt.Sprint("r", l.serial.Add(1)) }
 
 func (l *load) anyClient() *client.Client { return l.clients[rand.IntN(len(l.clients))] }
 
-func (l *load) prepare(ctx context.Context) error {
+func (l *load) prepare(ctx context.Context, steadyWeight uint32) error {
 	cluster := l.anyClient()
 	if head, err := cluster.Head(ctx); err != nil {
 		return err
 	} else if head != 0 {
 		return fmt.Errorf("the audit accounts for every commit, so it needs a cluster that has none; this one has %d", head)
 	}
-	for name, weight := range map[string]uint32{mainTenant: 4, steadyTenant: 1, floodTenant: 1} {
+	for name, weight := range map[string]uint32{mainTenant: 4, steadyTenant: steadyWeight, floodTenant: 1} {
 		if _, err := cluster.SetTenant(ctx, &api.Tenant{Name: name, Weight: weight, AllowApply: true}); err != nil {
 			return err
 		}
@@ -118,12 +151,6 @@ func (l *load) prepare(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// press offers a run that holds a sandbox for a second and conflicts with nothing.
-func (l *load) press(tenant string) {
-	id := l.newID()
-	l.run(id, &job{Label: "press", Tenant: tenant, Steps: []step{{Op: "sleep", N: 1000}, {Op: "write", Key: tenant + "/" + id, Text: id}}})
 }
 
 // play runs a job, with whatever its label asks for around it.
@@ -171,17 +198,23 @@ func (l *load) run(id string, j *job) *event {
 	for unsure := false; ; unsure = true {
 		e := &event{Kind: kindRun, Sent: time.Now(), ID: id, Job: j}
 		var err error
-		if j.Label == "import" {
-			e.Receipt, err = importFiles(ctx, l.anyClient(), id, j)
-		} else {
-			var result *api.RunResult
+		var result *api.RunResult
+		switch {
+		case j.Label == "import":
+			result = new(api.RunResult)
+			result.Receipt, err = importFiles(ctx, l.anyClient(), id, j)
+		case j.Piped:
+			result, err = l.pipelines[rand.IntN(len(l.pipelines))].Run(j.spec(id))
+		default:
 			result, err = l.anyClient().RunAttached(ctx, j.spec(id), func(frame *api.OutputFrame) {
 				if !frame.Stderr {
 					e.Output += string(frame.Data)
+				} else if j.Label == "press" {
+					e.Usage += string(frame.Data)
 				}
 			})
-			e.Receipt = result.GetReceipt()
 		}
+		e.Receipt = result.GetReceipt()
 		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
 			e.Refused, e.Quota, e.RetryAfter = true, refusal.Quota, refusal.RetryAfter
 		}

@@ -17,7 +17,7 @@ import (
 	"github.com/branchyard/branchyard/client"
 )
 
-const usage = `usage: audit record [-seed N] [-duration D] RECORD   (the cluster is in BRANCHYARD_ADDR and BRANCHYARD_TOKEN)
+const usage = `usage: audit record [-seed N] [-duration D] [-load L] [-scale N] RECORD   (the cluster is in BRANCHYARD_ADDR and BRANCHYARD_TOKEN)
        audit check RECORD [FAULTS]
        audit timeline RECORD [FAULTS]`
 
@@ -42,9 +42,12 @@ func main() {
 
 func recordCommand(arguments []string) error {
 	flags := flag.NewFlagSet("record", flag.ExitOnError)
-	seed := flags.Uint64("seed", 1, "chooses the runs")
-	duration := flags.Duration("duration", time.Minute, "how long to offer runs; an interrupt ends that sooner")
-	if flags.Parse(arguments) != nil || flags.NArg() != 1 {
+	var p plan
+	flags.Uint64Var(&p.seed, "seed", 1, "chooses the runs")
+	flags.DurationVar(&p.duration, "duration", time.Minute, "how long to offer runs; an interrupt ends that sooner")
+	flags.StringVar(&p.profile, "load", basicProfile, "what the busy tenants compete for: basic, sandboxes, cpu or commits")
+	flags.IntVar(&p.scale, "scale", 1, "multiplies the busy tenants' load")
+	if flags.Parse(arguments) != nil || flags.NArg() != 1 || profiles[p.profile].offer == nil || p.scale < 1 {
 		return errors.New(usage)
 	}
 	options, err := client.FromEnvironment()
@@ -57,7 +60,7 @@ func recordCommand(arguments []string) error {
 	}
 	interruptible, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
-	return errors.Join(record(interruptible, options, newRecorder(file), *seed, *duration), file.Close())
+	return errors.Join(record(interruptible, options, newRecorder(file), p), file.Close())
 }
 
 func checkCommand(paths []string) error {

@@ -3,29 +3,26 @@ package main
 import (
 	"fmt"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
 )
 
-const (
-	// longestStall is how long no commit may be acknowledged while a majority of everything is sound.
-	longestStall = 5 * time.Second
-	// Shares are judged over each window in which a share comes to smallestShare commits or more.
-	window, smallestShare = 10 * time.Second, 20
-)
+// longestStall is how long no commit may be acknowledged while a majority of everything is sound.
+const longestStall = 5 * time.Second
 
 // endings are the reasons for which a job of each label may fail to commit. Replay judges "exit".
 var endings = map[string][]string{
-	"crash":   {api.ReasonExit},
-	"receive": {api.ReasonExit},
-	"dry_run": {api.ReasonDryRun},
-	"apply":   {api.ReasonConflict},
-	"import":  {api.ReasonConflict},
-	"kill":    {api.ReasonKill},
-	"hang":    {api.ReasonTimeLimit},
+	"crash":    {api.ReasonExit},
+	"receive":  {api.ReasonExit},
+	"dry_run":  {api.ReasonDryRun},
+	"apply":    {api.ReasonConflict},
+	"import":   {api.ReasonConflict},
+	"kill":     {api.ReasonKill},
+	"hang":     {api.ReasonTimeLimit},
+	"overread": {api.ReasonReadQuota},
+	"trespass": {api.ReasonForbidden},
 }
 
 // checkEnding checks that a run ended for a reason that it or a fault gave, and within five aborts.
@@ -39,7 +36,7 @@ func (c *checker) checkEnding(r *run) {
 	}
 	switch {
 	case receipt.Outcome == api.Committed:
-		if r.job.Label == "hang" || r.job.Label == "dry_run" || receipt.AppliedFrom != r.job.Applies {
+		if r.job.Label == "hang" || r.job.Label == "dry_run" || r.job.Tenant == limited.Name || receipt.AppliedFrom != r.job.Applies {
 			c.fail("3 ending", "%s (%s) committed: %v", r.id, r.job.Label, receipt)
 		}
 		for _, path := range receipt.Excused {
@@ -49,9 +46,13 @@ func (c *checker) checkEnding(r *run) {
 		}
 	case receipt.Reason == api.ReasonWorkerLost:
 		if !slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
-			return slices.Contains(fault.Nodes, receipt.Worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
+			return !fault.Gentle && slices.Contains(fault.Nodes, receipt.Worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
 		}) {
-			c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault", clock(r.sent), clock(r.answered), r.id, r.job.Label, receipt.Worker)
+			c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, receipt.Worker)
+		}
+	case receipt.Reason == api.ReasonReadQuota && r.job.Label == "overread":
+		if !strings.Contains(receipt.Detail, `"sh`) || len(slices.Concat(r.executions()...)) > int(limited.MaxReads) {
+			c.fail("6 read quota", "%s read past its quota, or its receipt does not name the shell: %v", r.id, receipt)
 		}
 	case !slices.Contains(endings[r.job.Label], receipt.Reason):
 		// No agent here holds a reservation against another tenant, so "fairness" is no excuse either.
@@ -116,47 +117,4 @@ func (c *checker) faultsAt(from, to time.Time) string {
 		}
 	}
 	return strings.Join(names, "; ")
-}
-
-// checkShares compares the two tenants of equal weight, whose runs are alike. In every window, faults or not, each is
-// owed the lesser of what it asked for and half of what the two got together.
-func (c *checker) checkShares() {
-	asked, landed := map[string][]time.Time{}, map[string][]time.Time{}
-	for _, r := range c.runs {
-		if r.job.Label == "press" {
-			// A run is demand from when it could first have committed.
-			asked[r.job.Tenant] = append(asked[r.job.Tenant], r.sent.Add(time.Duration(r.job.Steps[0].N)*time.Millisecond))
-			if r.receipt.GetOutcome() == api.Committed {
-				landed[r.job.Tenant] = append(landed[r.job.Tenant], time.Unix(0, r.receipt.EndedUnixNs))
-			}
-		}
-	}
-	for tenant := range asked {
-		slices.SortFunc(asked[tenant], time.Time.Compare)
-		slices.SortFunc(landed[tenant], time.Time.Compare)
-	}
-	if len(asked[floodTenant]) == 0 {
-		return
-	}
-	worst, lastShort := 1.0, time.Time{}
-	for from := asked[floodTenant][0].Add(-window); from.Add(window).Before(c.end.Sent); from = from.Add(100 * time.Millisecond) {
-		within := func(times []time.Time) float64 {
-			before := func(t time.Time) int { return sort.Search(len(times), func(i int) bool { return !times[i].Before(t) }) }
-			return float64(before(from.Add(window)) - before(from))
-		}
-		share := min(within(asked[steadyTenant]), (within(landed[steadyTenant])+within(landed[floodTenant]))/2)
-		if share < smallestShare {
-			continue
-		}
-		c.counts["windows judged for shares"]++
-		got := within(landed[steadyTenant])
-		if worst = min(worst, got/share); got < 0.8*share {
-			c.counts["windows with too small a share"]++
-			if from.Sub(lastShort) > time.Second { // neighbouring windows tell the same story
-				c.fail("4 share", "%s: the steady tenant got %.0f commits of a share of %.0f, under %s", clock(from), got, share, c.faultsAt(from, from.Add(window)))
-			}
-			lastShort = from
-		}
-	}
-	c.notes = append(c.notes, fmt.Sprintf("smallest part of its share that the steady tenant got: %.0f%%", 100*worst))
 }

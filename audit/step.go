@@ -61,7 +61,10 @@ var operations = map[string]operation{
 	"receive":       {`v=$(branchyard message receive KEY) && echo "$v"`, receive},
 
 	"sleep": {`sleep NUMBERe-3`, func(*execution, step) {}},
-	"exit":  {`exit NUMBER`, func(x *execution, s step) { x.exit = s.N }},
+	// spin computes for a time. On standard error it keeps printing the time, and the ticks of CPU that the kernel has charged it.
+	"spin": {`end=$(($(date +%s%N) + NUMBER000000)); while now=$(date +%s%N) && read -r v </proc/self/stat && set -- $v &&
+		echo "$now $((${14} + ${15} + ${16} + ${17}))" >&2 && [ "$now" -lt $end ]; do i=0; while [ $((i += 1)) -lt 30000 ]; do :; done; done`, func(*execution, step) {}},
+	"exit": {`exit NUMBER`, func(x *execution, s step) { x.exit = s.N }},
 }
 
 // command returns the agent that takes the steps.

@@ -44,7 +44,7 @@ func printTimeline(w io.Writer, events []*event) error {
 		case r.receipt == nil:
 			at(tenant, ended).refused++
 		case r.receipt.Outcome == api.Committed:
-			ended = time.Unix(0, r.receipt.EndedUnixNs)
+			ended = r.landed()
 			at(tenant, ended).landed++
 			at(tenant, ended).byWorker[r.receipt.Worker]++
 		default:

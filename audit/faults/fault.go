@@ -18,7 +18,7 @@ type fault func(b *testBed, victims []*host) (mend func())
 
 var faults = map[string]fault{
 	"kill":     onEach(func(_ *testBed, h *host) func() { h.kill(); return func() { h.start() } }),
-	"power":    onEach(func(_ *testBed, h *host) func() { h.cutPower(); return h.reboot }),
+	"power":    onEach(powerLoss),
 	"pause":    onEach(pause),
 	"isolate":  func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), true) },
 	"mute":     func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), false) },
@@ -32,12 +32,25 @@ var faults = map[string]fault{
 	"empty-disk": onEach(offline(func(_ *testBed, h *host) { h.run("rm", "-rf", h.data()) })),
 	"old-disk":   onEach(restoreCopy),
 	"damage":     onEach(offline(damage)),
+
+	"delay":       onEach(delay),
+	"slow-disk":   onEach(slowDisk),
+	"slow-power":  thenPowerLoss(slowDisk),
+	"failed-sync": thenPowerLoss(failSyncs),
+	"dead-disk":   onEach(deadDisk),
+	"clock-jump":  onEach(clockJump),
+
+	"restart":      inTurn(restart),
+	"replace":      inTurn(replace),
+	"lose-machine": inTurn(loseMachine),
 }
 
 var (
 	anyNodeFaults = []string{"kill", "power", "pause", "isolate", "mute", "deafen", "half-cut", "loss"}
 	// After one of these a node lacks data that it had synced. The promises allow one such disk at a time.
 	diskLosses = []string{"empty-disk", "old-disk", "damage"}
+	// None of these may cost a run, even on its own worker.
+	gentleFaults = []string{"delay", "slow-disk", "clock-jump", "restart", "replace"}
 )
 
 func onEach(one func(*testBed, *host) func()) fault {
@@ -57,6 +70,12 @@ func offline(change func(*testBed, *host)) func(*testBed, *host) func() {
 		change(b, h)
 		return func() { h.start() }
 	}
+}
+
+func powerLoss(_ *testBed, h *host) func() {
+	h.stopDisk()
+	h.signal(syscall.SIGKILL)
+	return h.reboot
 }
 
 func pause(_ *testBed, h *host) func() {

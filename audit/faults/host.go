@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -20,6 +22,8 @@ const ext4Shutdown, ext4NoLogFlush = 0x8004587d, 2
 type host struct {
 	name, role, address string
 	dir, binary         string
+	// prefix goes before the node's command line.
+	prefix []string
 	// holder is a sleeping process that keeps the namespaces while the node is down.
 	holder  int
 	process *os.Process
@@ -53,6 +57,7 @@ func (h *host) run(arguments ...string) { run(h.inside(arguments...)...) }
 func (h *host) file(suffix string) string { return filepath.Join(h.dir, h.name+suffix) }
 func (h *host) disk() string              { return h.file(".disk") }
 func (h *host) data() string              { return h.disk() + "/data" }
+func (h *host) settings() string          { return filepath.Join(h.dir, "cluster/nodes", h.name+".json") }
 
 // outside returns the name under which this process reaches one of the host's paths.
 func (h *host) outside(path string) string { return fmt.Sprintf("/proc/%d/root%s", h.holder, path) }
@@ -65,11 +70,13 @@ func (h *host) create() {
 	run("ip", "link", "add", h.name, "type", "veth", "peer", "name", "eth0", "netns", strconv.Itoa(h.holder))
 	run("ip", "link", "set", h.name, "master", "bridge0", "up")
 	h.run("ip", "address", "add", h.address+"/24", "dev", "eth0")
-	h.run("ip", "link", "set", "eth0", "up")
+	// A host that takes over an address takes over its hardware address too, so that nobody's ARP cache is stale.
+	h.run("ip", "link", "set", "eth0", "address", "02:00:"+net.HardwareAddr(net.ParseIP(h.address).To4()).String(), "up")
 	h.run("ip", "link", "set", "lo", "up")
 	must(os.Mkdir(h.disk(), 0o755))
 	run("mkfs.ext4", "-q", "-m", "0", "-b", "4096", h.file(".image"), "1G")
 	h.mount()
+	h.setClock(0)
 }
 
 func (h *host) mount() { h.run("mount", "-o", "loop,discard", h.file(".image"), h.disk()) }
@@ -78,9 +85,9 @@ func (h *host) start(flags ...string) {
 	log, err := os.OpenFile(h.file(".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	must(err)
 	defer log.Close()
-	line := h.inside(append([]string{h.binary, "serve", "--config", filepath.Join(h.dir, "cluster/nodes", h.name+".json"), "--data", h.data()}, flags...)...)
+	line := h.inside(slices.Concat(h.prefix, []string{h.binary, "serve", "--config", h.settings(), "--data", h.data()}, flags)...)
 	node := exec.Command(line[0], line[1:]...)
-	node.Stdout, node.Stderr = log, log
+	node.Stdout, node.Stderr, node.Env = log, log, append(os.Environ(), "AUDIT_CLOCK="+h.file(".clock"))
 	must(node.Start())
 	exited := make(chan struct{})
 	h.process, h.exited = node.Process, exited
@@ -107,13 +114,23 @@ func (h *host) kill() {
 	<-h.exited
 }
 
-// cutPower makes the disk drop all that was not synced. Follow it with reboot.
-func (h *host) cutPower() {
+// stop ends the node in the orderly way.
+func (h *host) stop() error {
+	h.signal(syscall.SIGTERM)
+	select {
+	case <-h.exited:
+		return nil
+	case <-time.After(commandPatience):
+		return fmt.Errorf("%s still runs %v after SIGTERM", h.name, commandPatience)
+	}
+}
+
+// stopDisk makes the disk drop all that was not synced. Follow it with reboot.
+func (h *host) stopDisk() {
 	disk, err := os.Open(h.outside(h.disk()))
 	must(err)
 	defer disk.Close()
 	must(unix.IoctlSetPointerInt(int(disk.Fd()), ext4Shutdown, ext4NoLogFlush))
-	h.signal(syscall.SIGKILL)
 }
 
 // reboot mounts the disk afresh, so that nothing survives in the page cache, and starts the node.

@@ -1,6 +1,6 @@
 // Faults builds a cluster of fourteen hosts out of namespaces, and breaks them while the audit records.
 //
-// It needs root, loop devices, iproute2, nftables, util-linux and e2fsprogs. It first moves itself into new network,
+// It needs root, loop devices, iproute2, nftables, util-linux, procps, e2fsprogs and strace. It first moves itself into new network,
 // mount and process namespaces, so it cannot touch the machine's own, and nothing outlives it but its folder.
 package main
 
@@ -22,18 +22,30 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/branchyard/branchyard/client"
 )
 
 var (
-	binary    = flag.String("branchyard", "./branchyard", "the binary under test")
-	audit     = flag.String("audit", "./audit", "the audit's binary")
-	dir       = flag.String("dir", "./trial", "a new folder for disks, logs and the record")
-	seed      = flag.Uint64("seed", 1, "chooses the faults and the runs")
-	count     = flag.Int("faults", 200, "how many faults to strike")
-	blackouts = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
-	strike    = flag.String("strike", "", `rounds to strike in place of random ones, such as "kill:leader pause:gateway 7s; power:all 3s"`)
+	binaryPath = flag.String("branchyard", "./branchyard", "the binary under test")
+	audit      = flag.String("audit", "./audit", "the audit's binary")
+	dir        = flag.String("dir", "./trial", "a new folder for disks, logs and the record")
+	seed       = flag.Uint64("seed", 1, "chooses the faults and the runs")
+	count      = flag.Int("faults", 200, "how many faults to strike")
+	blackouts  = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
+	mix        = flag.String("mix", "basic", "which faults to draw: basic, rough (delay, bad syncs, clock jumps) or changes (of membership)")
+	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu or commits")
+	scale      = flag.Int("scale", 1, "multiplies the busy tenants' load")
+	strike     = flag.String("strike", "", `rounds to strike in place of random ones, such as "kill:leader pause:gateway 7s; power:all 3s"`)
 )
+
+var mixes = map[string]func(*testBed) []*blow{"basic": (*testBed).plan, "rough": (*testBed).planRough, "changes": (*testBed).planChange}
+
+var roles = []struct {
+	name  string
+	count int
+}{{"sequencer", 5}, {"store", 4}, {"gateway", 2}, {"worker", 3}}
 
 // A testBed is the hosts, and the bridge between them.
 type testBed struct {
@@ -44,6 +56,11 @@ type testBed struct {
 	record  *json.Encoder
 	leader  string
 	tables  int
+	// made counts the hosts of each role that there have ever been.
+	made map[string]int
+	// deck holds the changes of membership that are still to be drawn, and failure why one could not be made.
+	deck    []int
+	failure error
 }
 
 func main() {
@@ -53,7 +70,7 @@ func main() {
 		must(err)
 		must(syscall.Exec(unshare, append([]string{"unshare", "--net", "--pid", "--mount-proc", "--kill-child"}, os.Args...), os.Environ()))
 	}
-	for _, path := range []*string{binary, audit, dir} {
+	for _, path := range []*string{binaryPath, audit, dir} {
 		absolute, err := filepath.Abs(*path)
 		must(err)
 		*path = absolute
@@ -66,6 +83,9 @@ func main() {
 }
 
 func trial() error {
+	if mixes[*mix] == nil {
+		return fmt.Errorf("there is no mix %q", *mix)
+	}
 	if err := os.Mkdir(*dir, 0o755); err != nil {
 		return err
 	}
@@ -73,13 +93,18 @@ func trial() error {
 	if err := b.settle(); err != nil {
 		return err
 	}
+	if *mix == "rough" || strings.Contains(*strike, "clock-jump") {
+		if err := b.requireMovableClocks(); err != nil {
+			return err
+		}
+	}
 	record, struck := filepath.Join(*dir, "record.jsonl"), filepath.Join(*dir, "faults.jsonl")
 	file, err := os.Create(struck)
 	must(err)
 	defer file.Close()
 	b.record = json.NewEncoder(file)
 
-	recorder := exec.Command(*audit, "record", "-seed", fmt.Sprint(*seed), "-duration", "24h", record)
+	recorder := exec.Command(*audit, "record", "-seed", fmt.Sprint(*seed), "-load", *load, "-scale", fmt.Sprint(*scale), "-duration", "24h", record)
 	recorder.Stderr = os.Stderr
 	started, err := recorder.StdoutPipe()
 	must(err)
@@ -92,7 +117,11 @@ func trial() error {
 		fmt.Println(err) // reading back from such a cluster can take minutes
 	}
 	_ = recorder.Process.Signal(os.Interrupt) // if it has exited, Wait says why
-	return errors.Join(err, recorder.Wait(), show(*binary, "verify"), show(*audit, "check", record, struck))
+	err = errors.Join(err, recorder.Wait(), show(*binaryPath, "verify"))
+	for _, h := range b.role("worker") {
+		err = errors.Join(err, h.stop()) // it removes its cgroups, which would outlive the namespaces
+	}
+	return errors.Join(err, show(*audit, "check", record, struck))
 }
 
 func (b *testBed) strikeAll() error {
@@ -107,7 +136,7 @@ func (b *testBed) strikeAll() error {
 		return nil
 	}
 	for done := 0; done < *count; time.Sleep(time.Second) {
-		blows := b.plan(b.leader)
+		blows := mixes[*mix](b)
 		if err := b.round(blows, b.drawHold); err != nil {
 			return err
 		}
@@ -127,20 +156,18 @@ func show(program string, arguments ...string) error {
 }
 
 func newTestBed() *testBed {
-	b := &testBed{random: rand.New(rand.NewPCG(*seed, 0))}
+	b := &testBed{random: rand.New(rand.NewPCG(*seed, 0)), made: map[string]int{}}
 	run("ip", "link", "set", "lo", "up")
 	run("ip", "link", "add", "bridge0", "address", "02:00:00:00:00:01", "up", "type", "bridge")
 	run("ip", "address", "add", "10.77.0.1/24", "dev", "bridge0")
 	// Few sandboxes, so that the audit's flood saturates them on any machine.
-	initialize := []string{*binary, "init", "--no-cgroups", "--slots", "12"}
-	for _, role := range []struct {
-		name  string
-		count int
-	}{{"sequencer", 5}, {"store", 4}, {"gateway", 2}, {"worker", 3}} {
-		for i := range role.count {
-			h := &host{name: fmt.Sprint(role.name, "-", i+1), role: role.name, address: fmt.Sprint("10.77.0.", 10+len(b.hosts)), dir: *dir, binary: *binary}
-			h.create()
-			b.hosts = append(b.hosts, h)
+	initialize := []string{*binaryPath, "init", "--no-cgroups", "--slots", "12"}
+	if *load == "cpu" {
+		initialize = []string{*binaryPath, "init", "--slots", "64"}
+	}
+	for _, role := range roles {
+		for range role.count {
+			b.newHost(role.name, b.nextAddress())
 		}
 		initialize = append(initialize, "--"+role.name+"s", addresses(b.role(role.name)))
 	}
@@ -161,6 +188,40 @@ func newTestBed() *testBed {
 	roots.AppendCertsFromPEM(authority)
 	b.web = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}}}
 	return b
+}
+
+func (b *testBed) nextAddress() string {
+	last := 10
+	for _, count := range b.made {
+		last += count
+	}
+	return fmt.Sprint("10.77.0.", last)
+}
+
+// newHost makes the host for a role's next node, under the name that the cluster will give that node.
+func (b *testBed) newHost(role, address string) *host {
+	b.made[role]++
+	h := &host{name: fmt.Sprint(role, "-", b.made[role]), role: role, address: address, dir: *dir, binary: *binaryPath}
+	if role == "worker" && *load == "cpu" {
+		h.prefix = []string{"taskset", "--cpu-list", fmt.Sprint(nthCore(b.made[role] - 1))} // as if on a machine of its own
+	}
+	h.create()
+	b.hosts = append(b.hosts, h)
+	return h
+}
+
+// nthCore counts round the cores that this process may use.
+func nthCore(n int) int {
+	var allowed unix.CPUSet
+	must(unix.SchedGetaffinity(0, &allowed))
+	n %= allowed.Count()
+	for core := 0; ; core++ {
+		if allowed.IsSet(core) {
+			if n--; n < 0 {
+				return core
+			}
+		}
+	}
 }
 
 func (b *testBed) role(role string) []*host {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -20,21 +21,32 @@ type blow struct {
 	Fault   string    `json:"fault"`
 	Nodes   []string  `json:"nodes"`
 	Outage  bool      `json:"outage,omitempty"`
+	Gentle  bool      `json:"gentle,omitempty"`
 	Sent    time.Time `json:"sent"`
 	Got     time.Time `json:"got"`
 	victims []*host
 }
 
+func newBlow(name string, outage bool, victims ...*host) *blow {
+	return &blow{Kind: "fault", Fault: name, Outage: outage, Gentle: slices.Contains(gentleFaults, name), victims: victims}
+}
+
+// leaderMostlyFirst moves the leader to the front two times in three, if it is among the hosts.
+func (b *testBed) leaderMostlyFirst(hosts []*host) []*host {
+	if i := slices.IndexFunc(hosts, func(h *host) bool { return h.name == b.leader }); b.random.IntN(3) > 0 && i > 0 {
+		hosts[0], hosts[i] = hosts[i], hosts[0]
+	}
+	return hosts
+}
+
 // plan draws faults that overlap. Most rounds leave a majority of everything, so commits have to go on.
-func (b *testBed) plan(leader string) []*blow {
+func (b *testBed) plan() []*blow {
 	sequencers, stores := b.shuffled(b.role("sequencer")), b.shuffled(b.role("store"))
 	gateways, workers := b.shuffled(b.role("gateway")), b.shuffled(b.role("worker"))
-	if i := slices.IndexFunc(sequencers, func(h *host) bool { return h.name == leader }); b.random.IntN(3) > 0 && i > 0 {
-		sequencers[0], sequencers[i] = sequencers[i], sequencers[0]
-	}
+	b.leaderMostlyFirst(sequencers)
 	var blows []*blow
 	add := func(kind string, outage bool, victims ...*host) {
-		blows = append(blows, &blow{Kind: "fault", Fault: kind, Outage: outage, victims: victims})
+		blows = append(blows, newBlow(kind, outage, victims...))
 	}
 	stop := func() string { return choose(b.random, []string{"kill", "power", "pause"}) }
 	loser := choose(b.random, []*host{sequencers[0], stores[0]})
@@ -88,7 +100,7 @@ func (b *testBed) round(blows []*blow, hold func() time.Duration) error {
 	for _, i := range b.random.Perm(len(mends)) {
 		mends[i]()
 	}
-	err := b.settle()
+	err := errors.Join(b.failure, b.settle())
 	for _, blow := range blows {
 		blow.Got = time.Now()
 		must(b.record.Encode(blow))

@@ -30,7 +30,9 @@ func (b *testBed) scripted(text string) (blows []*blow, hold time.Duration) {
 		if faults[name] == nil || len(victims) == 0 {
 			panic(fmt.Sprintf("-strike: no such fault or victim: %s", word))
 		}
-		blows, struck = append(blows, &blow{Kind: "fault", Fault: name, victims: victims}), append(struck, victims...)
+		if blows = append(blows, newBlow(name, false, victims...)); !slices.Contains(gentleFaults, name) {
+			struck = append(struck, victims...)
+		}
 	}
 	for _, blow := range blows {
 		blow.Outage = b.isOutage(struck)
