@@ -162,7 +162,8 @@ var defaultEnvironment = []string{
 	"GOMODCACHE=" + confine.Cache + "/go-mod",
 	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.
-	"PYTHONPYCACHEPREFIX=/tmp/pycache",
+	// A cache in /tmp would hide the standard library's, which every run would then compile again.
+	"PYTHONDONTWRITEBYTECODE=1",
 }
 
 var proxyEnvironment = []string{

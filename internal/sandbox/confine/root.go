@@ -69,9 +69,6 @@ func buildRoot(rootfs, binary string) error {
 	if err == nil {
 		err = addTools()
 	}
-	if err == nil {
-		err = hideSettings()
-	}
 	if err != nil {
 		return err
 	}
@@ -81,7 +78,10 @@ func buildRoot(rootfs, binary string) error {
 	if err := os.Remove(host); err != nil {
 		return err
 	}
-	return mount("", "/", "", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|inert, "")
+	if err := mount("", "/", "", unix.MS_REMOUNT|unix.MS_RDONLY|inert, ""); err != nil {
+		return err
+	}
+	return hideSettings()
 }
 
 func enterEmptyRoot() error {
@@ -176,7 +176,8 @@ func hideSettings() error {
 	return err
 }
 
-// covers returns the mounts that hide those of the paths that exist.
+// covers returns the mounts that hide those of the paths that exist. A folder is covered with the root's own
+// /tmp, which is empty and read-only, because the kernel keeps a record of each file system in every memory cgroup.
 func covers(paths []string) (mounts []mounting, err error) {
 	for _, name := range paths {
 		info, err := os.Lstat(name)
@@ -185,7 +186,7 @@ func covers(paths []string) (mounts []mounting, err error) {
 		case err != nil:
 			return nil, err
 		case info.IsDir():
-			mounts = append(mounts, mounting{"hidden", name, "tmpfs", inert | unix.MS_RDONLY, "mode=755"})
+			mounts = append(mounts, mounting{"/tmp", name, "", unix.MS_BIND, ""})
 		case info.Mode().IsRegular():
 			mounts = append(mounts, mounting{"/dev/null", name, "", unix.MS_BIND, ""})
 		}
