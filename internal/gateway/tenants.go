@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
@@ -22,7 +22,7 @@ const (
 )
 
 // A tenant's name is also that of a cgroup, a folder and a mailbox.
-var tenantName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,127}$`)
+var tenantName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,127}$`)
 
 func (g *gateway) ListTenants(ctx context.Context, _ *api.Empty) (*api.TenantList, error) {
 	who, tenants := callerOf(ctx), &api.TenantList{}
@@ -44,7 +44,7 @@ func publicTenant(tenant *api.Tenant) *api.Tenant {
 }
 
 func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) (*api.Tenant, error) {
-	if !tenantName.MatchString(request.Tenant.GetName()) {
+	if !tenantName().MatchString(request.Tenant.GetName()) {
 		return nil, invalid("%q is not a tenant's name: use up to 128 letters, digits, dots, dashes, underscores and @", request.Tenant.GetName())
 	}
 	given := request.Tenant.ProtoReflect()
