@@ -39,6 +39,8 @@ const (
 
 	// The charge for one run is bounded, since a long one is paid for in CPU shares as it goes.
 	maxCharge = time.Second
+	// Runs arrive in clumps. A tenant within its share need not wait a whole round for the second of two.
+	burst = 7 * time.Millisecond
 	// What a tenant's first runs are taken to cost.
 	inlineGuess, sandboxGuess = time.Millisecond, 10 * time.Millisecond
 
@@ -111,7 +113,7 @@ type line struct {
 func New(cores int, fifo bool) *Controller {
 	return &Controller{
 		seats: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
-		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{}), restraint: restraint{allowance: 1},
+		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
 	}
 }
 
@@ -197,7 +199,8 @@ func (c *Controller) dispatch(changed *line) {
 		offer := c.take(l)
 		cost := *l.usualCost(offer.Sandbox)
 		c.turns.Charge(l.tenant, uint64(cost))
-		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, prepaid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
+		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, paid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
+		ticket.waited = time.Duration(c.progress-offer.arrived) * TickInterval
 		ticket.sit()
 		c.lastStart, l.lastStart = c.ticks, c.ticks
 		c.requeue(l)

@@ -11,10 +11,11 @@ type Ticket struct {
 	line       *line
 	sandbox    bool
 	seats      int
-	prepaid    time.Duration
+	waited     time.Duration
 	cost       atomic.Int64
 
 	// Guarded by the controller's mutex.
+	paid  time.Duration
 	busy  int // reasons to be busy, less reasons to be idle
 	since int // the tick at which it became busy
 	done  bool
@@ -28,6 +29,16 @@ func (t *Ticket) Idle() { t.change(-1) }
 
 // Charge adds to what the run has cost, in CPU time of all nodes together.
 func (t *Ticket) Charge(cost time.Duration) { t.cost.Add(int64(cost)) }
+
+// Again pays in advance for another attempt, as the start paid for the first.
+func (t *Ticket) Again() {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.pay(time.Duration(t.cost.Load()) + *t.line.usualCost(t.sandbox))
+}
+
+// Waited returns how long the run waited for its turn, stalls left out.
+func (t *Ticket) Waited() time.Duration { return t.waited }
 
 // OverShare reports whether the tenant has lately had a backlog.
 func (t *Ticket) OverShare() bool {
@@ -46,15 +57,21 @@ func (t *Ticket) Done() {
 		return
 	}
 	cost := min(time.Duration(t.cost.Load()), maxCharge)
-	if cost > t.prepaid {
-		c.turns.Charge(t.line.tenant, uint64(cost-t.prepaid))
-	} else {
-		c.turns.Refund(t.line.tenant, uint64(t.prepaid-cost))
-	}
+	t.pay(cost)
+	c.turns.Refund(t.line.tenant, uint64(t.paid-cost))
 	usual := t.line.usualCost(t.sandbox)
 	*usual += (cost - *usual) / 16
 	if t.done = true; t.busy > 0 {
 		t.rise()
+	}
+}
+
+// pay brings what the tenant has paid for the run up to cost. A charge that waited for the run's end would
+// slow the tenant in other seconds than those in which it took the cluster's time.
+func (t *Ticket) pay(cost time.Duration) {
+	if cost = min(cost, maxCharge); cost > t.paid {
+		t.controller.turns.Charge(t.line.tenant, uint64(cost-t.paid))
+		t.paid = cost
 	}
 }
 
@@ -65,6 +82,7 @@ func (t *Ticket) change(by int) {
 	switch t.busy += by; {
 	case t.done || was == (t.busy > 0):
 	case was:
+		t.pay(time.Duration(t.cost.Load()))
 		t.rise()
 	default:
 		t.sit()

@@ -20,13 +20,15 @@ type Options struct {
 	FIFO bool
 	// PerTenant is how many items one tenant may have waiting. Zero means 65,536.
 	PerTenant int
+	// Burst is the cost, for each unit of weight, by which a tenant that starts to wait goes ahead of those that were waiting.
+	Burst float64
 }
 
 // A Queue does start-time fair queuing by cost. It is not safe for concurrent use.
 //
 // Each tenant has a tag: the service that it has had, divided by its weight. The waiting tenant with
 // the lowest tag goes next, and the queue's virtual time is the tag of whoever went last. A tenant that
-// starts to wait has its tag raised to the virtual time, so idling earns no credit. Only starts are
+// starts to wait has its tag raised to the virtual time, so idling earns no credit beyond Options.Burst. Only starts are
 // ordered, so a cost need not be known in advance: Charge adds what turns up later.
 type Queue[T any] struct {
 	options  Options
@@ -83,7 +85,7 @@ func (q *Queue[T]) Push(tenant string, cost uint64, item T) error {
 	q.length++
 	f.items = append(f.items, entry[T]{item, float64(cost), q.arrivals})
 	if len(f.items) == 1 {
-		f.tag = max(f.tag, q.now)
+		f.tag = max(f.tag, q.now-q.options.Burst)
 		heap.Push(&q.waiting, f)
 	}
 	return nil
@@ -96,6 +98,14 @@ func (q *Queue[T]) Peek() (tenant string, item T, ok bool) {
 	}
 	f := q.waiting.flows[0]
 	return f.tenant, f.items[0].item, true
+}
+
+// First returns the item that has waited longest of a tenant's.
+func (q *Queue[T]) First(tenant string) (item T, ok bool) {
+	if items := q.flow(tenant).items; len(items) > 0 {
+		return items[0].item, true
+	}
+	return item, false
 }
 
 // Pop removes the item whose turn it is, and charges its tenant.
@@ -144,7 +154,7 @@ func (q *Queue[T]) Waiting(tenant string) int { return len(q.flow(tenant).items)
 func (q *Queue[T]) serve(f *flow[T], cost float64) {
 	if f.tenant != Cluster {
 		q.now = max(q.now, f.tag)
-		f.tag = q.now + cost/f.weight
+		f.tag += cost / f.weight
 	}
 }
 

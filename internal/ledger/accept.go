@@ -49,6 +49,7 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
+	l.noteBacklog(t, accept)
 	return started(s.runs.newest)
 }
 

@@ -31,6 +31,9 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
 		return conflict(stale)
 	}
+	if l.holdLevel(r) {
+		return nil
+	}
 	mutations, stale, err := l.rebase(submit.Commit.Mutations)
 	if len(stale) > 0 {
 		return conflict(stale)
@@ -186,6 +189,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	if r.wait.parked() {
 		receipt.ParkedUs = uint64((l.clock - r.wait.since).Microseconds())
 	}
+	l.leveller.Landed(l.clock, r.Tenant, receipt.Cost)
 	l.fillReceipt(r, receipt)
 	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
 	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())

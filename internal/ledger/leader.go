@@ -66,12 +66,13 @@ type Leader struct {
 	guarded    time.Duration
 	allCommits float64 // the sum of the tenants' paces
 
-	queue   *fair.Queue[*call]
-	held    []*call // calls that wait, soonest due first
-	waiting []*run
-	records []*pb.Record
-	replies []Reply
-	logged  int // bytes of bodies and values in records
+	queue    *fair.Queue[*call]
+	held     []*call // calls that wait, soonest due first
+	waiting  []*run
+	leveller fair.Leveller[heldCommit]
+	records  []*pb.Record
+	replies  []Reply
+	logged   int // bytes of bodies and values in records
 
 	lastContested *pb.Commit // see handover
 
@@ -145,14 +146,14 @@ func (l *Leader) Tick(now time.Time) {
 
 // Pending reports whether Flush has something to do.
 func (l *Leader) Pending() bool {
-	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue
+	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.leveller.Ready(l.clock)
 }
 
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
-		_, c, ok := l.queue.Pop()
+		c, ok := l.nextCall()
 		if !ok {
 			break
 		}

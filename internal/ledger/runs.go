@@ -33,6 +33,8 @@ type run struct {
 	// Only a leader sets the rest.
 	age      time.Duration // of the attempt, waits left out
 	wait     *wait
+	levelled uint32 // the last attempt that the leveller saw
+	yielding bool   // the leveller holds that attempt's commit
 	watchers []*call
 	imported map[keys.Key]bool
 }

@@ -68,6 +68,9 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		}
 		r.wait.call = c
 		l.holdCall(c)
+		if previous == nil && r.yielding {
+			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
+		}
 	}
 }
 

@@ -852,7 +852,9 @@ type Accept struct {
 	// Random for each execution, so that a repeated call is told from a second request for the id.
 	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The run was killed while it waited for its turn. It ends at once, and the answer is ENDED.
-	Killed        bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
+	Killed bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
+	// How long the tenant's runs now wait for their turn on this worker.
+	BacklogMs     uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +957,13 @@ func (x *Accept) GetKilled() bool {
 		return x.Killed
 	}
 	return false
+}
+
+func (x *Accept) GetBacklogMs() uint32 {
+	if x != nil {
+		return x.BacklogMs
+	}
+	return 0
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
@@ -2140,7 +2149,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x99\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb8\x02\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2154,7 +2163,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"plainRetry\x12\x14\n" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06killed\x18\n" +
-	" \x01(\bR\x06killed\"r\n" +
+	" \x01(\bR\x06killed\x12\x1d\n" +
+	"\n" +
+	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"r\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12!\n" +

@@ -335,6 +335,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.PlainRetry = m.PlainRetry
 	r.Nonce = m.Nonce
 	r.Killed = m.Killed
+	r.BacklogMs = m.BacklogMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1421,6 +1422,9 @@ func (this *Accept) EqualVT(that *Accept) bool {
 		return false
 	}
 	if this.Killed != that.Killed {
+		return false
+	}
+	if this.BacklogMs != that.BacklogMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2856,6 +2860,11 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BacklogMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Killed {
 		i--
@@ -4441,6 +4450,9 @@ func (m *Accept) SizeVT() (n int) {
 	}
 	if m.Killed {
 		n += 2
+	}
+	if m.BacklogMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6826,6 +6838,25 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Killed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
+			}
+			m.BacklogMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11483,6 +11514,25 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Killed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogMs", wireType)
+			}
+			m.BacklogMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

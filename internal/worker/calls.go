@@ -100,15 +100,16 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 			request.AbsentAtIndex = at
 		}
 	}
-	run := &liveRun{spec: spec, admission: admission}
-	if run.Run, err = lifecycle.New(lease, incarnation, metered(w.host, admission), machine{w, run}, request); err != nil {
-		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
-	}
-	run.AddWait(waited)
 	pool := w.inline
 	if len(spec.Command) > 0 {
 		pool = w.sandboxes
 	}
+	host := metered(w.host, admission, admission.Waited()+pool.backlog(spec.Tenant))
+	run := &liveRun{spec: spec, admission: admission}
+	if run.Run, err = lifecycle.New(lease, incarnation, host, machine{w, run}, request); err != nil {
+		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	}
+	run.AddWait(waited)
 	var refusal *pb.Refusal
 	if run.ticket, refusal = pool.admit(spec.Tenant, spec.SizeVT()); refusal != nil {
 		run.Kill()

@@ -25,8 +25,8 @@ const (
 const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 
 // metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
-func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
-	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
+func metered(host lifecycle.Host, admission *admit.Ticket, backlog time.Duration) *lifecycle.Host {
+	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission, backlog}, meteredStores{host.Stores, admission}
 	host.Charge = admission.Charge
 	return &host
 }
@@ -34,15 +34,19 @@ func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
 type meteredSequencer struct {
 	lifecycle.Sequencer
 	admission *admit.Ticket
+	backlog   time.Duration // how long the tenant's runs wait here
 }
 
 func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	s.admission.Charge(callCost)
 	switch call := request.Call.(type) {
+	case *pb.Request_Accept:
+		call.Accept.BacklogMs = uint32(s.backlog.Milliseconds())
 	case *pb.Request_Submit:
 		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
 	case *pb.Request_Retry:
 		call.Retry.OverShare = s.admission.OverShare()
+		defer s.admission.Again()
 		s.admission.Idle()
 		defer s.admission.Busy()
 	case *pb.Request_Reserve:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -56,6 +57,7 @@ type slotUser struct {
 type waiter struct {
 	user    *slotUser
 	granted chan struct{}
+	since   time.Time
 	regular bool
 }
 
@@ -182,7 +184,7 @@ func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity 
 		s.mu.Unlock()
 		return leave, nil
 	}
-	w.granted = make(chan struct{})
+	w.granted, w.since = make(chan struct{}), time.Now()
 	line := tenant
 	if urgent {
 		line = fair.Cluster
@@ -258,6 +260,16 @@ func (s *slots) dispatch(user *slotUser) {
 		}
 		grant(w)
 	}
+}
+
+// backlog returns how long the tenant's next attempt has waited.
+func (s *slots) backlog(tenant string) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w, ok := s.queue.First(tenant); ok {
+		return time.Since(w.since)
+	}
+	return 0
 }
 
 // counts returns how many attempts run, and how many wait.

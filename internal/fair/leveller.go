@@ -1,0 +1,166 @@
+package fair
+
+import (
+	"slices"
+	"time"
+)
+
+// Levelling
+//
+// A fair queue starts runs evenly, but runs last for seconds and no two alike, so they end in clumps. A tenant
+// that is due 40 commits in ten seconds gets 25 in some windows. The Leveller takes that scatter out. Each
+// commit by a backlogged tenant puts every backlogged tenant, by weight, a little in arrears, and a tenant's own
+// commits pay its arrears off. While anybody is two commits behind, the others' commits wait. So over any span
+// a backlogged tenant lands nine tenths of its share, less two commits.
+//
+// Only a tenant whose new runs are waiting anyway is ever held. A held commit goes stale, so it waits no longer
+// than its tenant's runs usually last. That cannot make up for a tenant whose runs cost more, or fail, and once
+// such a tenant has fallen well behind, nobody waits for it until it catches up.
+
+const (
+	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
+	backlogWait   = 200 * time.Millisecond
+	backlogMemory = 10 * time.Second
+	// Nothing is held once no backlogged run has started for this long.
+	saturationMemory = 500 * time.Millisecond
+
+	owedPart = 0.9
+	// Arrears, in commits of the tenant's usual cost.
+	behind, outOfReach, mostArrears = 2, 8, 24
+
+	// Runs shorter than shortestHold end in about the order in which they started.
+	shortestHold, longestHold = 200 * time.Millisecond, 5 * time.Second
+)
+
+// A Leveller evens out the commits of backlogged tenants. Times are since any fixed moment.
+// The zero value is ready to use. It is not safe for concurrent use.
+type Leveller[T any] struct {
+	accounts map[string]*account[T]
+	// active has the tenants that are backlogged or have commits held, in a fixed order.
+	active         []*account[T]
+	saturatedUntil time.Duration
+}
+
+type account[T any] struct {
+	weight       float64
+	wait, length time.Duration // its runs' usual wait to start, and length
+	cost         float64       // of its usual commit
+	until        time.Duration // when it stops being backlogged
+	arrears      float64
+	held         []hold[T]
+	active       bool
+}
+
+type hold[T any] struct {
+	item T
+	due  time.Duration
+}
+
+func (a *account[T]) backlogged(now time.Duration) bool { return now < a.until }
+func (a *account[T]) behind() bool                      { return a.arrears >= behind*a.cost }
+
+// yields reports whether the tenant's commits wait for those that are behind.
+func (a *account[T]) yields(now time.Duration) bool {
+	return a.backlogged(now) && !a.behind()
+}
+
+// Started says that a tenant's run has started, after waiting for its turn.
+func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, waited time.Duration) {
+	a := l.accounts[tenant]
+	if a == nil {
+		if waited < backlogWait {
+			return
+		}
+		if l.accounts == nil {
+			l.accounts = map[string]*account[T]{}
+		}
+		a = &account[T]{cost: 1}
+		l.accounts[tenant] = a
+	}
+	a.weight = float64(max(weight, 1))
+	// Long waits are clipped, so that one slow worker makes no backlog, and a few prompt starts end one.
+	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
+		return
+	}
+	a.until, l.saturatedUntil = now+backlogMemory, now+saturationMemory
+	if !a.active {
+		a.active, a.arrears, l.active = true, 0, append(l.active, a)
+	}
+}
+
+// Hold takes a commit whose run lasted for length, and reports whether it must wait until Next returns it.
+func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duration, item T) bool {
+	a := l.accounts[tenant]
+	if a == nil {
+		return false
+	}
+	if length = min(length, 2*longestHold); a.length == 0 {
+		a.length = length
+	}
+	a.length += (length - a.length) / 16
+	if !a.yields(now) || a.length < shortestHold || !l.blocked(now) {
+		return false
+	}
+	a.held = append(a.held, hold[T]{item, now + min(a.length, longestHold)})
+	return true
+}
+
+func (l *Leveller[T]) blocked(now time.Duration) bool {
+	return now < l.saturatedUntil && slices.ContainsFunc(l.active, func(a *account[T]) bool {
+		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.cost
+	})
+}
+
+// Ready reports whether Next has something to return.
+func (l *Leveller[T]) Ready(now time.Duration) bool { return l.next(now) != nil }
+
+// Next removes a held commit that may land now. If it does land, call Landed before the next call.
+func (l *Leveller[T]) Next(now time.Duration) (item T, ok bool) {
+	a := l.next(now)
+	if a == nil {
+		return item, false
+	}
+	item = a.held[0].item
+	a.held[0], a.held = hold[T]{}, a.held[1:]
+	return item, true
+}
+
+func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
+	for _, a := range l.active {
+		switch {
+		case len(a.held) == 0:
+		case a.held[0].due <= now || !a.yields(now):
+			return a
+		case neediest == nil || a.arrears > neediest.arrears:
+			neediest = a
+		}
+	}
+	if neediest == nil || l.blocked(now) {
+		return nil
+	}
+	return neediest
+}
+
+// Landed says that a commit of this cost has landed, whether or not it was held.
+func (l *Leveller[T]) Landed(now time.Duration, tenant string, cost uint32) {
+	lander := l.accounts[tenant]
+	if lander == nil || !lander.active {
+		return
+	}
+	var weights float64
+	l.active = slices.DeleteFunc(l.active, func(a *account[T]) bool {
+		if a.backlogged(now) {
+			weights += a.weight
+		}
+		a.active = a.backlogged(now) || len(a.held) > 0
+		return !a.active
+	})
+	if !lander.backlogged(now) {
+		return
+	}
+	for _, a := range l.active {
+		a.arrears = min(a.arrears+owedPart*float64(cost)*a.weight/weights, mostArrears*a.cost)
+	}
+	lander.arrears = max(lander.arrears-float64(cost), 0)
+	lander.cost += (float64(cost) - lander.cost) / 16
+}
