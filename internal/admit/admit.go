@@ -90,6 +90,7 @@ type Controller struct {
 	seated    int
 	seatedAt  [seatTicks]int // by the tick at which they became busy
 	restraint restraint
+	pacing    pacing
 }
 
 // A line is one tenant's waiting runs, and what it has going.
@@ -187,7 +188,7 @@ func (c *Controller) take(l *line) *Offer {
 // dispatch starts runs while a seat is free. Since the last call, only this line can have become ready.
 func (c *Controller) dispatch(changed *line) {
 	c.requeue(changed)
-	for c.seated < c.seats {
+	for c.seated < c.seats && !c.paced() {
 		_, l, ok := c.turns.Pop()
 		if !ok {
 			return
@@ -202,6 +203,7 @@ func (c *Controller) dispatch(changed *line) {
 		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, paid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
 		ticket.waited = time.Duration(c.progress-offer.arrived) * TickInterval
 		ticket.sit()
+		c.pacing.budget--
 		c.lastStart, l.lastStart = c.ticks, c.ticks
 		c.requeue(l)
 		offer.Start(ticket)
@@ -222,6 +224,7 @@ func (c *Controller) Tick() {
 	c.seated -= c.seatedAt[c.ticks%seatTicks]
 	c.seatedAt[c.ticks%seatTicks] = 0
 	c.restrain()
+	c.pace()
 	c.dispatch(nil)
 	if c.stalled() {
 		return

@@ -59,6 +59,7 @@ func (t *Ticket) Done() {
 	cost := min(time.Duration(t.cost.Load()), maxCharge)
 	t.pay(cost)
 	c.turns.Refund(t.line.tenant, uint64(t.paid-cost))
+	c.pacing.ended++
 	usual := t.line.usualCost(t.sandbox)
 	*usual += (cost - *usual) / 16
 	if t.done = true; t.busy > 0 {

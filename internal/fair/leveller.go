@@ -21,8 +21,6 @@ const (
 	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
 	backlogWait   = 200 * time.Millisecond
 	backlogMemory = 10 * time.Second
-	// Nothing is held once no backlogged run has started for this long.
-	saturationMemory = 500 * time.Millisecond
 
 	owedPart = 0.9
 	// Arrears, in commits of the tenant's usual cost.
@@ -37,8 +35,9 @@ const (
 type Leveller[T any] struct {
 	accounts map[string]*account[T]
 	// active has the tenants that are backlogged or have commits held, in a fixed order.
-	active         []*account[T]
-	saturatedUntil time.Duration
+	active []*account[T]
+	// wait is the usual wait of backlogged tenants' runs. Nothing is held once it is short again.
+	wait time.Duration
 }
 
 type account[T any] struct {
@@ -79,10 +78,14 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	}
 	a.weight = float64(max(weight, 1))
 	// Long waits are clipped, so that one slow worker makes no backlog, and a few prompt starts end one.
-	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
+	waited = min(waited, 3*backlogWait)
+	if a.backlogged(now) {
+		l.wait += (waited - l.wait) / 16
+	}
+	if a.wait += (waited - a.wait) / 4; a.wait < backlogWait {
 		return
 	}
-	a.until, l.saturatedUntil = now+backlogMemory, now+saturationMemory
+	a.until = now + backlogMemory
 	if !a.active {
 		a.active, a.arrears, l.active = true, 0, append(l.active, a)
 	}
@@ -106,7 +109,7 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 }
 
 func (l *Leveller[T]) blocked(now time.Duration) bool {
-	return now < l.saturatedUntil && slices.ContainsFunc(l.active, func(a *account[T]) bool {
+	return l.wait >= backlogWait/2 && slices.ContainsFunc(l.active, func(a *account[T]) bool {
 		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.cost
 	})
 }
