@@ -32,6 +32,8 @@ const (
 	// core, so even the costliest take no more than leaves two for each.
 	seatCost = 1500 * time.Microsecond
 	maxSeats = seatsPerCore / 2
+	// Few seats keep the runs of modest tenants quick. With no such tenant present, this many times more make better batches.
+	unhurriedSeats = 2
 	// seatTicks is how long a busy run keeps its seats.
 	seatTicks = 10
 	// A tenant's busy runs, seated or not, may come to this many times all the seats.
@@ -83,10 +85,14 @@ type Controller struct {
 	// turns holds each line that has a run to start, once.
 	turns   *fair.Queue[*line]
 	waiting int
+	held    bool
+	present float64 // the weight of the tenants that have lately asked for runs
 
 	ticks     int
 	lastStart int // in ticks
 	progress  int // ticks that were not part of a stall
+	open      int // seats that new runs may fill
+	woken     int // seats of runs that are busy again after being idle, also those given up
 	seated    int
 	seatedAt  [seatTicks]int // by the tick at which they became busy
 	restraint restraint
@@ -113,7 +119,7 @@ type line struct {
 // New returns a controller for a worker with this many cores. With fifo, all tenants wait in one line.
 func New(cores int, fifo bool) *Controller {
 	return &Controller{
-		seats: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
+		seats: seatsPerCore * cores, open: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
 		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
 	}
 }
@@ -185,14 +191,15 @@ func (c *Controller) take(l *line) *Offer {
 	return offer
 }
 
-// dispatch starts runs while a seat is free. Since the last call, only this line can have become ready.
+// dispatch starts runs while there is room. Since the last call, only this line can have become ready.
 func (c *Controller) dispatch(changed *line) {
 	c.requeue(changed)
-	for c.seated < c.seats && !c.paced() {
-		_, l, ok := c.turns.Pop()
-		if !ok {
+	for {
+		_, l, ok := c.turns.Peek()
+		if !ok || !c.hasRoom(l) {
 			return
 		}
+		c.turns.Pop()
 		if l.hasTurn = false; len(l.offers) == 0 {
 			continue
 		}
@@ -208,6 +215,28 @@ func (c *Controller) dispatch(changed *line) {
 		c.requeue(l)
 		offer.Start(ticket)
 	}
+}
+
+// hasRoom reports whether a line may start a run now.
+func (c *Controller) hasRoom(l *line) bool {
+	// Nothing stops a flood's runs from waking, so a modest tenant does not wait for the seats that those take.
+	if !c.fifo && !c.overShare(l) && l.weight < c.present && float64(l.busy)*c.present < float64(c.seats)*l.weight {
+		return !c.held && c.seated < c.open+c.woken
+	}
+	if c.pacing.on {
+		return !c.held && c.pacing.budget > 0 && c.seated < c.open+min(c.woken, wokenSlack*c.seats)
+	}
+	return !c.held && c.seated < c.open
+}
+
+func (c *Controller) overShare(l *line) bool { return c.ticks < l.overShareUntil }
+
+// Hold stops runs from starting, or lets them again. The time between counts as a stall.
+func (c *Controller) Hold(held bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.held = held
+	c.dispatch(nil)
 }
 
 func (c *Controller) requeue(l *line) {

@@ -74,7 +74,7 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 				t.Errorf("FIFO %v, flood of %v: done %v, refused %v, longest waits %v", fifo, floodCost, m.done, m.refused, m.longestWait)
 			}
 			used := time.Duration(m.done["quiet"])*time.Millisecond + time.Duration(m.done["noisy"])*floodCost
-			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > m.seats || m.waiting > m.maxWaiting+60 {
+			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > m.open || m.waiting > m.maxWaiting+60 {
 				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.waiting)
 			}
 		}

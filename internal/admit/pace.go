@@ -3,39 +3,51 @@ package admit
 // Pacing
 //
 // A run that thinks for seconds does most of its work when it wakes, long after its seat let it in. Seats alone
-// then start too many while few are awake, and none while those wake together. So once woken runs have
-// crowded the seats during a lasting backlog, runs start little faster than they have lately ended.
+// then start too many while few are awake, and none while those wake together: starts swing between nothing and
+// three times what the cluster can finish. So once woken runs have crowded the seats, and for as long as a backlog
+// lasts, runs start little faster than they have lately ended.
 
 const (
-	// Seats are crowded when this many times all of them are taken, which only runs that wake can do.
-	crowded = 1.5
-	// Pacing begins when runs have waited without a break for lastingTicks, and lasts pacedTicks from the last crowding.
-	lastingTicks, pacedTicks = 20, 400
+	// Pacing begins when runs have waited without a break for lastingTicks, and ends when none has for as long.
+	lastingTicks = 20
 	// The rate of ends is an average over usualTicks. Starts may pass it by quicker, and by boost more while seats are free.
-	usualTicks, quicker, boost = 60, 1.15, 0.5
-	bucketTicks, roomTicks     = 10, 20
+	usualTicks, quicker, boost = 60, 1.05, 0.3
+	// However few end, this many may start in a tick for each seat.
+	slowestPace = 0.02
+	// A budget that is not spent is kept for bucketTicks, and free seats are averaged over roomTicks.
+	bucketTicks, roomTicks = 10, 20
+	// Runs that woke during a stall crowd the seats for about this long after it, which says nothing of capacity.
+	recoveryTicks = 40
+	// While starts are paced, woken runs may take this many times the seats before they stop starts altogether.
+	wokenSlack = 6
 )
 
 type pacing struct {
-	ended, usual, budget, room float64
-	backlogged                 int // for how many ticks
-	until                      int // in progress
+	on           bool
+	ended, usual float64 // runs in this tick, and in the usual one
+	budget       float64 // runs that may start
+	room         float64 // the part of the seats that has lately been free
+	// The last tick at which each was true.
+	lastEnd, lastStall, lastWaiting, lastEmpty int
 }
 
-func (c *Controller) paced() bool {
-	return c.progress < c.pacing.until && c.pacing.backlogged > lastingTicks && c.pacing.budget <= 0
-}
-
+// pace adds the next tick's budget.
 func (c *Controller) pace() {
 	p := &c.pacing
-	if p.backlogged++; c.waiting == 0 {
-		p.backlogged = 0
+	if c.waiting > 0 {
+		p.lastWaiting = c.ticks
+	} else {
+		p.lastEmpty = c.ticks
 	}
-	if float64(c.seated) > crowded*float64(c.seats) {
-		p.until = c.progress + pacedTicks
+	if c.stalled() && c.ticks-p.lastEnd > stallTicks && c.seated >= c.open {
+		p.lastStall = c.ticks
+		return
 	}
+	crowded := c.woken > c.seats && c.seated > c.open+c.seats/2 && c.ticks-p.lastStall > recoveryTicks
+	p.on = p.on && c.ticks-p.lastWaiting <= lastingTicks || crowded && c.ticks-p.lastEmpty > lastingTicks
+
 	p.usual, p.ended = p.usual+(p.ended-p.usual)/usualTicks, 0
-	p.room += (max(0, 1-float64(c.seated)/float64(c.seats)) - p.room) / roomTicks
-	allowed := (quicker + boost*p.room) * p.usual
+	p.room += (max(0, 1-float64(c.seated)/float64(c.open)) - p.room) / roomTicks
+	allowed := max((quicker+boost*p.room)*p.usual, slowestPace*float64(c.seats))
 	p.budget = min(max(p.budget, -1)+allowed, bucketTicks*allowed)
 }

@@ -48,19 +48,27 @@ func (c *Controller) restrain() {
 	} else {
 		r.allowance = min(r.allowance+relax, 1)
 	}
-	var present, backlogged float64
+	var backlogged float64
+	c.present = 0
+	var tenants, modest int
 	for _, l := range c.order {
 		if c.waited(l) > backlogTicks {
 			backlogged += l.weight
 		}
 		if len(l.offers) > 0 || c.ticks-l.lastStart < presentTicks {
-			present += l.weight
+			c.present += l.weight
+			if tenants++; !c.overShare(l) {
+				modest++
+			}
 		}
+	}
+	if c.open = c.seats; tenants == 1 || tenants > 1 && modest == 0 {
+		c.open *= unhurriedSeats
 	}
 	for _, l := range c.order {
 		l.limit = tenantOverrun * c.seats
 		if r.allowance < 1 && c.waited(l) > backlogTicks {
-			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/present)))
+			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/c.present)))
 		}
 		c.requeue(l)
 	}

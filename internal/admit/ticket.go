@@ -18,6 +18,7 @@ type Ticket struct {
 	paid  time.Duration
 	busy  int // reasons to be busy, less reasons to be idle
 	since int // the tick at which it became busy
+	woken int // its part of Controller.woken
 	done  bool
 }
 
@@ -45,7 +46,7 @@ func (t *Ticket) OverShare() bool {
 	c := t.controller
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.fifo && c.ticks < t.line.overShareUntil
+	return !c.fifo && c.overShare(t.line)
 }
 
 // Done ends the run and settles its cost. Later calls do nothing.
@@ -60,8 +61,11 @@ func (t *Ticket) Done() {
 	t.pay(cost)
 	c.turns.Refund(t.line.tenant, uint64(t.paid-cost))
 	c.pacing.ended++
+	c.pacing.lastEnd = c.ticks
 	usual := t.line.usualCost(t.sandbox)
-	*usual += (cost - *usual) / 16
+	if cost > 0 { // or else it was killed before it started
+		*usual += (cost - *usual) / 16
+	}
 	if t.done = true; t.busy > 0 {
 		t.rise()
 	}
@@ -86,6 +90,8 @@ func (t *Ticket) change(by int) {
 		t.pay(time.Duration(t.cost.Load()))
 		t.rise()
 	default:
+		t.woken = t.seats
+		t.controller.woken += t.woken
 		t.sit()
 	}
 }
@@ -101,6 +107,7 @@ func (t *Ticket) sit() {
 func (t *Ticket) rise() {
 	c := t.controller
 	t.line.busy -= t.seats
+	c.woken -= t.woken
 	if c.ticks-t.since < seatTicks {
 		c.seated -= t.seats
 		c.seatedAt[t.since%seatTicks] -= t.seats

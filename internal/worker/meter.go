@@ -160,10 +160,14 @@ func (n *napWatch) end() {
 func (w *worker) tickAdmission(ctx context.Context) {
 	ticker := time.NewTicker(admit.TickInterval)
 	defer ticker.Stop()
+	probes := time.NewTicker(probeEvery)
+	defer probes.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			w.admission.Tick()
+		case <-probes.C:
+			w.probeGateways()
 		case <-ctx.Done():
 			return
 		}

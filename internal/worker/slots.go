@@ -16,6 +16,8 @@ const (
 	minQueue    = 256
 	// specBytes bounds the commands and standard input of one tenant's live runs.
 	specBytes = 512 << 20
+	// briefAttempt is how long a slot is taken to be held, when nothing better is known.
+	briefAttempt = 200 * time.Millisecond
 	// retryAfterMs is what a refusal asks for.
 	retryAfterMs = 250
 )
@@ -38,6 +40,7 @@ type slots struct {
 
 	mu      sync.Mutex
 	running int
+	held    bool // only urgent attempts leave the queue
 	queue   *fair.Queue[*waiter]
 	weights map[string]uint32
 	active  map[string]*slotUser // the tenants that have live runs
@@ -179,7 +182,7 @@ func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity 
 	user := s.join(tenant)
 	w := &waiter{user: user}
 	leave = func() { s.leave(w) }
-	if s.running < s.capacity || (s.hasHeadroom(user, urgent) && (urgent || s.queue.Waiting(tenant) == 0)) {
+	if (s.running < s.capacity || s.hasHeadroom(user, urgent)) && (urgent || s.queue.Waiting(tenant) == 0) {
 		s.start(w)
 		s.mu.Unlock()
 		return leave, nil
@@ -250,6 +253,9 @@ func (s *slots) dispatch(user *slotUser) {
 	for s.queue.Waiting(fair.Cluster) > 0 && s.hasHeadroom(user, true) {
 		s.queue.Remove(fair.Cluster, grant)
 	}
+	if s.held {
+		return
+	}
 	for s.queue.Waiting(user.name) > 0 && s.hasHeadroom(user, false) {
 		s.queue.Remove(user.name, grant)
 	}
@@ -262,14 +268,26 @@ func (s *slots) dispatch(user *slotUser) {
 	}
 }
 
-// backlog returns how long the tenant's next attempt has waited.
+// hold stops waiting attempts from starting, or lets them again.
+func (s *slots) hold(held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held = held
+	for _, user := range s.active {
+		s.dispatch(user)
+	}
+}
+
+// backlog returns how long a tenant's new attempt may expect to wait, judging by those before it.
 func (s *slots) backlog(tenant string) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if w, ok := s.queue.First(tenant); ok {
-		return time.Since(w.since)
+	first, ok := s.queue.First(tenant)
+	if !ok {
+		return 0
 	}
-	return 0
+	// A queue that has only just formed shows its length in nobody's wait yet.
+	return max(time.Since(first.since), briefAttempt*time.Duration(s.queue.Waiting(tenant))/time.Duration(s.share(first.user)))
 }
 
 // counts returns how many attempts run, and how many wait.

@@ -87,6 +87,24 @@ func TestHeadroomDrainsAndCancelledWaitersLeave(t *testing.T) {
 	})
 }
 
+func TestAHeldQueueStartsOnlyUrgentAttemptsUntilItIsLetGo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlots("sandboxes", 2, false)
+		flood := crowd(t.Context(), s, "flood", 10, false)
+		s.hold(true)
+		(<-flood)()
+		(<-flood)()
+		late, urgent := crowd(t.Context(), s, "flood", 1, false), crowd(t.Context(), s, "flood", 1, true)
+		if len(flood) != 0 || len(late) != 0 || len(urgent) != 1 || s.backlog("flood") < briefAttempt {
+			t.Fatalf("%d waiting attempts started, %d new and %d urgent, with a backlog of %v", len(flood), len(late), len(urgent), s.backlog("flood"))
+		}
+		s.hold(false)
+		if synctest.Wait(); len(flood) != 1 {
+			t.Fatalf("%d started in the one free slot", len(flood))
+		}
+	})
+}
+
 func TestOnlyAFullQueueIsRefused(t *testing.T) {
 	s := newSlots("sandboxes", 4, false)
 	var last *ticket

@@ -50,6 +50,7 @@ type worker struct {
 	metrics   *metrics
 	crew      crew.Crew
 
+	isolation    isolation
 	branchMemory *memory.Pool
 	diskFull     atomic.Bool
 

@@ -1,0 +1,128 @@
+package fair
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// A flow of runs that start at a steady rate.
+type runs struct {
+	tenant    string
+	every     time.Duration
+	waited    time.Duration
+	neverEnds bool
+}
+
+type landing struct {
+	tenant     string
+	at, heldAt time.Duration
+}
+
+// level plays a minute of runs whose lengths are log-normal, with a median of 3.3 s.
+func level(seed uint64, flows []runs) (landings []landing) {
+	const step = 10 * time.Millisecond
+	random := rand.New(rand.NewPCG(seed, 0))
+	var l Leveller[landing]
+	type ending struct {
+		tenant string
+		length time.Duration
+	}
+	endings := map[time.Duration][]ending{}
+	for now := time.Duration(0); now < time.Minute; now += step {
+		land := func(commit landing) {
+			commit.at = now
+			landings = append(landings, commit)
+			l.Landed(now, commit.tenant, 1)
+		}
+		for _, flow := range flows {
+			if now%flow.every != 0 {
+				continue
+			}
+			l.Started(now, flow.tenant, 1, flow.waited)
+			if length := time.Duration(3.3e9 * math.Exp(0.8*random.NormFloat64())).Round(step); !flow.neverEnds {
+				endings[now+length] = append(endings[now+length], ending{flow.tenant, length})
+			}
+		}
+		for _, ended := range endings[now] {
+			if commit := (landing{tenant: ended.tenant, heldAt: now}); !l.Hold(now, ended.tenant, ended.length, commit) {
+				land(commit)
+			}
+		}
+		for l.Ready(now) {
+			commit, _ := l.Next(now)
+			land(commit)
+		}
+	}
+	return landings
+}
+
+// worstWindow returns the least part of an equal share that any tenant got in any 10 s after the first.
+func worstWindow(landings []landing, flows []runs) float64 {
+	worst := 1.0
+	for start := 10 * time.Second; start < 50*time.Second; start += 100 * time.Millisecond {
+		got, all := map[string]float64{}, 0.0
+		for _, commit := range landings {
+			if commit.at >= start && commit.at < start+10*time.Second {
+				got[commit.tenant]++
+				all++
+			}
+		}
+		for _, flow := range flows {
+			worst = min(worst, got[flow.tenant]*float64(len(flows))/all)
+		}
+	}
+	return worst
+}
+
+func longestHeld(landings []landing, tenant string, from time.Duration) (longest time.Duration) {
+	for _, commit := range landings {
+		if commit.tenant == cmp.Or(tenant, commit.tenant) && commit.heldAt >= from {
+			longest = max(longest, commit.at-commit.heldAt)
+		}
+	}
+	return longest
+}
+
+func equals(waited time.Duration) (flows []runs) {
+	for i := range 20 {
+		flows = append(flows, runs{tenant: fmt.Sprint(i), every: 250 * time.Millisecond, waited: waited})
+	}
+	return flows
+}
+
+func TestBackloggedTenantsLandTheirSharesOnlyWhenLevelled(t *testing.T) {
+	for seed := range uint64(3) {
+		levelled, plain := level(seed, equals(time.Second)), level(seed, equals(0))
+		if with, without := worstWindow(levelled, equals(0)), worstWindow(plain, equals(0)); with < 0.8 || without >= 0.8 {
+			t.Errorf("seed %d: the worst window has %.2f of a share, and %.2f without levelling", seed, with, without)
+		}
+		if held := longestHeld(levelled, "", 0); held > longestHold || longestHeld(plain, "", 0) > 0 {
+			t.Errorf("seed %d: a commit was held for %v, or one was held with no backlog", seed, held)
+		}
+		if len(levelled) < len(plain)*95/100 {
+			t.Errorf("seed %d: %d commits landed, against %d without levelling", seed, len(levelled), len(plain))
+		}
+	}
+}
+
+func TestATenantWithNoBacklogIsNeverHeld(t *testing.T) {
+	landings := level(1, append(equals(time.Second), runs{tenant: "prompt", every: 50 * time.Millisecond}))
+	if held := longestHeld(landings, "prompt", 0); held > 0 || longestHeld(landings, "", 0) == 0 {
+		t.Errorf("it was held for %v, and the others for %v", held, longestHeld(landings, "", 0))
+	}
+}
+
+func TestNobodyGoesOnWaitingForATenantThatLandsNothing(t *testing.T) {
+	landings := level(1, []runs{
+		{tenant: "sound", every: 100 * time.Millisecond, waited: time.Second},
+		{tenant: "failing", every: 100 * time.Millisecond, waited: time.Second, neverEnds: true},
+	})
+	if held := longestHeld(landings, "sound", 10*time.Second); held > 0 || !slices.ContainsFunc(landings, func(l landing) bool { return l.at > l.heldAt }) {
+		t.Errorf("after 10 s a commit was held for %v, or none was before", held)
+	}
+}
