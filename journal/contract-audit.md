@@ -3,8 +3,9 @@
 **Problem.** Tests pass on what we assume. So the code was read beside the source of etcd raft 3.7.0 (`rawnode.go`,
 `raft.go`, `log.go`, `read_only.go`, `storage.go`) and Pebble 2.1.7 (`db.go`, `open.go`, `compaction.go`, `vfs`).
 Linux's behaviour after a failed sync was modelled from its known behaviour, and not read in its source.
+[The mount, the sandbox and the cgroups](#the-mount-the-sandbox-and-the-cgroups) were read beside the kernel's source.
 
-## Mismatches, fixed
+## Mismatches in storage, fixed
 
 | what we assumed | what is so | fix | test |
 | --- | --- | --- | --- |
@@ -57,3 +58,89 @@ error, and is deleted only after a flush.
 A piece whose sync failed was never acknowledged, but a restart can read it from the cache and use it for a commit. If the
 page is then lost, that is a damaged body on one replica, which its checksum finds. Writing every recent piece again at
 each start was judged not worth that.
+
+## The mount, the sandbox and the cgroups
+
+These were read beside Linux 6.12's `fs/fuse`, parts of its `kernel/cgroup`, `mm` and `ipc`, and its cgroup guides; mainline's
+`fs/fuse/notify.c` and futex patches; go-fuse 2.12.1; and systemd 252's manual and change log. The rows on namespaces and
+seccomp that name no test rest mostly on known behaviour. Overlayfs is not used. Tests ran on Linux 7.3 with cgroup v1, and
+under QEMU on Debian's 6.1 and 6.12 with cgroup v2. Nothing ran on 5.14, on arm64 or in a container.
+
+### Mismatches, fixed
+
+| what we assumed | what is so | fix | test, and what it showed before |
+| --- | --- | --- | --- |
+| A process that has been waited for has written its mapped pages | 6.12 only queues the writes, and unmounting drops them. 7.3 may free the process's memory later still. **A run could commit without them** | `Mount.Close` has each file's pages written, and empties the queue. Only then may init unmount | `TestMappingThatOutlivesItsDescriptorReachesTheBranch`: 3.0 of 4.2 MB arrived on 6.12, and at times nothing on 7.3 |
+| A program hears of a write that fails | Not of a mapped page's, unless it syncs or closes afterwards | That failure ends the run | `TestMappingThatCannotBeSavedFailsTheBranch`: it exited 0 |
+| An invalidation resets a file's size | It only marks it stale, and `sendfile`, `splice` and appends do not ask again | Storing the last byte raises it | `TestOpenFilesFollowTypedChangesOfSize`: `sendfile` stopped at the old end |
+| A misplaced append's pages can be dropped after the reply | The writer can read them first | The reply waits for the drop | The same: 61 to 161 of 200 reads were wrong |
+| A size and its pages change together | A reply with the new size can overtake the invalidation, and the old last page is padded with zeros | That reply waits for the drop too | The same: 14 to 61 reads had zeros during 800 appends |
+| A command's memory is free when it ends | An IPC namespace is freed by a kernel thread, later | A sandbox that still holds a sixteenth of its limit is not pooled | `TestSharedMemoryDoesNotCountAgainstTheNextCommand`: the next command was killed |
+| The machine's memory and process ids are the worker's | A container's or unit's limits cover the worker and its sandboxes together | The sandboxes' part is taken from the lowest limit above | `TestSandboxesLeaveRoomUnderAnOuterLimit` |
+| Scaling weights down for good loses nothing | After one very large weight, small ones stayed at the kernel's floor | The scale follows the current largest | `TestRealGroups`: weights 1 and 3 were equal |
+| The worker can always list a build cache | Not if it is not root, and an agent has changed the folder's mode. The cache then had no bound | It resets the mode first | Found by reading |
+| A program starts with default signal actions | Go leaves `SIGINT` and `SIGHUP` ignored if the worker inherited that | Init resets them all | Found by reading |
+| `Restart=always` always restarts | systemd gives up after five starts in ten seconds | `StartLimitIntervalSec=0` | By hand: the old unit stayed `failed` |
+| `%d` names the credentials' folder | Only from systemd 251, and distributions with a new enough kernel have older ones | `${CREDENTIALS_DIRECTORY}`, from 247 | By hand, on 252 only |
+
+**Wrong guesses.** The test for mapped pages first passed on 7.3 and failed on 6.12, so the loss was put down to older kernels'
+queued writes. Emptying the queue made it fail more often on 7.3, where a trace showed that no write had been sent at all.
+The likely cause is that a process with threads keeps its memory until its futex table has been resized. Anything that holds a
+reference to the memory would do the same. The older test had passed because Python keeps a descriptor open, and closing one waits.
+
+Storing no bytes at the new end looked like the way to raise a size. The kernel ignores an empty store.
+
+**The cost.** Dropping every known file's pages took 90 ms after a `grep -r` of 20,000 files, which took 1.6 to 1.8 s in all. Init could call
+`syncfs` instead, but opening the folder adds two requests to every run, however small. That was not built.
+
+### Left as they are, and documented
+
+| what is so | why it stays |
+| --- | --- |
+| Typed calls do not see mapped pages until they are synced, and an invalidation writes a dirty page over a typed change | The kernel does not say which files are mapped, so every typed call would have to flush them all |
+| `oom_kill` counts kills by any limit, so a run can end with `memory_limit` because others filled the worker. A program can also lower its `oom_score_adj` from 1000 to 0, since a floor needs a capability on the host | Reserving each run's limit would leave most memory idle. The receipt names both causes |
+| Version 1 does not charge TCP buffers to a group | Its setting for that is deprecated |
+| Version 2's weights are whole numbers up to 10,000 | Only weights under a thousandth of the largest are blurred much |
+
+Also so, and judged harmless: `RWF_NOAPPEND` is not passed to the mount, so such a write appends; pages that the worker pushes
+are charged to the worker, and can be reclaimed; a run's own CPU time, unlike its tenant's, misses children that nobody waited for.
+One gap is known and untested: a `SIGKILL` for the whole unit also kills the launcher, which then cannot free a worker that hangs in
+an invalidation.
+
+### Checked, and as assumed
+
+| FUSE | why it holds |
+| --- | --- |
+| A lookup in flight cannot outlive the invalidation of its name | Dropping an entry takes the directory's lock, which lookups and listings share |
+| Nor can attributes or a read | An invalidation raises the inode's version, so older replies are ignored, and it waits for locked pages |
+| A placeholder cannot be passed, or overwrite true attributes | A timeout of 0 has always expired, and a late listing fails the same version check |
+| A push cannot wait for a locked page | With `default_permissions`, an open needs fresh attributes, and the push comes before they are sent |
+| A cached listing is dropped when it changes | `OPENDIR` is refused, so the kernel caches. It starts again if a page is gone, or the directory's time or version has changed |
+| Cached link targets are dropped | They are pages like any other |
+| Every look is recorded again after a restart | Tried for listings, files, directories and misses |
+| `write`, `truncate` and `O_TRUNC` reach the branch before they return | Neither the write-back cache nor atomic truncation is negotiated |
+| `close` and `fsync` wait for mapped pages, though both are refused | The kernel waits before it would send them |
+| A killed process's request is whole or absent | One that the worker has read is waited out, and any other is withdrawn |
+| Notifications fail only if there is nothing to drop | Or for a name longer than a workspace allows, or a small allocation's failure |
+
+| namespaces and seccomp | why it holds |
+| --- | --- |
+| One `kill(-1)` ends a command | It holds the lock that `fork` needs |
+| A program with init's user id cannot signal, trace or renice it | Process 1 has no handlers, is not dumpable, and has capabilities that the program lacks |
+| Read-only mounts stay so | They are locked in a nested user namespace, and the calls are filtered |
+| The filter cannot be passed by another ABI, or by an argument's high half | The architecture is checked, x32's numbers are above the newest call, and the kernel truncates those arguments too |
+| Init's password does not reach a program | `exec` clears the registers, and reading init or a filter needs `ptrace` |
+| The process rlimit counts one sandbox | From 5.14 it is counted for each user namespace. `TestProcessesAreLimited` |
+
+| cgroups and systemd | why it holds |
+| --- | --- |
+| Version 2's rule against processes in inner groups | The worker moves to a leaf, and no other inner group is joined |
+| Delegation | On 6.1 with systemd 252, a cluster under the packaged units committed runs, enforced the memory limit for a program and for scratch files, and got over `daemon-reload`, `kill -9`, a restart and a fork bomb under `TasksMax`. Stopping it left no group |
+| A kill for memory is seen when the command ends | It is counted before the signal is sent |
+| Swap does not lift the limit | Version 1 bounds memory and swap together, and version 2 swap alone |
+| Limits and weights are in range | `pids.max` takes up to 2²², `cpu.weight` 1 to 10,000, and `cpu.shares` is clamped to 2 to 262,144 |
+| A tenant's CPU includes sandboxes that are gone | Both versions add it to every group above |
+| A group's list of threads is current | Version 1 builds it again for each `open` |
+
+`systemd-analyze verify` passes both units. `pip install` of `python/` works in a new virtual environment with Python 3.11 and
+setuptools 66, and with 3.10 and 79. Both used local copies of setuptools, and no package index.
