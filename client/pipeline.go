@@ -200,10 +200,10 @@ func (l *lane) send(ctx context.Context, stream *connect.BidiStreamForClientSimp
 		}
 		pacer.Rest()
 		l.mutex.Lock()
-		unsent := l.unsent
+		unsent, underWay := l.unsent, len(l.pending)
 		l.unsent = nil
 		l.mutex.Unlock()
-		pacer.Took(len(unsent), pace.Gap)
+		pacer.TookOf(len(unsent), underWay)
 		for len(unsent) > 0 {
 			count, size := 0, 0
 			for ; count < len(unsent) && size < batchBytes; count++ {

@@ -2,8 +2,9 @@ package bench
 
 import (
 	"context"
-	"syscall"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 // toolRole is the name under which the benchmark's own CPU time is reported.
@@ -20,12 +21,12 @@ type CPU struct {
 func (o *offering) measureCPU() CPU {
 	o.sleepUntil(o.ctx, 0)
 	before, err := o.Client.Status(o.ctx)
-	toolBefore := ownCPUUs()
+	toolBefore := tune.CPU()
 	if err != nil {
 		return CPU{}
 	}
 	<-o.arriving.Done()
-	tool := ownCPUUs() - toolBefore
+	tool := tune.CPU() - toolBefore
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 2*time.Second)
 	defer cancel()
 	after, err := o.Client.Status(ctx)
@@ -36,17 +37,11 @@ func (o *offering) measureCPU() CPU {
 	for _, node := range before.Nodes {
 		earlier[node.Name] = node.CpuUs
 	}
-	cpu := CPU{Commits: after.Head - before.Head, RoleUs: map[string]int64{toolRole: tool}}
+	cpu := CPU{Commits: after.Head - before.Head, RoleUs: map[string]int64{toolRole: tool.Microseconds()}}
 	for _, node := range after.Nodes {
 		if cpu.RoleUs[node.Role] += int64(node.CpuUs); node.CpuUs >= earlier[node.Name] {
 			cpu.RoleUs[node.Role] -= int64(earlier[node.Name])
 		}
 	}
 	return cpu
-}
-
-func ownCPUUs() int64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for a bad argument.
-	return (usage.Utime.Nano() + usage.Stime.Nano()) / 1000
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -17,7 +18,7 @@ import (
 	"github.com/branchyard/branchyard/internal/tune"
 )
 
-const defaultConcurrency = 256
+const defaultConcurrency = 1024
 
 // benchFlags holds the flags that need more than storing.
 type benchFlags struct {
@@ -204,6 +205,9 @@ func (f *benchFlags) measure(c call, recording *bench.Recording) (err error) {
 	if recording == nil {
 		// The file is made first, so that a bad name does not cost a whole benchmark.
 		err = writeTo(cmp.Or(f.history, os.DevNull), func(out io.Writer) (err error) {
+			offering, offered := context.WithCancel(c.ctx)
+			defer offered()
+			go tune.FitThreads(offering, 1)
 			if recording, err = b.Offer(c.ctx); err != nil || f.history == "" {
 				return err
 			}

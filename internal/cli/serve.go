@@ -52,6 +52,9 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 				return err
 			}
 			tune.Memory()
+			if least := leastThreads[settings.Role]; least > 0 {
+				go tune.FitThreads(command.Context(), least)
+			}
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {
 				return err
@@ -81,3 +84,6 @@ func require(command *cobra.Command, flags ...string) {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
 	}
 }
+
+// leastThreads lists the roles that mostly pass messages on. A sequencer's second thread works while the first syncs.
+var leastThreads = map[string]int{folder.Gateway: 1, folder.Sequencer: 2}

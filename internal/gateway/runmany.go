@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -37,6 +38,7 @@ type runStream struct {
 	results chan *api.RunResult
 	idle    chan streamedRun
 	runners sync.WaitGroup
+	running atomic.Int64
 }
 
 type streamedRun struct {
@@ -83,7 +85,9 @@ func (s *runStream) start(ctx context.Context, first streamedRun) {
 	}
 	s.runners.Go(func() {
 		for run, more := first, true; more; run, more = <-s.idle {
+			s.running.Add(1)
 			result, err := run.execution.run(ctx)
+			s.running.Add(-1)
 			if err != nil {
 				result = resultOfError(run.tag, run.execution.request.Spec.Id, err)
 			}
@@ -116,7 +120,7 @@ func (s *runStream) send(stream *connect.BidiStream[api.RunRequests, api.RunResu
 		if len(s.results) > 0 && size < batchBytes {
 			continue
 		}
-		pacer.Took(len(batch.Results), pace.Gap)
+		pacer.TookOf(len(batch.Results), int(s.running.Load()))
 		if err = stream.Send(batch); err != nil {
 			cancel()
 		}

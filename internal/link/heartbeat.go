@@ -2,14 +2,13 @@ package link
 
 import (
 	"context"
-	"runtime"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const (
@@ -106,9 +105,9 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	beat := &pb.Heartbeat{
 		Node: &pb.Node{
 			Name: settings.Name, Role: settings.Role, Address: settings.Address, HttpAddress: settings.HTTPAddress,
-			Incarnation: current.incarnation, Cores: uint32(runtime.GOMAXPROCS(0)),
+			Incarnation: current.incarnation, Cores: uint32(tune.Cores),
 		},
-		ConfigEpoch: l.Config().Epoch, CpuUs: processCPU(),
+		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(tune.CPU().Microseconds()),
 	}
 	select {
 	case <-current.granted:
@@ -176,10 +175,4 @@ func join(problem, note string) string {
 		return problem
 	}
 	return problem + ": " + note
-}
-
-func processCPU() uint64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return uint64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
 }

@@ -25,6 +25,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/tune"
 	"github.com/branchyard/branchyard/internal/wire"
 )
 
@@ -130,6 +131,7 @@ func (n *Node) Listen() error {
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	clients = tunedListener{clients}
 	if !folder.Plaintext(n.Settings.HTTPAddress) {
 		clients = tls.NewListener(clients, &tls.Config{Certificates: n.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}})
 	}
@@ -161,4 +163,12 @@ func (n *Node) Close() {
 		socket.Close()
 	}
 	n.lock.Close()
+}
+
+// A tunedListener accepts sockets that cost less to use.
+type tunedListener struct{ net.Listener }
+
+func (l tunedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return tune.Socket(conn), err
 }

@@ -24,6 +24,12 @@ const (
 	SyncGap = 2 * time.Millisecond
 )
 
+// A busy loop whose items are slow anyway may add this part to the time that they take, up to longestGap.
+const (
+	slowShare  = 12
+	longestGap = 4 * time.Millisecond
+)
+
 var (
 	origin  = time.Now()
 	process struct {
@@ -58,6 +64,15 @@ type Pacer struct {
 
 // Took says that the loop has taken a batch, and how long it should leave before the next if it is busy.
 func (p *Pacer) Took(items int, gap time.Duration) { p.took(time.Since(origin), items, gap) }
+
+// TookOf is Took for a loop that sends requests, or their answers, and knows how many are under way.
+// That and their rate say how long each takes. When it is long, as under overload, the loop rests for longer.
+func (p *Pacer) TookOf(items, underWay int) { p.Took(items, p.gapFor(underWay)) }
+
+func (p *Pacer) gapFor(underWay int) time.Duration {
+	each := window * time.Duration(underWay) / time.Duration(max(p.rate.current, p.rate.before, 1))
+	return min(max(each/slowShare, Gap), longestGap)
+}
 
 func (p *Pacer) took(now time.Duration, items int, gap time.Duration) {
 	process.Lock()

@@ -32,3 +32,14 @@ func TestOnlyABusyLoopInABusyProcessRests(t *testing.T) {
 		t.Error("the first item after a lull makes the next wait")
 	}
 }
+
+func TestALoopRestsForLongerWhenItsItemsTakeLong(t *testing.T) {
+	now, pacers := time.Duration(0), make([]Pacer, 1)
+	feed(&now, pacers, 10)
+	// At 10,000 a second, 240 under way take 24 ms each.
+	for underWay, want := range map[int]time.Duration{0: Gap, 100: Gap, 240: 2 * time.Millisecond, 50_000: longestGap} {
+		if gap := pacers[0].gapFor(underWay); gap != want {
+			t.Errorf("with %d under way the gap is %v, not %v", underWay, gap, want)
+		}
+	}
+}

@@ -112,6 +112,7 @@ func (c *Core) refuse(reply func(*pb.Response)) {
 // Tick runs the timers. Call it every consensus.TickInterval.
 func (c *Core) Tick(now time.Time) {
 	c.group.Tick()
+	c.replica.rested = false
 	if c.term != nil {
 		c.term.leader.Tick(now)
 	}

@@ -27,6 +27,7 @@ type replica struct {
 	trimBelow uint64
 	replaying bool
 	warm      bool
+	rested    bool // no tick has come since it last caught up
 }
 
 // follow keeps the replica up with the log, and starts a term once an elected node has applied all of it.
@@ -38,9 +39,12 @@ func (c *Core) follow(now time.Time) {
 	if r.state != nil && c.snapshot.captured == nil {
 		c.snapshot.captured = c.captureIfDue(r.index)
 	}
-	if r.index < c.group.Applied() {
-		c.startReplay()
-	} else if number, _ := c.group.Leading(); number != 0 && r.index == c.group.Last() {
+	if number, _ := c.group.Leading(); r.index < c.group.Applied() {
+		// A follower is in no hurry, and replays at each tick what has gathered.
+		if number != 0 || !r.rested {
+			c.startReplay()
+		}
+	} else if number != 0 && r.index == c.group.Last() {
 		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger)}
 		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
@@ -63,6 +67,7 @@ func (c *Core) startReplay() {
 		}
 		c.snapshot.logged += logged
 		next.warm = next.state != nil && next.index+warmEntries >= c.group.Applied()
+		next.rested = next.warm && next.index >= through
 		c.replica = next
 		c.group.SetPrepared(next.warm)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/crew"
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/link"
@@ -39,6 +40,7 @@ type process struct {
 	ctx     context.Context // ends when the core stops
 	stop    context.CancelCauseFunc
 	work    sync.WaitGroup
+	crew    crew.Crew
 	sends   chan send
 	feed    atomic.Pointer[feedView]
 	// busySince is nil while the core waits for work.
@@ -201,9 +203,18 @@ func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
 	}
 }
 
+// start runs a job that Serve will wait for.
+func (p *process) start(job func()) {
+	p.work.Add(1)
+	p.crew.Go(func() {
+		defer p.work.Done()
+		job()
+	})
+}
+
 // Go implements Host.
 func (p *process) Go(work func() error, done func()) {
-	p.work.Go(func() {
+	p.start(func() {
 		if err := work(); err != nil {
 			p.stop(err)
 			return
@@ -214,7 +225,7 @@ func (p *process) Go(work func() error, done func()) {
 
 // Reply implements Host.
 func (p *process) Reply(replies []ledger.Reply) {
-	p.work.Go(func() {
+	p.start(func() {
 		for _, reply := range replies {
 			reply.To(reply.Response)
 		}

@@ -89,6 +89,9 @@ func newRandom(seed, stream int64) *rand.Rand {
 type zipf struct {
 	byRank     []int
 	cumulative []float64
+	// firstRanks divides the total weight into equal parts, and holds the rank at which each begins.
+	// It spares a draw most of a binary search, in which each step would miss the cache.
+	firstRanks []int32
 }
 
 func newZipf(ranking *rand.Rand, files int64, exponent float64) *zipf {
@@ -98,12 +101,26 @@ func newZipf(ranking *rand.Rand, files int64, exponent float64) *zipf {
 		total += math.Pow(float64(rank+1), -exponent)
 		z.cumulative[rank] = total
 	}
+	z.firstRanks = make([]int32, zipfParts+1)
+	for part := range z.firstRanks {
+		z.firstRanks[part] = int32(z.rankAt(float64(part)/zipfParts, 0, int(files)-1))
+	}
 	return z
 }
 
 func (z *zipf) draw(random *rand.Rand) int64 {
-	return int64(z.byRank[sort.SearchFloat64s(z.cumulative, random.Float64()*z.cumulative[len(z.cumulative)-1])])
+	share := random.Float64()
+	part := int(share * zipfParts)
+	return int64(z.byRank[z.rankAt(share, int(z.firstRanks[part]), int(z.firstRanks[part+1]))])
 }
+
+// rankAt returns the first rank that reaches a share of the total weight. It lies from low to high.
+func (z *zipf) rankAt(share float64, low, high int) int {
+	return low + sort.SearchFloat64s(z.cumulative[low:high], share*z.cumulative[len(z.cumulative)-1])
+}
+
+// zipfParts is a power of two, so that a share's part is found with no rounding.
+const zipfParts = 1 << 14
 
 func uniform(files int64) func(*rand.Rand) int64 {
 	return func(random *rand.Rand) int64 { return random.Int64N(files) }

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const (
@@ -24,6 +26,7 @@ type socket struct {
 }
 
 func newSocket(conn net.Conn) *socket {
+	conn = tune.Socket(conn)
 	return &socket{Conn: conn, in: bufio.NewReaderSize(conn, readBytes)}
 }
 
