@@ -36,6 +36,8 @@ type Command struct {
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string
+	// Weight is the tenant's, for when commands wait for sandboxes. Zero means 1.
+	Weight uint32
 	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.
 	Rootfs string
 	Limits Limits

@@ -118,8 +118,8 @@ func background(t testing.TB, runner *Runner, command *Command) (kill func() Res
 
 // settle waits until a finished command's sandbox is back in the pool, and reports how many are there.
 func settle(runner *Runner) int {
-	runner.leased.Wait()
-	runner.mu.Lock()
-	defer runner.mu.Unlock()
-	return len(runner.idle)
+	runner.pool.busy.Wait()
+	runner.pool.mu.Lock()
+	defer runner.pool.mu.Unlock()
+	return len(runner.pool.idle)
 }

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -23,9 +22,6 @@ import (
 )
 
 const (
-	// The pool may hold as many sandboxes as are in use, or this many. Each tenant's use rises and falls
-	// by itself, so a smaller pool would keep throwing away what is soon wanted again.
-	leastIdleLimit = 256
 	// lifetime is the age after which a sandbox gets no more commands.
 	lifetime      = 10 * time.Minute
 	sweepInterval = 250 * time.Millisecond
@@ -49,18 +45,14 @@ type Runner struct {
 	groups   *cgroup.Tree
 	caches   *caches
 	launcher launcher
+	pool     pool
 
 	// ctx ends when the runner is closed.
 	ctx     context.Context
 	close   context.CancelFunc
 	sweeper sync.WaitGroup
-	// leased counts the sandboxes that are out of the pool.
-	leased sync.WaitGroup
-
-	mu   sync.Mutex
-	idle []*sandbox // longest idle first
-	// busy is the count of leased.
-	busy int
+	// mu keeps a command from starting while the runner is closed.
+	mu sync.Mutex
 }
 
 // NewRunner prepares to run commands. If the kernel gives no sandboxes, each Run says what is missing.
@@ -86,6 +78,7 @@ func NewRunner(options Options) (*Runner, error) {
 			r.groups = groups
 		}
 	}
+	r.pool.create, r.pool.discard, r.pool.queues = r.create, r.discard, map[shape]*queue{}
 	r.ctx, r.close = context.WithCancel(context.Background())
 	r.sweeper.Go(r.sweep)
 	return r, nil
@@ -101,13 +94,15 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if ctx.Err() != nil {
 		return killed, nil
 	}
-	s, err := r.acquire(shapeOf(command))
-	if err != nil {
-		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
+	s, err := r.acquire(ctx, command)
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return killed, nil
+	} else if err != nil {
+		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
+	}
 
 	if command.Started != nil {
 		command.Started(s.group.Runnable)
@@ -132,84 +127,39 @@ func (r *Runner) Close() error {
 	r.close()
 	r.mu.Unlock()
 	r.sweeper.Wait()
-	r.leased.Wait()
-	r.evict(func(*sandbox) bool { return true })
+	r.pool.busy.Wait()
+	r.pool.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
 	return r.groups.Close()
 }
 
 // acquire returns a sandbox that is ready for a command. The caller must release it.
-func (r *Runner) acquire(shape shape) (*sandbox, error) {
+func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error) {
 	r.mu.Lock()
 	if r.ctx.Err() != nil {
 		r.mu.Unlock()
 		return nil, errors.New("the worker is stopping")
 	}
-	r.leased.Add(1)
-	r.busy++
+	r.pool.busy.Add(1)
 	r.mu.Unlock()
-	for s := r.takeIdle(shape); s != nil; s = r.takeIdle(shape) {
+	for {
+		s, err := r.pool.take(ctx, shapeOf(command), int(max(1, command.Weight)))
+		if err != nil {
+			r.pool.busy.Done()
+			return nil, err
+		}
 		if s.alive() {
 			return s, nil
 		}
-		r.discard(s)
+		r.pool.giveBack(s, false)
 	}
-	s, err := r.create(shape)
-	if err != nil {
-		r.endLease(nil)
-	}
-	return s, err
-}
-
-func (r *Runner) takeIdle(shape shape) *sandbox {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for i, s := range slices.Backward(r.idle) {
-		if s.shape == shape {
-			r.idle = slices.Delete(r.idle, i, i+1)
-			return s
-		}
-	}
-	return nil
 }
 
 // release puts a sandbox back in the pool once its init has cleaned it. Sockets outlive their processes,
 // so a network that was used is never used again.
 func (r *Runner) release(s *sandbox, reusable bool) {
-	if !reusable || s.expired(time.Now()) || !s.networkUnused() || s.makeReady() != nil || s.group.HoldsMemory() {
-		r.discard(s)
-		s = nil
-	}
-	r.endLease(s)
-}
-
-// endLease adds a sandbox to the pool unless it is nil, and discards those that the pool has no more room for.
-func (r *Runner) endLease(s *sandbox) {
-	defer r.leased.Done()
-	r.mu.Lock()
-	if r.busy--; s != nil {
-		r.idle = append(r.idle, s)
-	}
-	surplus := slices.Clone(r.idle[:max(0, len(r.idle)-max(leastIdleLimit, r.busy))])
-	r.idle = slices.Delete(r.idle, 0, len(surplus))
-	r.mu.Unlock()
-	for _, oldest := range surplus {
-		r.discard(oldest)
-	}
-}
-
-func (r *Runner) evict(unwanted func(*sandbox) bool) {
-	var evicted sync.WaitGroup
-	r.mu.Lock()
-	r.idle = slices.DeleteFunc(r.idle, func(s *sandbox) bool {
-		drop := unwanted(s)
-		if drop {
-			evicted.Go(func() { r.discard(s) })
-		}
-		return drop
-	})
-	r.mu.Unlock()
-	evicted.Wait()
+	defer r.pool.busy.Done()
+	r.pool.giveBack(s, reusable && !s.expired(time.Now()) && s.networkUnused() && s.makeReady() == nil && !s.group.HoldsMemory())
 }
 
 func (r *Runner) discard(s *sandbox) {
@@ -227,7 +177,7 @@ func (r *Runner) sweep() {
 		case <-r.ctx.Done():
 			return
 		case now := <-ticker.C:
-			r.evict(func(s *sandbox) bool { return s.expired(now) })
+			r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
 			if err := r.caches.trimIfGrown(now); err != nil {
 				r.log.Warn("cannot trim a build cache", "error", err)
 			}

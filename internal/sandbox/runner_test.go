@@ -121,7 +121,7 @@ func TestLauncherIsReplacedAfterItsDeath(t *testing.T) {
 	if err := runner.launcher.process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	if err := runner.idle[0].init.wait(); err != nil {
+	if err := runner.pool.idle[0].init.wait(); err != nil {
 		t.Fatal(err)
 	}
 	expect(t, runner, shell("echo two"), "two")
@@ -207,4 +207,31 @@ func BenchmarkTrue(b *testing.B) {
 	for b.Loop() {
 		run(b, runner, &Command{Argv: []string{"true"}})
 	}
+}
+
+// BenchmarkNewSandbox also reports the memory that an init has to itself while the others live.
+func BenchmarkNewSandbox(b *testing.B) {
+	runner := newRunner(b, Options{})
+	var made []*sandbox
+	for b.Loop() {
+		s, err := runner.create(shapeOf(&Command{}))
+		if err != nil {
+			b.Fatal(err)
+		}
+		made = append(made, s)
+	}
+	var kibibytes int
+	for _, s := range made {
+		memory, err := os.ReadFile(fmt.Sprintf("/proc/%d/smaps_rollup", s.initPID))
+		_, rest, _ := strings.Cut(string(memory), "Pss_Anon:")
+		var own int
+		if _, scanErr := fmt.Sscan(rest, &own); err != nil || scanErr != nil {
+			b.Fatal(err, scanErr)
+		}
+		kibibytes += own
+	}
+	for _, s := range made {
+		runner.discard(s)
+	}
+	b.ReportMetric(float64(kibibytes)/float64(len(made)), "KiB/init")
 }

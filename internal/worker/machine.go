@@ -51,7 +51,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr,
 		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(connection) },
-		Tenant: c.Tenant.Name, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
+		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}
 	if len(c.Tenant.AllowHosts) > 0 {

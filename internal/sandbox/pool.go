@@ -1,0 +1,150 @@
+package sandbox
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+const (
+	// The pool may hold half as many sandboxes as are in use, or this many. Each tenant's use rises and falls
+	// by itself, so a smaller pool would keep throwing away what is soon wanted again.
+	leastIdleLimit = 256
+	// maxMakers is about how many sandboxes are made at once. The shapes that wait divide it by weight.
+	maxMakers = 32
+)
+
+// pool matches commands with sandboxes of their shape.
+//
+// Making a sandbox takes locks that the whole machine shares, for longer the more sandboxes there are. If each
+// command that found none idle made its own, a burst would queue on those locks while used sandboxes came back
+// to nobody, and the surplus would slow the next. So a command waits for whichever comes first, a new sandbox or
+// a used one, and only a few are made at a time. Every shape gets at least one maker, so no tenant waits for another.
+type pool struct {
+	create  func(shape) (*sandbox, error)
+	discard func(*sandbox)
+	// busy counts the sandboxes that are being made or used.
+	busy sync.WaitGroup
+
+	mu     sync.Mutex
+	idle   []*sandbox // longest idle first
+	leased int
+	queues map[shape]*queue
+	// weight is that of all the queues.
+	weight int
+}
+
+// queue holds the commands of one shape that wait for a sandbox. It exists while it has any, or a maker.
+type queue struct {
+	waiting        []chan offer
+	weight, makers int
+}
+
+type offer struct {
+	sandbox *sandbox
+	err     error
+}
+
+// take returns a sandbox that is ready for a command. The caller must give it back.
+func (p *pool) take(ctx context.Context, shape shape, weight int) (*sandbox, error) {
+	p.mu.Lock()
+	for i, s := range slices.Backward(p.idle) {
+		if s.shape == shape {
+			p.idle = slices.Delete(p.idle, i, i+1)
+			p.leased++
+			p.mu.Unlock()
+			return s, nil
+		}
+	}
+	q := p.queues[shape]
+	if q == nil {
+		q = &queue{weight: weight}
+		p.queues[shape], p.weight = q, p.weight+weight
+	}
+	turn := make(chan offer, 1)
+	q.waiting = append(q.waiting, turn)
+	p.staff(shape, q)
+	p.mu.Unlock()
+
+	stop := context.AfterFunc(ctx, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if at := slices.Index(q.waiting, turn); at >= 0 {
+			q.waiting = slices.Delete(q.waiting, at, at+1)
+			turn <- offer{err: ctx.Err()}
+		}
+	})
+	defer stop()
+	given := <-turn
+	return given.sandbox, given.err
+}
+
+// staff starts as many makers as a queue needs and may have, and removes the queue if it is finished.
+func (p *pool) staff(shape shape, q *queue) {
+	for ; q.makers < min(len(q.waiting), max(1, maxMakers*q.weight/p.weight)); q.makers++ {
+		p.busy.Go(func() {
+			s, err := p.create(shape)
+			p.mu.Lock()
+			p.pass(shape, offer{s, err})
+			q.makers--
+			p.staff(shape, q)
+			p.mu.Unlock()
+			p.trim()
+		})
+	}
+	if q.makers == 0 {
+		delete(p.queues, shape)
+		p.weight -= q.weight
+	}
+}
+
+// pass makes an offer to the command that has waited longest. If there is none, a sandbox becomes idle.
+func (p *pool) pass(shape shape, given offer) {
+	if q := p.queues[shape]; q != nil && len(q.waiting) > 0 {
+		q.waiting[0] <- given
+		if q.waiting = q.waiting[1:]; given.err == nil {
+			p.leased++
+		}
+	} else if given.err == nil {
+		p.idle = append(p.idle, given.sandbox)
+	}
+}
+
+// giveBack ends the use of a sandbox, and discards it unless it is ready again.
+func (p *pool) giveBack(s *sandbox, ready bool) {
+	p.mu.Lock()
+	if p.leased--; ready {
+		p.pass(s.shape, offer{sandbox: s})
+	}
+	p.mu.Unlock()
+	if !ready {
+		p.discard(s)
+	}
+	p.trim()
+}
+
+// trim discards the idle sandboxes that there is no room for.
+func (p *pool) trim() {
+	p.mu.Lock()
+	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-max(leastIdleLimit, p.leased/2))])
+	p.idle = slices.Delete(p.idle, 0, len(surplus))
+	p.mu.Unlock()
+	for _, s := range surplus {
+		p.discard(s)
+	}
+}
+
+// evict discards the idle sandboxes that are unwanted.
+func (p *pool) evict(unwanted func(*sandbox) bool) {
+	var evicted sync.WaitGroup
+	p.mu.Lock()
+	p.idle = slices.DeleteFunc(p.idle, func(s *sandbox) bool {
+		drop := unwanted(s)
+		if drop {
+			evicted.Go(func() { p.discard(s) })
+		}
+		return drop
+	})
+	p.mu.Unlock()
+	evicted.Wait()
+}

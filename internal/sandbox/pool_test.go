@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+)
+
+// stalledPool returns a pool whose makers each wait for an error, or nil, on a channel.
+func stalledPool() (*pool, chan error) {
+	outcomes := make(chan error)
+	return &pool{queues: map[shape]*queue{}, discard: func(*sandbox) {}, create: func(wanted shape) (*sandbox, error) {
+		if err := <-outcomes; err != nil {
+			return nil, err
+		}
+		return &sandbox{shape: wanted}, nil
+	}}, outcomes
+}
+
+func TestAWaitingCommandTakesAUsedSandbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, outcomes := stalledPool()
+		go func() { outcomes <- nil }()
+		first, _ := p.take(t.Context(), shape{}, 1)
+		var second *sandbox
+		go func() { second, _ = p.take(t.Context(), shape{}, 1) }()
+		synctest.Wait()
+		p.giveBack(first, true)
+		synctest.Wait()
+		if second != first {
+			t.Error("it waited for a new one")
+		}
+		outcomes <- nil
+		p.busy.Wait()
+		if len(p.idle) != 1 || len(p.queues) != 0 || p.leased != 1 {
+			t.Errorf("%d idle, %d queues and %d in use", len(p.idle), len(p.queues), p.leased)
+		}
+	})
+}
+
+func TestTenantsDivideTheMakersByWeight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, outcomes := stalledPool()
+		ctx, cancel := context.WithCancel(t.Context())
+		refusal := errors.New("no more")
+		var commands sync.WaitGroup
+		for tenant, weight := range map[string]int{"heavy": 3, "light": 1} {
+			for range 1000 {
+				commands.Go(func() {
+					if _, err := p.take(ctx, shape{tenant: tenant}, weight); !errors.Is(err, refusal) && !errors.Is(err, context.Canceled) {
+						t.Errorf("a command got %v", err)
+					}
+				})
+			}
+		}
+		for range 4 * maxMakers { // the first to come may have had more than its share
+			synctest.Wait()
+			outcomes <- refusal
+		}
+		synctest.Wait()
+		makers := map[string]int{}
+		for shape, q := range p.queues {
+			makers[shape.tenant] = q.makers
+		}
+		if want := map[string]int{"heavy": maxMakers * 3 / 4, "light": maxMakers / 4}; !maps.Equal(makers, want) {
+			t.Errorf("the makers are %v, want %v", makers, want)
+		}
+		cancel()
+		commands.Wait()
+		close(outcomes)
+		p.busy.Wait()
+	})
+}
