@@ -43,7 +43,7 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 		return nil, err
 	}
 	defer root.Close()
-	e := &exporter{root: root, options: options, written: map[string]bool{}}
+	e := &exporter{root: root, options: options, written: map[string]bool{}, small: map[string][]*api.File{}}
 	var writing context.Context
 	e.writers, writing = errgroup.WithContext(ctx)
 	e.writers.SetLimit(diskParallelism)
@@ -66,8 +66,7 @@ type exporter struct {
 	report  ExportReport
 	written map[string]bool // a stream that is started again repeats them
 
-	dir   string
-	small []*api.File // of dir, with only their names as paths
+	small map[string][]*api.File // by directory, with only their names as paths
 	bytes int
 	large *os.File
 }
@@ -106,28 +105,26 @@ func (e *exporter) receive(file *api.File) error {
 		return err
 	}
 	if !repeated {
-		if dir := path.Dir(name); dir != e.dir || e.bytes >= batchBytes {
+		dir := path.Dir(name)
+		file.Entry.Path, e.small[dir] = path.Base(name), append(e.small[dir], file)
+		if e.bytes += len(file.Data) + 4096; e.bytes >= 4*batchBytes {
 			e.flush()
-			e.dir = dir
 		}
-		file.Entry.Path = path.Base(name)
-		e.small, e.bytes = append(e.small, file), e.bytes+len(file.Data)+4096
 	}
 	return nil
 }
 
 func (e *exporter) flush() {
-	if len(e.small) == 0 {
-		return
+	for dir, files := range e.small {
+		e.writers.Go(func() error {
+			if err := writeAll(e.root, dir, files); err != nil {
+				return fmt.Errorf("in %q: %w", path.Join(e.root.Name(), dir), err)
+			}
+			return nil
+		})
 	}
-	dir, files := e.dir, e.small
-	e.small, e.bytes = nil, 0
-	e.writers.Go(func() error {
-		if err := writeAll(e.root, dir, files); err != nil {
-			return fmt.Errorf("in %q: %w", path.Join(e.root.Name(), dir), err)
-		}
-		return nil
-	})
+	clear(e.small)
+	e.bytes = 0
 	if e.options.Progress != nil {
 		e.options.Progress(e.report.Files)
 	}

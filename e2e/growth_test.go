@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -26,6 +27,7 @@ const (
 	pastCommits = 2_000  // half edit one merged file
 	wideFiles   = 500    // written by one run
 	largeMiB    = 10
+	contextKeys = 400 // of 64 KiB
 )
 
 // TestGrowth is a benchmark. It prints how long each command takes at each scale, to show what grows faster than its job.
@@ -118,6 +120,13 @@ func (g growth) load() {
 	})
 	g.setPolicy("[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n")
 	g.time("make the history, 32 commits at a time", 1, func() { g.makeHistory(connection) })
+	for key := 0; key < g.scaled(contextKeys); {
+		spec := &api.RunSpec{}
+		for ; len(spec.Effects) < 8; key++ {
+			spec.Effects = append(spec.Effects, &api.Effect{Kind: api.Effect_KIND_CONTEXT_PUT, Key: fmt.Sprint(key), Value: bytes.Repeat([]byte("x"), 64<<10)})
+		}
+		ended(g.t, succeeds(connection.Run(g.t.Context(), spec))(g.t).Receipt, api.Committed, "")
+	}
 }
 
 func (g growth) makeHistory(connection *client.Client) {
@@ -151,6 +160,8 @@ func (g growth) timeReads() {
 	g.timeCommand("`log` of the merged file", 5, "log", "NEWS")
 	g.timeCommand("`log` of a file that never changed", 5, "log", "tree/0/0")
 	g.timeCommand("`log` of a directory that never changed", 3, "log", "tree/0")
+	g.timeCommand("`log` of the large directory", 3, "log", "flat")
+	g.timeCommand("`context list` of all the values", 1, "context", "list")
 	g.timeCommand("`diff` of a small commit", 5, "diff", "--version", "3")
 }
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/branchyard/branchyard/api"
 )
 
 type loggedCommit struct {
@@ -40,6 +42,27 @@ func TestTheLogOfADirectoryAgreesWithTheWholeLog(t *testing.T) {
 		if got := changesUnder(t, c.ok("log", "d", "--json", "--at", at), "d"); !slices.Equal(got, want) || len(want) < 5 {
 			t.Errorf("at version %s the log of d has\n%q, want\n%q", at, got, want)
 		}
+	}
+}
+
+func TestListingKeysOfManyPages(t *testing.T) {
+	operator := up(t, "--workers", "1").client(nil)
+	var want []string
+	for i := range 400 {
+		want = append(want, fmt.Sprintf("k/%03d", i))
+	}
+	for group := range slices.Chunk(append([]string{"j", "l"}, want...), 5) {
+		spec := &api.RunSpec{}
+		for _, key := range group {
+			spec.Effects = append(spec.Effects, effect(api.Effect_KIND_CONTEXT_PUT, key, strings.Repeat(key, 20_000)).Effects...)
+		}
+		ended(t, succeeds(operator.Run(t.Context(), spec))(t).Receipt, api.Committed, "")
+	}
+	entries := succeeds(operator.ListContext(t.Context(), "k/", nil))(t)
+	if !slices.EqualFunc(entries, want, func(e *api.ContextEntry, key string) bool {
+		return e.Key == key && string(e.Value) == strings.Repeat(key, 20_000)
+	}) {
+		t.Fatalf("it listed %d keys, or wrong ones", len(entries))
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"sync"
 
 	"connectrpc.com/connect"
@@ -10,7 +11,6 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
 )
 
 // walkParallelism is how many directories one walk reads at once.
@@ -39,7 +39,7 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	if entry.Kind == pb.Entry_FILE {
 		err = e.file(ctx, path, entry)
 	} else {
-		err = walk(ctx, v.Snapshot, path, !request.EntriesOnly, v.shows, e.file)
+		err = walkDirs(ctx, path, e.dir)
 	}
 	if err != nil {
 		return err
@@ -47,27 +47,18 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	return e.flush()
 }
 
-// walk visits every file under a directory that shows allows, from several goroutines at once.
-func walk(ctx context.Context, s snapshot.Snapshot, root string, withContent bool,
-	shows func(string, *pb.Entry) bool, visit func(context.Context, string, *pb.Entry) error,
-) error {
+// walkDirs visits root and each directory that a visit passes to descend, from several goroutines at once.
+func walkDirs(ctx context.Context, root string, visit func(ctx context.Context, dir string, descend func(string) error) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(walkParallelism)
 	var descend func(dir string) error
 	descend = func(dir string) error {
-		entries, err := list(ctx, s, dir, withContent)
-		for _, entry := range entries {
-			switch path := keys.Child(dir, entry.Name); {
-			case err != nil || !shows(path, entry):
-			case entry.Kind == pb.Entry_FILE:
-				err = visit(ctx, path, entry)
-			case !group.TryGo(func() error { return descend(path) }):
-				err = descend(path)
-			}
+		if group.TryGo(func() error { return visit(ctx, dir, descend) }) {
+			return nil
 		}
-		return err
+		return visit(ctx, dir, descend)
 	}
-	group.Go(func() error { return descend(root) })
+	group.Go(func() error { return visit(ctx, root, descend) })
 	return group.Wait()
 }
 
@@ -80,6 +71,25 @@ type export struct {
 	mutex sync.Mutex
 	files []*api.File
 	bytes int
+}
+
+func (e *export) dir(ctx context.Context, dir string, descend func(string) error) error {
+	entries := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
+		if e.entriesOnly {
+			return e.Entries(ctx, dir, "")
+		}
+		return e.EntriesWithContent(ctx, dir)
+	}
+	return patientlyEach(ctx, entries, func(entry *pb.Entry) error {
+		switch path := keys.Child(dir, entry.Name); {
+		case !e.shows(path, entry):
+			return nil
+		case entry.Kind == pb.Entry_FILE:
+			return e.file(ctx, path, entry)
+		default:
+			return descend(path)
+		}
+	})
 }
 
 func (e *export) file(ctx context.Context, path string, entry *pb.Entry) (err error) {

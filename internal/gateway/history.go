@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
@@ -15,8 +17,9 @@ import (
 )
 
 const (
-	// scanLimit is how many versions one call looks through.
-	scanLimit = 64 * keys.HistoryBlock
+	// scanLimit is how many versions a listing of runs looks through, and scanPatience for how long a page of a log does.
+	scanLimit    = 64 * keys.HistoryBlock
+	scanPatience = readPatience * 2 / 3
 	// maxChanges is how many changes are listed with one commit.
 	maxChanges  = 5000
 	maxLogLimit = 10_000
@@ -81,20 +84,12 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 			}
 		}
 	}
-	if path != "" {
-		tree, err := smallTree(ctx, v, path)
-		if tree != nil {
-			err = g.logSmallTree(ctx, v, tree, page)
-		}
-		if tree != nil || err != nil {
-			return &page.CommitList, unlessCollected(err)
-		}
+	if path == "" {
+		err = g.logByScan(ctx, v, "", page)
+	} else {
+		page, err = g.logDirectory(ctx, v, path, page.limit)
 	}
-	if err := g.logTree(ctx, v, path, page); err != nil {
-		page.Next = 0
-		return &page.CommitList, unlessCollected(err)
-	}
-	return &page.CommitList, nil
+	return &page.CommitList, unlessCollected(err)
 }
 
 // logFile follows one file's own versions, so its cost depends neither on other commits nor on the size of these.
@@ -126,8 +121,10 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 	return nil
 }
 
-func (g *gateway) logTree(ctx context.Context, v view, dir string, page *commitPage) error {
-	for first, last := range backwards(v.Version, scanLimit) {
+// logByScan looks through the history. After scanPatience it ends the page, which may then be empty.
+func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commitPage) error {
+	started := time.Now()
+	for first, last := range backwards(v.Version, math.MaxUint64) {
 		var found []*api.Commit
 		err := g.commits(ctx, v.caller, max(first, 1), last, dir, func(commit *api.Commit) error {
 			found = append(found, commit)
@@ -140,8 +137,12 @@ func (g *gateway) logTree(ctx context.Context, v view, dir string, page *commitP
 			}
 			page.add(commit)
 		}
-		if page.Next = max(first, 1) - 1; err != nil || page.full() {
+		if err != nil {
 			return err
+		}
+		if page.full() || time.Since(started) > scanPatience {
+			page.Next = max(first, 1) - 1
+			return nil
 		}
 	}
 	return nil
@@ -182,8 +183,13 @@ func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path s
 			break
 		}
 	}
+	if path != "" {
+		slices.SortFunc(changes, byKey)
+	}
 	return publicCommit(who, end, changes), nil
 }
+
+func byKey(a, b *api.Change) int { return cmp.Compare(a.Key, b.Key) }
 
 func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
 	receipt := end.Receipt

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
@@ -14,11 +14,46 @@ import (
 
 // The log of a directory
 //
-// Scanning the history costs as much as everyone's commits, however few were in the directory. But every name
-// in the stores, even a removed one, says which version last changed it. The newest of those under a directory
-// is its newest commit, and looking those names up just before that gives the next. That costs as much as the
-// directory's size, so it is for small ones. A large directory is in many commits, and the scan soon finds them.
-const smallTreeNames, smallTreeDirs = 10_000, 256
+// There are two ways to find it. Scanning the history costs as much as everyone's commits, however few were in the
+// directory. But every name in the stores, even a removed one, says which version last changed it. The newest of
+// those under a directory is its newest commit, and looking those names up just before that gives the next. That
+// costs as much as the directory's size, however old its commits are.
+//
+// Which is cheaper is not known beforehand, so they race, and a page costs at most twice what the better would.
+// The names get a head start, within which a small directory is done.
+const (
+	headStartNames, headStartDirs = 10_000, 256
+	// keptNames is how many of the most recently changed names are followed back. It is more than one commit lists.
+	keptNames = 2 * maxChanges
+)
+
+func (g *gateway) logDirectory(ctx context.Context, v view, dir string, limit int) (*commitPage, error) {
+	type result struct {
+		page *commitPage
+		err  error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results := make(chan result, 2)
+	start := func(fill func(*commitPage) error) {
+		go func() {
+			page := &commitPage{limit: limit}
+			err := fill(page)
+			results <- result{page, err}
+		}()
+	}
+	names := &recentNames{keep: keptNames, onLarge: sync.OnceFunc(func() {
+		start(func(page *commitPage) error { return g.logByScan(ctx, v, dir, page) })
+	})}
+	start(func(page *commitPage) error {
+		if err := names.gather(ctx, v, dir); err != nil {
+			return err
+		}
+		return g.logByNames(ctx, v, names, page)
+	})
+	first := <-results
+	return first.page, first.err
+}
 
 // A lastChange is what a path held after the newest change to it that the log has not reached.
 type lastChange struct {
@@ -26,48 +61,90 @@ type lastChange struct {
 	entry *pb.Entry
 }
 
-func byVersion(a, b lastChange) int { return cmp.Compare(a.entry.Version, b.entry.Version) }
+func newestFirst(a, b lastChange) int { return cmp.Compare(b.entry.Version, a.entry.Version) }
 
-// smallTree returns every path that has been at or under top, oldest change first, or nil if they are too many.
-func smallTree(ctx context.Context, v view, top string) ([]lastChange, error) {
-	found, err := v.Lookup(ctx, []string{top}, false)
-	if err != nil {
-		return nil, err
-	}
-	newest, dirs := map[string]*pb.Entry{top: found[0]}, []string{top}
-	for i := 0; i < len(dirs); i++ {
-		for entry, err := range v.EntriesEver(ctx, dirs[i]) {
-			if err != nil || len(newest) > smallTreeNames || len(dirs) > smallTreeDirs {
-				return nil, err
-			}
-			path := keys.Child(dirs[i], entry.Name)
-			if entry.Kind == pb.Entry_DIRECTORY || entry.Mode == syscall.S_IFDIR {
-				dirs = append(dirs, path)
-			}
-			// A name that has been both a file and a directory comes twice.
-			if other := newest[path]; other == nil || other.Kind == pb.Entry_MISSING && (entry.Kind != pb.Entry_MISSING || entry.Version > other.Version) {
-				newest[path] = entry
-			}
-		}
-	}
-	tree := make([]lastChange, 0, len(newest))
-	for path, entry := range newest {
-		tree = append(tree, lastChange{path, entry})
-	}
-	slices.SortFunc(tree, byVersion)
-	return tree, nil
+// recentNames holds the files under a directory, removed ones too, that changed last.
+type recentNames struct {
+	keep int
+	// onLarge is called once the head start is used up.
+	onLarge func()
+
+	mutex       sync.Mutex
+	names, dirs int
+	files       []lastChange
+	// floor is the newest version of any file that was left out.
+	floor uint64
 }
 
-func (g *gateway) logSmallTree(ctx context.Context, v view, tree []lastChange, page *commitPage) error {
-	for version := tree[len(tree)-1].entry.Version; version > 0; version = tree[len(tree)-1].entry.Version {
-		if page.full() {
-			page.Next = version
+func (r *recentNames) gather(ctx context.Context, v view, top string) error {
+	found, err := v.Lookup(ctx, []string{top}, false)
+	if err != nil {
+		return err
+	}
+	r.add(v, top, found[0], false)
+	return walkDirs(ctx, top, func(ctx context.Context, dir string, descend func(string) error) error {
+		for entry, err := range v.EntriesEver(ctx, dir) {
+			if err != nil {
+				return err
+			}
+			path, isDir := keys.Child(dir, entry.Name), entry.Kind == pb.Entry_DIRECTORY || entry.Mode == syscall.S_IFDIR
+			if r.add(v, path, entry, isDir); isDir && v.caller.rules.CanSee(path) {
+				if err := descend(path); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// add takes a name. One that has been both a file and a directory comes once as each.
+func (r *recentNames) add(v view, path string, entry *pb.Entry, isDir bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.names++; isDir {
+		r.dirs++
+	} else if entry.Version > r.floor && v.caller.rules.CanRead(path) {
+		r.files = append(r.files, lastChange{path, entry})
+	}
+	if len(r.files) == 2*r.keep {
+		slices.SortFunc(r.files, newestFirst)
+		r.files, r.floor = r.files[:r.keep], max(r.floor, r.files[r.keep].entry.Version)
+	}
+	if r.names > headStartNames || r.dirs > headStartDirs {
+		r.onLarge()
+	}
+}
+
+// newest returns the files that the newest version not yet logged has changed, and that version, or else zero.
+func (r *recentNames) newest() ([]lastChange, uint64) {
+	if len(r.files) == 0 {
+		return nil, 0
+	}
+	slices.SortFunc(r.files, newestFirst)
+	version, count := r.files[0].entry.Version, 0
+	for count < len(r.files) && r.files[count].entry.Version == version {
+		count++
+	}
+	return r.files[:count], version
+}
+
+func (g *gateway) logByNames(ctx context.Context, v view, names *recentNames, page *commitPage) error {
+	for {
+		changed, version := names.newest()
+		// At the floor only some of a version's changes are known. That will do if they are more than a commit lists.
+		partial := version == names.floor
+		if version == 0 || page.full() || version < names.floor {
+			page.Next = max(version, names.floor)
 			return nil
 		}
-		first, _ := slices.BinarySearchFunc(tree, tree[len(tree)-1], byVersion)
-		changes, err := g.stepBack(ctx, v, version, tree[first:])
+		changes, err := g.stepBack(ctx, v, version, changed)
 		if err != nil {
 			return err
+		}
+		if partial && len(changes) <= maxChanges && version < v.Version {
+			page.Next = version
+			return nil
 		}
 		if len(changes) > 0 {
 			end, err := g.stores.At(v.Tenant, version).Commit(ctx)
@@ -76,14 +153,15 @@ func (g *gateway) logSmallTree(ctx context.Context, v view, tree []lastChange, p
 			}
 			page.add(publicCommit(v.caller, end, changes))
 		}
-		slices.SortFunc(tree, byVersion)
+		if partial {
+			page.Next = version - 1
+			return nil
+		}
 	}
-	return nil
 }
 
 // stepBack returns what a version did to some paths, and takes each back to its change before that.
 func (g *gateway) stepBack(ctx context.Context, v view, version uint64, changed []lastChange) (changes []*api.Change, err error) {
-	slices.SortFunc(changed, func(a, b lastChange) int { return strings.Compare(a.path, b.path) })
 	paths := make([]string, len(changed))
 	for i := range changed {
 		paths[i] = changed[i].path
@@ -105,9 +183,10 @@ func (g *gateway) stepBack(ctx context.Context, v view, version uint64, changed 
 		case was:
 			change.Kind = "delete"
 		}
-		if changed[i].entry = before[i]; change.Kind != "" && v.caller.rules.CanRead(path) {
+		if changed[i].entry = before[i]; change.Kind != "" {
 			changes = append(changes, change)
 		}
 	}
+	slices.SortFunc(changes, byKey)
 	return changes, nil
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
+	"iter"
 	"strconv"
 
 	"github.com/branchyard/branchyard/api"
@@ -95,18 +97,23 @@ func (g *gateway) pageOfKeys(ctx context.Context, space pb.Space, request *api.K
 	if err != nil {
 		return 0, "", invalid("%v", err)
 	}
-	entries, err := patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return v.Keys(ctx, space, prefix, true) })
 	size := 0
-	for _, entry := range entries {
-		if entry.Name <= after || !v.caller.seesKey(space, entry.Name) {
-			continue
+	entries := func(ctx context.Context) iter.Seq2[*pb.Entry, error] { return v.Keys(ctx, space, prefix, after, true) }
+	err = patientlyEach(ctx, entries, func(entry *pb.Entry) error {
+		if !v.caller.seesKey(space, entry.Name) {
+			return nil
 		}
 		add(api.QuotePath(entry.Name), entry)
-		if size += len(entry.Name) + len(entry.Content) + 16; size >= pageBytes {
-			return v.Version, api.QuotePath(entry.Name), nil
+		if size += len(entry.Name) + len(entry.Content) + 16; size < pageBytes {
+			return nil
 		}
+		next = api.QuotePath(entry.Name)
+		return errPageFull
+	})
+	if errors.Is(err, errPageFull) {
+		err = nil
 	}
-	return v.Version, "", err
+	return v.Version, next, err
 }
 
 func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*api.MessageList, error) {

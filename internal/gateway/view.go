@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"iter"
 	"strings"
 	"syscall"
 	"time"
@@ -41,15 +42,29 @@ func patiently[T any](ctx context.Context, read func(context.Context) (T, error)
 	return read(ctx)
 }
 
+// patientlyEach visits the items of a long read. Each gets a patience of its own, and a slow visit uses none.
+func patientlyEach[T any](ctx context.Context, read func(context.Context) iter.Seq2[T, error], visit func(T) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(readPatience, cancel)
+	defer timer.Stop()
+	for item, err := range read(ctx) {
+		if timer.Stop(); err == nil {
+			err = visit(item)
+		}
+		if err != nil {
+			return err
+		}
+		timer.Reset(readPatience)
+	}
+	return nil
+}
+
 func lookup(ctx context.Context, s snapshot.Snapshot, paths []string, content bool) ([]*pb.Entry, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
 	return patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return s.Lookup(ctx, paths, content) })
-}
-
-func list(ctx context.Context, s snapshot.Snapshot, dir string, content bool) ([]*pb.Entry, error) {
-	return patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) { return s.List(ctx, dir, content) })
 }
 
 // content returns a whole file, which must be of a size that suits memory.

@@ -739,7 +739,7 @@ type ListRequest struct {
 	Page []byte `protobuf:"bytes,6,opt,name=page,proto3" json:"page,omitempty"`
 	// Attach values, and the content of small files.
 	Content bool `protobuf:"varint,7,opt,name=content,proto3" json:"content,omitempty"`
-	// In a directory: only the names that sort after this one.
+	// Only the names that sort after this one.
 	After string `protobuf:"bytes,8,opt,name=after,proto3" json:"after,omitempty"`
 	// Also the names that have been removed, as MISSING with that version. A removed directory has the mode S_IFDIR.
 	Removed       bool `protobuf:"varint,9,opt,name=removed,proto3" json:"removed,omitempty"`

@@ -66,7 +66,11 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 	}
 	lower := later(prefix, request.Page)
 	if request.After != "" {
-		lower = later(lower, successor(groupKey(request.Shard, request.Space, strings.TrimPrefix(request.Prefix+"/"+request.After, "/"), true)))
+		after := request.After
+		if request.Space == pb.Space_PATHS {
+			after = keys.Child(request.Prefix, after)
+		}
+		lower = later(lower, successor(groupKey(request.Shard, request.Space, after, true)))
 	}
 	reply, size := &pb.ListReply{}, 0
 	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {

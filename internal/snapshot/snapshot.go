@@ -3,7 +3,6 @@ package snapshot
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -138,36 +137,13 @@ func decodeEntries(encoded [][]byte, into []wanted) error {
 // List returns a directory's entries, sorted by name. The root is "". A missing directory has none.
 // With content set, later lookups of its small files need not fetch them again.
 func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
-	shard, err := s.client.shardOf(ctx, pb.Space_CONTEXT, dir) // A directory's entries are placed by its whole name.
-	if err != nil {
-		return nil, err
-	}
-	entries, err := s.list(ctx, shard, pb.Space_PATHS, dir, content)
+	entries, err := collect(s.entries(ctx, &pb.ListRequest{Prefix: dir, Content: content}))
 	for _, entry := range entries {
 		if entry.HasContent {
 			s.client.files.keep(strings.TrimPrefix(dir+"/"+entry.Name, "/"), fileOf(entry))
 		}
 	}
 	return entries, err
-}
-
-func (s Snapshot) list(ctx context.Context, shard int, space pb.Space, prefix string, content bool) (entries []*pb.Entry, err error) {
-	request := &pb.ListRequest{Tenant: s.Tenant, Version: s.Version, Shard: uint32(shard), Space: space, Prefix: prefix, Content: content}
-	for {
-		reply, err := ask(ctx, s.client, storeapi.List, shard, request, func(reply *pb.ListReply) (err error) {
-			for _, entry := range reply.Entries {
-				err = errors.Join(err, checkContent(entry))
-			}
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, reply.Entries...)
-		if request.Page = reply.NextPage; len(request.Page) == 0 {
-			return entries, nil
-		}
-	}
 }
 
 // ContextGet returns the value of a context key, and whether it exists.
@@ -181,26 +157,7 @@ func (s Snapshot) ContextGet(ctx context.Context, key string) ([]byte, bool, err
 
 // ContextList returns the context keys with a prefix, sorted, in Entry.Name; and if asked their values, in Entry.Content.
 func (s Snapshot) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
-	return s.Keys(ctx, pb.Space_CONTEXT, prefix, values)
-}
-
-// Keys is ContextList for any space but paths.
-func (s Snapshot) Keys(ctx context.Context, space pb.Space, prefix string, values bool) ([]*pb.Entry, error) {
-	r, err := s.client.placed(ctx)
-	if err != nil {
-		return nil, err
-	}
-	lists := make([][]*pb.Entry, len(r.groups))
-	err = each(len(lists), func(shard int) (err error) {
-		lists[shard], err = s.list(ctx, shard, space, prefix, values)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	entries := slices.Concat(lists...)
-	slices.SortFunc(entries, func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) })
-	return entries, nil
+	return collect(s.Keys(ctx, pb.Space_CONTEXT, prefix, "", values))
 }
 
 // Counter returns a counter's value, which is zero if nothing was ever added.
