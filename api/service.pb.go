@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FileChange_Kind int32
+
+const (
+	// The file has this mode and data.
+	FileChange_KIND_WHOLE   FileChange_Kind = 0
+	FileChange_KIND_DELETED FileChange_Kind = 1
+	// A merged edit: the file is as before, when it had base_size bytes, with these splices made.
+	FileChange_KIND_SPLICED FileChange_Kind = 2
+	// The file is over 8 MiB. Export it at this version.
+	FileChange_KIND_OMITTED FileChange_Kind = 3
+)
+
+// Enum value maps for FileChange_Kind.
+var (
+	FileChange_Kind_name = map[int32]string{
+		0: "KIND_WHOLE",
+		1: "KIND_DELETED",
+		2: "KIND_SPLICED",
+		3: "KIND_OMITTED",
+	}
+	FileChange_Kind_value = map[string]int32{
+		"KIND_WHOLE":   0,
+		"KIND_DELETED": 1,
+		"KIND_SPLICED": 2,
+		"KIND_OMITTED": 3,
+	}
+)
+
+func (x FileChange_Kind) Enum() *FileChange_Kind {
+	p := new(FileChange_Kind)
+	*p = x
+	return p
+}
+
+func (x FileChange_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FileChange_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_branchyard_v1_service_proto_enumTypes[0].Descriptor()
+}
+
+func (FileChange_Kind) Type() protoreflect.EnumType {
+	return &file_branchyard_v1_service_proto_enumTypes[0]
+}
+
+func (x FileChange_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FileChange_Kind.Descriptor instead.
+func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2141,6 +2196,206 @@ func (x *FileDiff) GetDataOmitted() bool {
 	return false
 }
 
+// ReplayRequest names the versions above after, up to and including last.
+type ReplayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayRequest) Reset() {
+	*x = ReplayRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayRequest) ProtoMessage() {}
+
+func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
+func (*ReplayRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ReplayRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *ReplayRequest) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+type ReplayBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By version, and then by path. A version that changed no file which the caller may read has none.
+	Changes       []*FileChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplayBatch) Reset() {
+	*x = ReplayBatch{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplayBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplayBatch) ProtoMessage() {}
+
+func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
+func (*ReplayBatch) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ReplayBatch) GetChanges() []*FileChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// FileChange is what one version made of one file.
+type FileChange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Path     string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Kind     FileChange_Kind        `protobuf:"varint,3,opt,name=kind,proto3,enum=branchyard.v1.FileChange_Kind" json:"kind,omitempty"`
+	Mode     uint32                 `protobuf:"varint,4,opt,name=mode,proto3" json:"mode,omitempty"`
+	Data     []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	BaseSize uint64                 `protobuf:"varint,6,opt,name=base_size,json=baseSize,proto3" json:"base_size,omitempty"`
+	Splices  []*FileChange_Splice   `protobuf:"bytes,7,rep,name=splices,proto3" json:"splices,omitempty"`
+	// Set with a version's last change. It has no list of changes.
+	Commit        *Commit `protobuf:"bytes,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChange) Reset() {
+	*x = FileChange{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChange) ProtoMessage() {}
+
+func (x *FileChange) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
+func (*FileChange) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *FileChange) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FileChange) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *FileChange) GetKind() FileChange_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return FileChange_KIND_WHOLE
+}
+
+func (x *FileChange) GetMode() uint32 {
+	if x != nil {
+		return x.Mode
+	}
+	return 0
+}
+
+func (x *FileChange) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *FileChange) GetBaseSize() uint64 {
+	if x != nil {
+		return x.BaseSize
+	}
+	return 0
+}
+
+func (x *FileChange) GetSplices() []*FileChange_Splice {
+	if x != nil {
+		return x.Splices
+	}
+	return nil
+}
+
+func (x *FileChange) GetCommit() *Commit {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
 // KeyRequest names a key or a mailbox. For a list of keys it names their prefix.
 type KeyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2154,7 +2409,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2421,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2434,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -2214,7 +2469,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2481,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2494,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Counter) GetKey() string {
@@ -2267,7 +2522,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2279,7 +2534,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2292,7 +2547,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -2326,7 +2581,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2593,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2606,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -2379,7 +2634,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2646,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2659,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -2440,7 +2695,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2707,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2720,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -2501,7 +2756,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2768,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2781,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -2562,7 +2817,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2829,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2842,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Policy) GetText() string {
@@ -2615,7 +2870,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2882,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2895,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -2666,7 +2921,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2933,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2691,7 +2946,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -2713,7 +2968,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2980,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2993,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -2766,7 +3021,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3033,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3046,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -2817,7 +3072,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +3084,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +3097,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Token) GetToken() string {
@@ -2865,7 +3120,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3132,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3145,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -2930,7 +3185,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3197,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3210,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -3019,7 +3274,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3031,7 +3286,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3044,7 +3299,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3120,7 +3375,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3387,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3400,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3177,7 +3432,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3189,7 +3444,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3202,7 +3457,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3251,7 +3506,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3263,7 +3518,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3276,7 +3531,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -3359,7 +3614,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3626,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3639,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -3425,6 +3680,67 @@ func (x *VerifyReport) GetProblem() string {
 func (x *VerifyReport) GetNotes() []string {
 	if x != nil {
 		return x.Notes
+	}
+	return nil
+}
+
+// Splice replaces a range of bytes. A change's splices are sorted and apart, and all measured in the file before it.
+type FileChange_Splice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	Remove        uint64                 `protobuf:"varint,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	Insert        []byte                 `protobuf:"bytes,3,opt,name=insert,proto3" json:"insert,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChange_Splice) Reset() {
+	*x = FileChange_Splice{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChange_Splice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChange_Splice) ProtoMessage() {}
+
+func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
+func (*FileChange_Splice) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *FileChange_Splice) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FileChange_Splice) GetRemove() uint64 {
+	if x != nil {
+		return x.Remove
+	}
+	return 0
+}
+
+func (x *FileChange_Splice) GetInsert() []byte {
+	if x != nil {
+		return x.Insert
 	}
 	return nil
 }
@@ -3586,7 +3902,32 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
 	"\x05after\x18\x03 \x01(\v2\x13.branchyard.v1.FileR\x05after\x12!\n" +
-	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\"P\n" +
+	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\"9\n" +
+	"\rReplayRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +
+	"\vReplayBatch\x123\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.branchyard.v1.FileChangeR\achanges\"\xbe\x03\n" +
+	"\n" +
+	"FileChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x122\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x1e.branchyard.v1.FileChange.KindR\x04kind\x12\x12\n" +
+	"\x04mode\x18\x04 \x01(\rR\x04mode\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
+	"\tbase_size\x18\x06 \x01(\x04R\bbaseSize\x12:\n" +
+	"\asplices\x18\a \x03(\v2 .branchyard.v1.FileChange.SpliceR\asplices\x12-\n" +
+	"\x06commit\x18\b \x01(\v2\x15.branchyard.v1.CommitR\x06commit\x1aP\n" +
+	"\x06Splice\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06remove\x18\x02 \x01(\x04R\x06remove\x12\x16\n" +
+	"\x06insert\x18\x03 \x01(\fR\x06insert\"L\n" +
+	"\x04Kind\x12\x0e\n" +
+	"\n" +
+	"KIND_WHOLE\x10\x00\x12\x10\n" +
+	"\fKIND_DELETED\x10\x01\x12\x10\n" +
+	"\fKIND_SPLICED\x10\x02\x12\x10\n" +
+	"\fKIND_OMITTED\x10\x03\"P\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x13\n" +
@@ -3682,7 +4023,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xb0\x10\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xf6\x10\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -3701,7 +4042,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06Import\x12\x1c.branchyard.v1.ImportRequest\x1a\x1b.branchyard.v1.ImportResult(\x01\x12;\n" +
 	"\x03Log\x12\x19.branchyard.v1.LogRequest\x1a\x19.branchyard.v1.CommitList\x12A\n" +
 	"\x05Watch\x12\x1b.branchyard.v1.WatchRequest\x1a\x19.branchyard.v1.CommitList0\x01\x12=\n" +
-	"\x04Diff\x12\x1a.branchyard.v1.DiffRequest\x1a\x17.branchyard.v1.FileDiff0\x01\x12?\n" +
+	"\x04Diff\x12\x1a.branchyard.v1.DiffRequest\x1a\x17.branchyard.v1.FileDiff0\x01\x12D\n" +
+	"\x06Replay\x12\x1c.branchyard.v1.ReplayRequest\x1a\x1a.branchyard.v1.ReplayBatch0\x01\x12?\n" +
 	"\n" +
 	"GetCounter\x12\x19.branchyard.v1.KeyRequest\x1a\x16.branchyard.v1.Counter\x12E\n" +
 	"\fListCounters\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.CounterList\x12D\n" +
@@ -3732,170 +4074,182 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 	return file_branchyard_v1_service_proto_rawDescData
 }
 
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_branchyard_v1_service_proto_goTypes = []any{
-	(*Empty)(nil),            // 0: branchyard.v1.Empty
-	(*Caller)(nil),           // 1: branchyard.v1.Caller
-	(*RunRequest)(nil),       // 2: branchyard.v1.RunRequest
-	(*RunResult)(nil),        // 3: branchyard.v1.RunResult
-	(*Refusal)(nil),          // 4: branchyard.v1.Refusal
-	(*RunRequests)(nil),      // 5: branchyard.v1.RunRequests
-	(*RunResults)(nil),       // 6: branchyard.v1.RunResults
-	(*OutputFrame)(nil),      // 7: branchyard.v1.OutputFrame
-	(*RunEvent)(nil),         // 8: branchyard.v1.RunEvent
-	(*GetRunRequest)(nil),    // 9: branchyard.v1.GetRunRequest
-	(*RunState)(nil),         // 10: branchyard.v1.RunState
-	(*ListRunsRequest)(nil),  // 11: branchyard.v1.ListRunsRequest
-	(*RunList)(nil),          // 12: branchyard.v1.RunList
-	(*LogsRequest)(nil),      // 13: branchyard.v1.LogsRequest
-	(*KillRequest)(nil),      // 14: branchyard.v1.KillRequest
-	(*ReservationList)(nil),  // 15: branchyard.v1.ReservationList
-	(*Head)(nil),             // 16: branchyard.v1.Head
-	(*PathRequest)(nil),      // 17: branchyard.v1.PathRequest
-	(*Entry)(nil),            // 18: branchyard.v1.Entry
-	(*Listing)(nil),          // 19: branchyard.v1.Listing
-	(*File)(nil),             // 20: branchyard.v1.File
-	(*ExportRequest)(nil),    // 21: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),        // 22: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),    // 23: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),     // 24: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),       // 25: branchyard.v1.ImportFile
-	(*ImportResult)(nil),     // 26: branchyard.v1.ImportResult
-	(*Commit)(nil),           // 27: branchyard.v1.Commit
-	(*Change)(nil),           // 28: branchyard.v1.Change
-	(*LogRequest)(nil),       // 29: branchyard.v1.LogRequest
-	(*CommitList)(nil),       // 30: branchyard.v1.CommitList
-	(*WatchRequest)(nil),     // 31: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),      // 32: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),         // 33: branchyard.v1.FileDiff
-	(*KeyRequest)(nil),       // 34: branchyard.v1.KeyRequest
-	(*Counter)(nil),          // 35: branchyard.v1.Counter
-	(*CounterList)(nil),      // 36: branchyard.v1.CounterList
-	(*ContextEntry)(nil),     // 37: branchyard.v1.ContextEntry
-	(*ContextList)(nil),      // 38: branchyard.v1.ContextList
-	(*MessageList)(nil),      // 39: branchyard.v1.MessageList
-	(*MailboxList)(nil),      // 40: branchyard.v1.MailboxList
-	(*Policy)(nil),           // 41: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil), // 42: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),       // 43: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil), // 44: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),     // 45: branchyard.v1.TokenRequest
-	(*Token)(nil),            // 46: branchyard.v1.Token
-	(*ConfigureRequest)(nil), // 47: branchyard.v1.ConfigureRequest
-	(*Status)(nil),           // 48: branchyard.v1.Status
-	(*NodeStatus)(nil),       // 49: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),      // 50: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),    // 51: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),     // 52: branchyard.v1.TenantStatus
-	(*VerifyReport)(nil),     // 53: branchyard.v1.VerifyReport
-	(*RunSpec)(nil),          // 54: branchyard.v1.RunSpec
-	(*Receipt)(nil),          // 55: branchyard.v1.Receipt
-	(*LiveRun)(nil),          // 56: branchyard.v1.LiveRun
-	(*Reservation)(nil),      // 57: branchyard.v1.Reservation
-	(*Tenant)(nil),           // 58: branchyard.v1.Tenant
+	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
+	(*Empty)(nil),             // 1: branchyard.v1.Empty
+	(*Caller)(nil),            // 2: branchyard.v1.Caller
+	(*RunRequest)(nil),        // 3: branchyard.v1.RunRequest
+	(*RunResult)(nil),         // 4: branchyard.v1.RunResult
+	(*Refusal)(nil),           // 5: branchyard.v1.Refusal
+	(*RunRequests)(nil),       // 6: branchyard.v1.RunRequests
+	(*RunResults)(nil),        // 7: branchyard.v1.RunResults
+	(*OutputFrame)(nil),       // 8: branchyard.v1.OutputFrame
+	(*RunEvent)(nil),          // 9: branchyard.v1.RunEvent
+	(*GetRunRequest)(nil),     // 10: branchyard.v1.GetRunRequest
+	(*RunState)(nil),          // 11: branchyard.v1.RunState
+	(*ListRunsRequest)(nil),   // 12: branchyard.v1.ListRunsRequest
+	(*RunList)(nil),           // 13: branchyard.v1.RunList
+	(*LogsRequest)(nil),       // 14: branchyard.v1.LogsRequest
+	(*KillRequest)(nil),       // 15: branchyard.v1.KillRequest
+	(*ReservationList)(nil),   // 16: branchyard.v1.ReservationList
+	(*Head)(nil),              // 17: branchyard.v1.Head
+	(*PathRequest)(nil),       // 18: branchyard.v1.PathRequest
+	(*Entry)(nil),             // 19: branchyard.v1.Entry
+	(*Listing)(nil),           // 20: branchyard.v1.Listing
+	(*File)(nil),              // 21: branchyard.v1.File
+	(*ExportRequest)(nil),     // 22: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),         // 23: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),     // 24: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),      // 25: branchyard.v1.ImportHeader
+	(*ImportFile)(nil),        // 26: branchyard.v1.ImportFile
+	(*ImportResult)(nil),      // 27: branchyard.v1.ImportResult
+	(*Commit)(nil),            // 28: branchyard.v1.Commit
+	(*Change)(nil),            // 29: branchyard.v1.Change
+	(*LogRequest)(nil),        // 30: branchyard.v1.LogRequest
+	(*CommitList)(nil),        // 31: branchyard.v1.CommitList
+	(*WatchRequest)(nil),      // 32: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),       // 33: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),          // 34: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),     // 35: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),       // 36: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),        // 37: branchyard.v1.FileChange
+	(*KeyRequest)(nil),        // 38: branchyard.v1.KeyRequest
+	(*Counter)(nil),           // 39: branchyard.v1.Counter
+	(*CounterList)(nil),       // 40: branchyard.v1.CounterList
+	(*ContextEntry)(nil),      // 41: branchyard.v1.ContextEntry
+	(*ContextList)(nil),       // 42: branchyard.v1.ContextList
+	(*MessageList)(nil),       // 43: branchyard.v1.MessageList
+	(*MailboxList)(nil),       // 44: branchyard.v1.MailboxList
+	(*Policy)(nil),            // 45: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),  // 46: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),        // 47: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),  // 48: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),      // 49: branchyard.v1.TokenRequest
+	(*Token)(nil),             // 50: branchyard.v1.Token
+	(*ConfigureRequest)(nil),  // 51: branchyard.v1.ConfigureRequest
+	(*Status)(nil),            // 52: branchyard.v1.Status
+	(*NodeStatus)(nil),        // 53: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),       // 54: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),     // 55: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),      // 56: branchyard.v1.TenantStatus
+	(*VerifyReport)(nil),      // 57: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil), // 58: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),           // 59: branchyard.v1.RunSpec
+	(*Receipt)(nil),           // 60: branchyard.v1.Receipt
+	(*LiveRun)(nil),           // 61: branchyard.v1.LiveRun
+	(*Reservation)(nil),       // 62: branchyard.v1.Reservation
+	(*Tenant)(nil),            // 63: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	54, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	55, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
-	7,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
-	4,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
-	2,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
-	3,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
-	7,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
-	3,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	55, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	56, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	56, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	55, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	56, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
-	57, // 13: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	18, // 14: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	18, // 15: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	20, // 16: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	24, // 17: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	25, // 18: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	55, // 19: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	28, // 20: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	27, // 21: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	20, // 22: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	20, // 23: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	35, // 24: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	37, // 25: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	58, // 26: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	58, // 27: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	49, // 28: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	50, // 29: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	52, // 30: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	51, // 31: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	0,  // 32: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	2,  // 33: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	2,  // 34: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	5,  // 35: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	9,  // 36: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	11, // 37: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	13, // 38: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	14, // 39: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	0,  // 40: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	0,  // 41: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	17, // 42: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	17, // 43: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	21, // 44: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	23, // 45: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	29, // 46: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	31, // 47: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	32, // 48: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	34, // 49: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	34, // 50: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	34, // 51: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	34, // 52: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	34, // 53: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	34, // 54: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	0,  // 55: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	0,  // 56: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	0,  // 57: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	42, // 58: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	44, // 59: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	45, // 60: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	45, // 61: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	47, // 62: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	0,  // 63: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	1,  // 64: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	3,  // 65: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	8,  // 66: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	6,  // 67: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	10, // 68: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	12, // 69: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	8,  // 70: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	10, // 71: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	15, // 72: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	16, // 73: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	19, // 74: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	20, // 75: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	22, // 76: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	26, // 77: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	30, // 78: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	30, // 79: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	33, // 80: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	35, // 81: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	36, // 82: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	37, // 83: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	38, // 84: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	39, // 85: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	40, // 86: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	41, // 87: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	43, // 88: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	48, // 89: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	55, // 90: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	58, // 91: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	46, // 92: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	0,  // 93: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	0,  // 94: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	53, // 95: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	64, // [64:96] is the sub-list for method output_type
-	32, // [32:64] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	59, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	60, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
+	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
+	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
+	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
+	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
+	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
+	60, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	61, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	61, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	60, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	61, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	62, // 13: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	19, // 14: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	19, // 15: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	21, // 16: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	25, // 17: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	26, // 18: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	60, // 19: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	29, // 20: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	28, // 21: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	21, // 22: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	21, // 23: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	37, // 24: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 25: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	58, // 26: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	28, // 27: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	39, // 28: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	41, // 29: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	63, // 30: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	63, // 31: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	53, // 32: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	54, // 33: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	56, // 34: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	55, // 35: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	1,  // 36: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 37: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 38: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 39: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 40: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 41: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 42: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	15, // 43: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 44: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	1,  // 45: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	18, // 46: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	18, // 47: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	22, // 48: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	24, // 49: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	30, // 50: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	32, // 51: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	33, // 52: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	35, // 53: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	38, // 54: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	38, // 55: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	38, // 56: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	38, // 57: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	38, // 58: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	38, // 59: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 60: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 61: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 62: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	46, // 63: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	48, // 64: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	49, // 65: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	49, // 66: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	51, // 67: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 68: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 69: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 70: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 71: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 72: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 73: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 74: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 75: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 76: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	16, // 77: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	17, // 78: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	20, // 79: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	21, // 80: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	23, // 81: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	27, // 82: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	31, // 83: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	31, // 84: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	34, // 85: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	36, // 86: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	39, // 87: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	40, // 88: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	41, // 89: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	42, // 90: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	43, // 91: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	44, // 92: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	45, // 93: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	47, // 94: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	52, // 95: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	60, // 96: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	63, // 97: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	50, // 98: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 99: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 100: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	57, // 101: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	69, // [69:102] is the sub-list for method output_type
+	36, // [36:69] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -3911,20 +4265,21 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[25].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[31].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   54,
+			NumEnums:      1,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_branchyard_v1_service_proto_goTypes,
 		DependencyIndexes: file_branchyard_v1_service_proto_depIdxs,
+		EnumInfos:         file_branchyard_v1_service_proto_enumTypes,
 		MessageInfos:      file_branchyard_v1_service_proto_msgTypes,
 	}.Build()
 	File_branchyard_v1_service_proto = out.File

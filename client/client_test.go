@@ -79,6 +79,19 @@ func (f *fake) Export(_ context.Context, _ *api.ExportRequest, stream *connect.S
 	return stream.Send(&api.FileBatch{Files: f.files})
 }
 
+// Replay has four changes in each version. A call that fails gets one further than the last.
+func (f *fake) Replay(_ context.Context, request *api.ReplayRequest, stream *connect.ServerStream[api.ReplayBatch]) error {
+	failure, batch := f.next(""), &api.ReplayBatch{}
+	for i := 4 * request.After; i < 4*request.Last && (failure == nil || int(i) < len(f.ids)); i++ {
+		change := &api.FileChange{Version: 1 + i/4, Path: string(rune('a' + i))}
+		if i%4 == 3 {
+			change.Commit = &api.Commit{}
+		}
+		batch.Changes = append(batch.Changes, change)
+	}
+	return errors.Join(stream.Send(batch), failure)
+}
+
 func serve(t *testing.T, f *fake) string {
 	_, handler := apiconnect.NewBranchyardHandler(f)
 	server := httptest.NewUnstartedServer(handler)
@@ -127,6 +140,17 @@ func TestARunKeepsItsIDAcrossGateways(t *testing.T) {
 	}
 	if got, id := slices.Concat(first.ids, second.ids), result.Id; id == "" || !slices.Equal(got, []string{id, id, id}) {
 		t.Errorf("the gateways saw %q for run %q", got, id)
+	}
+}
+
+func TestAReplayGoesOnWhereItBroke(t *testing.T) {
+	got := ""
+	err := connectTo(t, Options{}, serve(t, &fake{failures: slices.Repeat([]error{errDown}, 6)})).Replay(t.Context(), 0, 3, func(change *api.FileChange) error {
+		got += change.Path
+		return nil
+	})
+	if err != nil || got != "abcdefghijkl" {
+		t.Fatalf("got %q, %v", got, err)
 	}
 }
 

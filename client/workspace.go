@@ -146,6 +146,29 @@ func (c *Client) Diff(ctx context.Context, request *api.DiffRequest, visit func(
 	})
 }
 
+// Replay hands visit, once each and in order, what the versions above after and up to last did to files.
+func (c *Client) Replay(ctx context.Context, after, last uint64, visit func(*api.FileChange) error) error {
+	r, visited := &retrier{client: c}, 0 // of the first version above after that has any
+	return r.do(ctx, func(s service) error {
+		repeats := visited
+		return receive(ctx, r, s, service.Replay, &api.ReplayRequest{After: after, Last: last}, func(batch *api.ReplayBatch) error {
+			for _, change := range batch.Changes {
+				if repeats > 0 {
+					repeats--
+					continue
+				}
+				if visited++; change.Commit != nil {
+					after, visited = change.Version, 0
+				}
+				if err := visit(change); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
 // Counter returns a counter's value in decimal. One that was never added to is "0".
 func (c *Client) Counter(ctx context.Context, key string, at *uint64) (string, error) {
 	counter, err := unary(ctx, c, service.GetCounter, &api.KeyRequest{Key: api.QuotePath(key), At: at})

@@ -1,11 +1,18 @@
 package e2e
 
 import (
+	"crypto/sha1"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 // shell runs a script in dir, outside any sandbox, with an identity for git.
@@ -60,5 +67,53 @@ func TestGitRoundTrip(t *testing.T) {
 	c.ok("export", "--git", fresh)
 	if got := strings.Fields(shell(t, fresh, "git fsck --strict; git status --short; git rev-list --count HEAD; ls; ./a 2>/dev/null || cat link")); strings.Join(got, " ") != "2 a dir link new feature" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Each exported commit must hold what the workspace did, whichever way its files and trees were made.
+func TestGitExportOfMergedFilesAndWideDirectories(t *testing.T) {
+	c := up(t, "--workers", "1")
+	operator := c.client(nil)
+	wide := func(dir string, first int, remove bool) (files []client.File) {
+		for i := first; i < first+4200; i++ {
+			files = append(files, client.File{Path: fmt.Sprint(dir, i), Delete: remove, Data: fmt.Append(nil, first+i)})
+		}
+		return files
+	}
+	importFiles := func(files ...[]client.File) {
+		ended(t, succeeds(operator.Import(t.Context(), nil, filesOf(slices.Concat(files...)...)))(t).Receipt, api.Committed, "")
+	}
+	c.setPolicy(agentRules)
+	c.sh("seq 2000 > list; seq 2000 > NEWS; chmod +x NEWS; echo > :w; head -c 9M /dev/zero > large")
+	c.sh("echo more >> NEWS; sed -i -e 5d -e s/^1900$/x/ list")
+	c.sh("echo again >> NEWS; sed -i -e 1d -e s/^900$/y/ list; rm large")
+	importFiles([]client.File{{Path: ":w", Delete: true}, {Path: ":w/kept/a"}, {Path: ":w/gone/a"}}, wide(":w/", 0, false), wide(":w/in/", 0, false))
+	c.sh("rm NEWS; seq 3000 > NEWS; ln -s kept :w/link")
+	c.sh("echo last >> NEWS")
+	repo := filepath.Join(t.TempDir(), "repo")
+	c.ok("export", "--git", repo)
+	importFiles(wide(":w/in/", 0, true), []client.File{{Path: ":w/gone/a", Delete: true}, {Path: ":w/in"}}, wide(":w/", 100, false))
+	importFiles(wide("", 0, false))
+	c.ok("export", "--git", repo)
+	c.ok("export", "--git", "--squash", "--branch", "squashed", repo)
+	shell(t, repo, "git fsck --strict; git diff --exit-code branchyard squashed")
+
+	commits := strings.Fields(shell(t, repo, "git rev-list --reverse branchyard"))
+	if len(commits) != 8 {
+		t.Fatalf("it made %d commits", len(commits))
+	}
+	for i, commit := range commits {
+		var want []string
+		succeeds(operator.Walk(t.Context(), &api.ExportRequest{At: new(uint64(i + 2))}, func(path string, file *api.File) error {
+			mode := file.Entry.Mode
+			if mode&syscall.S_IFMT == syscall.S_IFLNK {
+				mode = syscall.S_IFLNK
+			}
+			want = append(want, fmt.Sprintf("%o blob %x\t%s\n", mode, sha1.Sum(fmt.Appendf(nil, "blob %d\x00%s", len(file.Data), file.Data)), path))
+			return nil
+		}))(t)
+		if slices.Sort(want); !slices.Equal(slices.Sorted(strings.Lines(shell(t, repo, "git ls-tree -r "+commit))), want) {
+			t.Errorf("the commit of version %d has other files than the workspace had", i+2)
+		}
 	}
 }

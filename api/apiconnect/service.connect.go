@@ -70,6 +70,8 @@ const (
 	BranchyardWatchProcedure = "/branchyard.v1.Branchyard/Watch"
 	// BranchyardDiffProcedure is the fully-qualified name of the Branchyard's Diff RPC.
 	BranchyardDiffProcedure = "/branchyard.v1.Branchyard/Diff"
+	// BranchyardReplayProcedure is the fully-qualified name of the Branchyard's Replay RPC.
+	BranchyardReplayProcedure = "/branchyard.v1.Branchyard/Replay"
 	// BranchyardGetCounterProcedure is the fully-qualified name of the Branchyard's GetCounter RPC.
 	BranchyardGetCounterProcedure = "/branchyard.v1.Branchyard/GetCounter"
 	// BranchyardListCountersProcedure is the fully-qualified name of the Branchyard's ListCounters RPC.
@@ -128,6 +130,8 @@ type BranchyardClient interface {
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
 	Watch(context.Context, *api.WatchRequest) (*connect.ServerStreamForClient[api.CommitList], error)
 	Diff(context.Context, *api.DiffRequest) (*connect.ServerStreamForClient[api.FileDiff], error)
+	// Replay sends what some versions did to files, in order: all that a mirror of the workspace needs.
+	Replay(context.Context, *api.ReplayRequest) (*connect.ServerStreamForClient[api.ReplayBatch], error)
 	GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error)
 	ListCounters(context.Context, *api.KeyRequest) (*api.CounterList, error)
 	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
@@ -259,6 +263,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("Diff")),
 			connect.WithClientOptions(opts...),
 		),
+		replay: connect.NewClient[api.ReplayRequest, api.ReplayBatch](
+			httpClient,
+			baseURL+BranchyardReplayProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Replay")),
+			connect.WithClientOptions(opts...),
+		),
 		getCounter: connect.NewClient[api.KeyRequest, api.Counter](
 			httpClient,
 			baseURL+BranchyardGetCounterProcedure,
@@ -371,6 +381,7 @@ type branchyardClient struct {
 	log              *connect.Client[api.LogRequest, api.CommitList]
 	watch            *connect.Client[api.WatchRequest, api.CommitList]
 	diff             *connect.Client[api.DiffRequest, api.FileDiff]
+	replay           *connect.Client[api.ReplayRequest, api.ReplayBatch]
 	getCounter       *connect.Client[api.KeyRequest, api.Counter]
 	listCounters     *connect.Client[api.KeyRequest, api.CounterList]
 	getContext       *connect.Client[api.KeyRequest, api.ContextEntry]
@@ -511,6 +522,11 @@ func (c *branchyardClient) Watch(ctx context.Context, req *api.WatchRequest) (*c
 // Diff calls branchyard.v1.Branchyard.Diff.
 func (c *branchyardClient) Diff(ctx context.Context, req *api.DiffRequest) (*connect.ServerStreamForClient[api.FileDiff], error) {
 	return c.diff.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// Replay calls branchyard.v1.Branchyard.Replay.
+func (c *branchyardClient) Replay(ctx context.Context, req *api.ReplayRequest) (*connect.ServerStreamForClient[api.ReplayBatch], error) {
+	return c.replay.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetCounter calls branchyard.v1.Branchyard.GetCounter.
@@ -673,6 +689,8 @@ type BranchyardHandler interface {
 	Log(context.Context, *api.LogRequest) (*api.CommitList, error)
 	Watch(context.Context, *api.WatchRequest, *connect.ServerStream[api.CommitList]) error
 	Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.FileDiff]) error
+	// Replay sends what some versions did to files, in order: all that a mirror of the workspace needs.
+	Replay(context.Context, *api.ReplayRequest, *connect.ServerStream[api.ReplayBatch]) error
 	GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error)
 	ListCounters(context.Context, *api.KeyRequest) (*api.CounterList, error)
 	GetContext(context.Context, *api.KeyRequest) (*api.ContextEntry, error)
@@ -798,6 +816,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardDiffProcedure,
 		svc.Diff,
 		connect.WithSchema(branchyardMethods.ByName("Diff")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardReplayHandler := connect.NewServerStreamHandlerSimple(
+		BranchyardReplayProcedure,
+		svc.Replay,
+		connect.WithSchema(branchyardMethods.ByName("Replay")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardGetCounterHandler := connect.NewUnaryHandlerSimple(
@@ -926,6 +950,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardWatchHandler.ServeHTTP(w, r)
 		case BranchyardDiffProcedure:
 			branchyardDiffHandler.ServeHTTP(w, r)
+		case BranchyardReplayProcedure:
+			branchyardReplayHandler.ServeHTTP(w, r)
 		case BranchyardGetCounterProcedure:
 			branchyardGetCounterHandler.ServeHTTP(w, r)
 		case BranchyardListCountersProcedure:
@@ -1031,6 +1057,10 @@ func (UnimplementedBranchyardHandler) Watch(context.Context, *api.WatchRequest, 
 
 func (UnimplementedBranchyardHandler) Diff(context.Context, *api.DiffRequest, *connect.ServerStream[api.FileDiff]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Diff is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Replay(context.Context, *api.ReplayRequest, *connect.ServerStream[api.ReplayBatch]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Replay is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) GetCounter(context.Context, *api.KeyRequest) (*api.Counter, error) {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -45,36 +46,49 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 		return err
 	}
 	before, after := g.stores.At(who.tenant, version-1), g.stores.At(who.tenant, version)
-	paths, err := patiently(ctx, func(ctx context.Context) ([]string, error) { return g.changedPaths(ctx, who, after) })
+	end, err := patiently(ctx, after.Commit)
 	if err != nil {
 		return err
 	}
-	for group := range slices.Chunk(paths, diffGroup) {
-		if err := diffPaths(ctx, before, after, group, stream); err != nil {
+	files, err := g.changedFiles(ctx, who, end)
+	if err != nil {
+		return err
+	}
+	for group := range slices.Chunk(files, diffGroup) {
+		if err := diffFiles(ctx, before, after, group, stream); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (g *gateway) changedPaths(ctx context.Context, who *caller, s snapshot.Snapshot) (paths []string, err error) {
-	end, err := s.Commit(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
-		if err != nil {
-			return nil, err
-		}
-		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
-			paths = append(paths, m.Key)
-		}
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths), nil
+// A changedFile is the little that is kept of a mutation, since an import has millions.
+type changedFile struct {
+	path    string
+	deleted bool
+	edit    *pb.Edit
 }
 
-func diffPaths(ctx context.Context, before, after snapshot.Snapshot, paths []string, stream *connect.ServerStream[api.FileDiff]) error {
+// changedFiles returns those of a commit's files that the caller may read, sorted by path.
+func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End) (files []changedFile, err error) {
+	mutations := func(ctx context.Context) iter.Seq2[*pb.Mutation, error] {
+		return g.stores.Mutations(ctx, who.tenant, end)
+	}
+	err = patientlyEach(ctx, mutations, func(m *pb.Mutation) error {
+		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
+			files = append(files, changedFile{m.Key, m.Op == pb.Mutation_DELETE_FILE, m.Edit})
+		}
+		return nil
+	})
+	slices.SortFunc(files, func(a, b changedFile) int { return cmp.Compare(a.path, b.path) })
+	return files, err
+}
+
+func diffFiles(ctx context.Context, before, after snapshot.Snapshot, files []changedFile, stream *connect.ServerStream[api.FileDiff]) error {
+	paths := make([]string, len(files))
+	for i, file := range files {
+		paths[i] = file.path
+	}
 	old, err := lookup(ctx, before, paths, true)
 	if err != nil {
 		return err

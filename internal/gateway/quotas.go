@@ -13,7 +13,7 @@ import (
 const (
 	maxCalls     = 20_000
 	maxRuns      = 200_000
-	maxTransfers = 32 // imports, exports of directories, and diffs
+	maxTransfers = 32 // imports, exports of directories, diffs and replays
 )
 
 // quotas bounds what each tenant can make this gateway hold.

@@ -35,13 +35,19 @@ type repository struct {
 	dir string
 }
 
+// command has git write files from as many processes as there are cores.
 func (r repository) command(args ...string) *exec.Cmd {
-	return exec.CommandContext(r.ctx, "git", append([]string{"-C", r.dir}, args...)...)
+	return exec.CommandContext(r.ctx, "git", append([]string{"-C", r.dir, "-c", "checkout.workers=0"}, args...)...)
 }
 
 // run returns git's output without its final newline.
-func (r repository) run(args ...string) (string, error) {
-	output, err := r.command(args...).Output()
+func (r repository) run(args ...string) (string, error) { return r.feed("", args...) }
+
+// feed is run with some input.
+func (r repository) feed(input string, args ...string) (string, error) {
+	command := r.command(args...)
+	command.Stdin = strings.NewReader(input)
+	output, err := command.Output()
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
 		return "", fmt.Errorf("git %s in %s: %w: %s", args[0], r.dir, err, bytes.TrimSpace(exit.Stderr))
 	}

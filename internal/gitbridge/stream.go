@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,26 +30,48 @@ type stream struct {
 	git     *exec.Cmd
 	pipe    io.Closer
 	out     *bufio.Writer
+	answers *bufio.Reader
 	problem bytes.Buffer
+
 	marks   int
+	changes []treeChange // of the commit under way
+	merged  mergedFiles
+	commits bytes.Buffer // that wait for the merged files' blobs
 }
 
 func (r repository) startStream(cluster *client.Client, parent string, report *ExportReport) (*stream, error) {
-	s := &stream{repo: r, cluster: cluster, report: report, parent: parent, git: r.command("fast-import", "--quiet", "--force", "--done")}
+	s := &stream{
+		repo: r, cluster: cluster, report: report, parent: parent, git: r.command("fast-import", "--quiet", "--force", "--done"),
+		merged: mergedFiles{newest: map[string]*mergedFile{}, held: map[string][]heldBlob{}},
+	}
 	s.git.Stderr = &s.problem
-	pipe, err := s.git.StdinPipe()
-	if err != nil {
+	pipe, inErr := s.git.StdinPipe()
+	answers, outErr := s.git.StdoutPipe()
+	if err := cmp.Or(inErr, outErr); err != nil {
 		return nil, err
 	}
-	s.pipe, s.out = pipe, bufio.NewWriterSize(pipe, 1<<20)
+	s.pipe, s.out, s.answers = pipe, bufio.NewWriterSize(pipe, 1<<20), bufio.NewReader(answers)
 	return s, s.git.Start()
 }
 
-// finish returns the last commit written. After a failure it leaves out "done", so that git keeps nothing.
+// answer returns the next line that git prints.
+func (s *stream) answer() (string, error) {
+	flushErr := s.out.Flush()
+	line, err := s.answers.ReadString('\n')
+	return strings.TrimSuffix(line, "\n"), cmp.Or(flushErr, err)
+}
+
+// finish returns the last commit written. After a failure it leaves out "done", and the branch stays where it was.
 func (s *stream) finish(failure error) (string, error) {
+	if failure == nil {
+		failure = s.writeHeld()
+	}
 	if failure != nil {
 		_ = s.git.Process.Kill() // it may have exited
 		_ = s.git.Wait()
+		if s.problem.Len() > 0 {
+			failure = fmt.Errorf("%w: git fast-import: %s", failure, bytes.TrimSpace(s.problem.Bytes()))
+		}
 		return "", failure
 	}
 	fmt.Fprintln(s.out, "done")
@@ -66,137 +87,134 @@ func (s *stream) finish(failure error) (string, error) {
 
 // writeHistory writes a git commit for each version in (after, last] that changed a file.
 func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
-	ctx, cancel := context.WithCancel(s.repo.ctx)
-	defer cancel()
-	var ahead []*difference
-	reached := errors.New("reached the last version")
-	err := s.cluster.Watch(ctx, "", &after, func(commit *api.Commit) error {
-		if commit.ChangesOmitted || slices.ContainsFunc(commit.Changes, changesFile) {
-			ahead = append(ahead, s.askDifference(ctx, commit))
-		}
-		for ; len(ahead) > diffsAhead || len(ahead) > 0 && commit.Version >= last; ahead = ahead[1:] {
-			if err := s.writeDifference(ahead[0]); err != nil {
-				return err
-			}
+	return s.cluster.Replay(s.repo.ctx, after, last, func(change *api.FileChange) error {
+		if err := s.apply(change); err != nil || change.Commit == nil {
+			return err
 		}
 		if progress != nil {
-			progress(commit.Version, last)
+			progress(change.Version, last)
 		}
-		if commit.Version >= last {
-			return reached
-		}
-		return nil
+		commit := change.Commit
+		message := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
+		return s.writeCommit(commit, fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", message, commit.Tenant, commit.Run), false)
 	})
-	if errors.Is(err, reached) {
-		return nil
+}
+
+// apply adds a change to the commit under way.
+func (s *stream) apply(change *api.FileChange) error {
+	path, err := api.UnquotePath(change.Path)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-// diffsAhead is how many commits are asked for before their turn. A tenant may have 32 diffs open at a gateway.
-const diffsAhead = 12
-
-// A difference is one commit's files as they arrive. err is set before files is closed.
-type difference struct {
-	commit *api.Commit
-	files  chan *api.FileDiff
-	err    error
-}
-
-func (s *stream) askDifference(ctx context.Context, commit *api.Commit) *difference {
-	d := &difference{commit: commit, files: make(chan *api.FileDiff, 2)}
-	go func() {
-		defer close(d.files)
-		d.err = s.cluster.Diff(ctx, &api.DiffRequest{Version: commit.Version}, func(diff *api.FileDiff) error {
-			select {
-			case d.files <- diff:
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		})
-	}()
-	return d
-}
-
-func changesFile(change *api.Change) bool {
-	return slices.Contains([]string{"add", "modify", "merge", "delete"}, change.Kind)
-}
-
-func (s *stream) writeDifference(d *difference) error {
-	commit := d.commit
-	var deletions, puts []string
-	for diff := range d.files {
-		path, err := api.UnquotePath(diff.Path)
+	switch change.Kind {
+	case api.FileChange_KIND_SPLICED:
+		file, err := s.splice(path, change)
 		if err != nil {
 			return err
 		}
-		if diff.After == nil {
-			deletions = append(deletions, "D "+quote(path)+"\n")
-			continue
+		if mark := s.put(path, file.mode); mark > 0 {
+			s.merged.held[path] = append(s.merged.held[path], heldBlob{mark, file.content})
 		}
-		if diff.DataOmitted {
-			if diff.After.Data, err = s.cluster.ReadFile(s.repo.ctx, path, &commit.Version); err != nil {
-				return err
-			}
+		return nil
+	case api.FileChange_KIND_OMITTED:
+		if change.Mode, change.Data, err = s.read(path, change.Version); err != nil {
+			return err
 		}
-		puts = append(puts, s.writeBlob(path, diff.After))
 	}
-	if d.err != nil {
-		return d.err
+	if delete(s.merged.newest, path); change.Kind == api.FileChange_KIND_DELETED {
+		s.changes = append(s.changes, treeChange{path: path})
+	} else {
+		s.putWhole(path, change.Mode, change.Data)
 	}
-	message := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
-	return s.writeCommit(commit, fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", message, commit.Tenant, commit.Run), append(deletions, puts...))
+	return nil
+}
+
+func (s *stream) read(path string, version uint64) (mode uint32, data []byte, err error) {
+	_, err = s.cluster.Walk(s.repo.ctx, &api.ExportRequest{Path: api.QuotePath(path), At: &version, OneFile: true}, func(_ string, file *api.File) error {
+		mode, data = file.Entry.Mode, file.Data
+		return nil
+	})
+	return mode, data, err
 }
 
 // writeSnapshot writes the workspace at last as one git commit.
 func (s *stream) writeSnapshot(after uint64, last *api.Commit) error {
-	lines := []string{"deleteall\n"}
 	if _, err := s.cluster.Walk(s.repo.ctx, &api.ExportRequest{At: &last.Version}, func(path string, file *api.File) error {
-		lines = append(lines, s.writeBlob(path, file))
+		s.putWhole(path, file.Entry.Mode, file.Data)
 		return nil
 	}); err != nil {
 		return err
 	}
 	squashed := &api.Commit{Version: last.Version, Hash: last.Hash, UnixNs: last.UnixNs, Tenant: "branchyard"}
-	return s.writeCommit(squashed, fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version), lines)
+	return s.writeCommit(squashed, fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version), true)
 }
 
-// writeBlob returns the line that puts the file into a commit.
-func (s *stream) writeBlob(path string, file *api.File) string {
+func (s *stream) putWhole(path string, mode uint32, data []byte) {
+	if mark := s.put(path, mode); mark > 0 {
+		s.writeBlob(mark, int64(len(data)), bytes.NewReader(data))
+	}
+}
+
+// put adds a file to the commit under way, and returns the mark that its blob must have, or zero if git forbids it.
+func (s *stream) put(path string, workspaceMode uint32) (mark int) {
 	mode := 0o100644
-	if file.Entry.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+	if workspaceMode&syscall.S_IFMT == syscall.S_IFLNK {
 		mode = syscall.S_IFLNK
-	} else if file.Entry.Mode&0o100 != 0 {
+	} else if workspaceMode&0o100 != 0 {
 		mode = 0o100755
 	}
 	if forbidden(path, mode == syscall.S_IFLNK) {
-		s.report.Skipped = append(s.report.Skipped, api.QuotePath(path))
-		return "D " + quote(path) + "\n"
+		s.report.Skipped, s.changes = append(s.report.Skipped, api.QuotePath(path)), append(s.changes, treeChange{path: path})
+		return 0
 	}
 	s.marks++
-	fmt.Fprintf(s.out, "blob\nmark :%d\ndata %d\n%s\n", s.marks, len(file.Data), file.Data)
-	return fmt.Sprintf("M %o :%d %s\n", mode, s.marks, quote(path))
+	s.changes = append(s.changes, treeChange{path: path, mode: mode, mark: s.marks})
+	return s.marks
 }
 
-func (s *stream) writeCommit(commit *api.Commit, message string, lines []string) error {
+func (s *stream) writeBlob(mark int, size int64, content io.WriterTo) {
+	fmt.Fprintf(s.out, "blob\nmark :%d\ndata %d\n", mark, size)
+	_, _ = content.WriteTo(s.out) // The writer repeats its error at every later use.
+	fmt.Fprintln(s.out)
+}
+
+// previous names the newest commit for other git commands, after a checkpoint. It is "" if there is none.
+func (s *stream) previous() string {
+	if s.report.Commits > 0 {
+		return scratchRef
+	}
+	return s.parent
+}
+
+// writeCommit ends the commit under way. With fresh set, it has no files but those that were put.
+func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) error {
+	changes, err := s.buildWideDirs(s.changes, fresh)
+	if s.changes = s.changes[:0]; err != nil {
+		return err
+	}
 	message = fmt.Sprintf("%s%s%d\n%s%x\n", strings.ReplaceAll(message, "\x00", ""), versionTrailer, commit.Version, hashTrailer, commit.Hash)
-	fmt.Fprintf(s.out, "commit %s\ncommitter %s <%[2]s@branchyard.invalid> %d +0000\ndata %d\n%s\n",
+	fmt.Fprintf(&s.commits, "commit %s\ncommitter %s <%[2]s@branchyard.invalid> %d +0000\ndata %d\n%s\n",
 		scratchRef, commit.Tenant, time.Unix(0, commit.UnixNs).Unix(), len(message), message)
 	if s.report.Commits++; s.report.Commits == 1 && s.parent != "" {
-		fmt.Fprintf(s.out, "from %s\n", s.parent)
+		fmt.Fprintf(&s.commits, "from %s\n", s.parent)
 	}
 	// Where the repository has the revision that this version imported, the two histories join.
 	if imported := trailer(commit.Message, gitTrailer); imported != "" {
 		if id, err := s.repo.resolve(imported); err == nil && id == imported && id != s.parent {
-			fmt.Fprintf(s.out, "merge %s\n", id)
+			fmt.Fprintf(&s.commits, "merge %s\n", id)
 		}
 	}
-	for _, line := range lines {
-		fmt.Fprint(s.out, line)
+	if fresh {
+		fmt.Fprintln(&s.commits, "deleteall")
 	}
-	_, err := s.out.WriteString("\n")
-	return err
+	slices.SortFunc(changes, inOrder)
+	for _, change := range changes {
+		fmt.Fprintln(&s.commits, change)
+	}
+	if fmt.Fprintln(&s.commits); s.commits.Len() < heldCommitBytes && s.merged.bytes <= mergedBytes {
+		return nil
+	}
+	return s.writeHeld()
 }
 
 // forbidden reports whether git refuses a path, as it does any that some file system would take for its
@@ -220,6 +238,6 @@ func dropIgnorable(r rune) rune {
 	return r
 }
 
-func quote(path string) string {
-	return `"` + strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`).Replace(path) + `"`
-}
+var escaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\n", `\n`)
+
+func quote(path string) string { return `"` + escaper.Replace(path) + `"` }
