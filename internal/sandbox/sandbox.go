@@ -49,12 +49,12 @@ type sandbox struct {
 
 // create makes a sandbox and waits until it is ready.
 func (r *Runner) create(shape shape) (*sandbox, error) {
-	setup := confine.Setup{
-		Spare: r.spare, Mount: shape.mount, Proxy: shape.proxy,
+	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
+		Mount: shape.mount, Proxy: shape.proxy,
 		ScratchBytes: shape.limits.ScratchBytes,
 		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
 		Processes:    uint64(shape.limits.Processes) + 1,                  // init
-	}
+	}}
 	if !r.groups.Enabled() {
 		setup.DataBytes = shape.limits.MemoryBytes
 	}

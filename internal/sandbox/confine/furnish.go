@@ -22,24 +22,24 @@ const fuseAdvice = "load the fuse module and let the worker's user open the devi
 
 // furnish makes what belongs to a single command. It opens the socket's listener as descriptor 0, then the
 // proxy's listener and the FUSE device if the sandbox has them.
-func (p *plan) furnish(setup *Setup, fuse int) {
+func (p *plan) furnish(features *Features, fuse int) {
 	p.add("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
 	p.advise(namespaceLimits)
-	p.mountScratch(setup.ScratchBytes)
+	p.mountScratch(features.ScratchBytes)
 	p.listen(0, unix.AF_UNIX, []byte(SocketPath))
 	p.giveToAgent(SocketPath)
-	if setup.Proxy {
+	if features.Proxy {
 		p.listen(1, unix.AF_INET, []byte{proxyPort >> 8, proxyPort & 0xff, 127, 0, 0, 1, 13: 0})
 	}
-	if setup.Mount {
-		p.mountWorkspace(fuse, setup.Furnishings()-1)
+	if features.Mount {
+		p.mountWorkspace(fuse, features.Furnishings()-1)
 	}
 }
 
 // clear undoes furnish. Unmounting the workspace ends the worker's FUSE connection.
-func (p *plan) clear(setup *Setup) {
+func (p *plan) clear(features *Features) {
 	mounts := []string{"/tmp", scratch}
-	if setup.Mount {
+	if features.Mount {
 		mounts = append(mounts, Workspace)
 	}
 	for _, path := range mounts {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -20,7 +19,7 @@ import (
 const launcherTimerSlack, defaultTimerSlack = 5 * time.Millisecond, 50 * time.Microsecond
 
 // The launcher is one small thread of control. Each init keeps its heap as it was at the fork, so that stays small too.
-var launcherEnvironment = []string{"GOMAXPROCS=1", "GOGC=25", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}
+var launcherEnvironment = []string{"GOMAXPROCS=1", "GOGC=50", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}
 
 // workerDeathSignal comes even if the worker's socket stays open.
 const workerDeathSignal = syscall.SIGTERM
@@ -64,7 +63,8 @@ func StartLauncher(socket *os.File) (*os.Process, error) {
 type launcher struct {
 	roots *roots
 	// start is never touched here, so each init gets it empty.
-	start []uintptr
+	start   []uintptr
+	planned map[planKey]*initProcess
 }
 
 // launch starts an init for each socket that the worker sends, until the worker is gone.
@@ -114,7 +114,7 @@ func newLauncher() (*launcher, error) {
 	}
 	_ = unix.Madvise(buffer, unix.MADV_NOHUGEPAGE) // it fails on a kernel that has none
 	roots, err := openRoots()
-	return &launcher{roots, unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes)}, err
+	return &launcher{roots, unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes), map[planKey]*initProcess{}}, err
 }
 
 func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
@@ -123,7 +123,7 @@ func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
 	if err := inherited.open(setup); err != nil {
 		return 0, err
 	}
-	n, err := planInit(setup, inherited, l.start)
+	n, err := l.plan(planKey{setup.Features, *inherited})
 	if err != nil {
 		return 0, err
 	}
@@ -131,7 +131,6 @@ func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
 	if err := l.roots.within(setup, func() { pid = n.launch() }); err != nil {
 		return 0, err
 	}
-	runtime.KeepAlive(n)
 	if pid < 0 {
 		return 0, explainClone(syscall.Errno(-pid))
 	}
@@ -142,18 +141,38 @@ func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
 	return int(n.pidfd), nil
 }
 
+// planKey is all that an init's plans depend on.
+type planKey struct {
+	features  Features
+	inherited inheritance
+}
+
+// plan uses a plan again if it can. Every page that the launcher writes between two forks stays with one init.
+func (l *launcher) plan(key planKey) (*initProcess, error) {
+	const maxPlans = 32
+	if n := l.planned[key]; n != nil {
+		return n, nil
+	}
+	if len(l.planned) == maxPlans {
+		clear(l.planned)
+	}
+	n, err := planInit(&key.features, &key.inherited, l.start)
+	if err == nil {
+		l.planned[key] = n
+	}
+	return n, err
+}
+
 func (i *inheritance) open(setup *Setup) (err error) {
 	if setup.Mount {
 		if i.fuse, err = unix.Open("/dev/fuse", unix.O_PATH|unix.O_CLOEXEC, 0); err != nil {
 			return fmt.Errorf("open /dev/fuse: %w: %s", err, fuseAdvice)
 		}
 	}
-	for _, file := range setup.JoinFiles {
-		fd, err := unix.Open(file, unix.O_WRONLY|unix.O_CLOEXEC, 0)
-		if err != nil {
+	for at, file := range setup.JoinFiles {
+		if i.groups[at], err = unix.Open(file, unix.O_WRONLY|unix.O_CLOEXEC, 0); err != nil {
 			return fmt.Errorf("join a cgroup: open %s: %w", file, err)
 		}
-		i.groups = append(i.groups, fd)
 	}
 	if i.cache, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE); err == nil {
 		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
@@ -172,12 +191,12 @@ func giveIdentity(pid int) error {
 	if os.Geteuid() == 0 {
 		ids += "0 0 1\n"
 	}
-	folder := fmt.Sprintf("/proc/%d/", pid)
-	return errors.Join(
-		os.WriteFile(folder+"uid_map", []byte(ids), 0),
-		os.WriteFile(folder+"gid_map", []byte(ids), 0),
-		os.WriteFile(folder+"oom_score_adj", []byte("1000"), 0),
-	)
+	for _, setting := range [][2]string{{"uid_map", ids}, {"gid_map", ids}, {"oom_score_adj", "1000"}} {
+		if err := os.WriteFile(fmt.Sprintf("/proc/%d/%s", pid, setting[0]), []byte(setting[1]), 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func explainClone(err error) error {

@@ -19,7 +19,12 @@ type Setup struct {
 	// Spare is an empty folder that the launcher may mount on, the same for all of its sandboxes.
 	Spare string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.
-	JoinFiles    []string
+	JoinFiles []string
+	Features
+}
+
+// Features is the part of a Setup that names no path.
+type Features struct {
 	Mount, Proxy bool
 	ScratchBytes uint64
 	FileBytes    uint64
@@ -29,9 +34,9 @@ type Setup struct {
 }
 
 // Furnishings counts the descriptors in a Ready message.
-func (s *Setup) Furnishings() int {
+func (f *Features) Furnishings() int {
 	count := 1
-	for _, wanted := range []bool{s.Proxy, s.Mount} {
+	for _, wanted := range []bool{f.Proxy, f.Mount} {
 		if wanted {
 			count++
 		}

@@ -23,29 +23,32 @@ type inheritance struct {
 	// cache is a mount that is not yet attached anywhere.
 	cache int
 	// fuse names the host's FUSE device, which the sandbox's root does not hold. It is 0 without a mount.
-	fuse   int
-	groups []int
+	fuse int
+	// groups has room for a file for each cgroup controller.
+	groups [4]int
 }
 
-func (i *inheritance) opened() []int {
-	return slices.DeleteFunc(append([]int{i.cache, i.fuse}, i.groups...), func(fd int) bool { return fd <= 0 })
+func (i *inheritance) opened() []int { return opened(append(i.groups[:], i.cache, i.fuse)) }
+
+func opened(fds []int) []int {
+	return slices.DeleteFunc(slices.Clone(fds), func(fd int) bool { return fd <= 0 })
 }
 
 // planInit plans a sandbox's whole life.
-func planInit(setup *Setup, inherited *inheritance, start []uintptr) (*initProcess, error) {
+func planInit(features *Features, inherited *inheritance, start []uintptr) (*initProcess, error) {
 	var password uint64
 	if _, err := unix.Getrandom(unsafe.Slice((*byte)(unsafe.Pointer(&password)), 8), 0); err != nil {
 		return nil, os.NewSyscallError("getrandom", err)
 	}
-	n := &initProcess{socket: uintptr(inherited.socket), furnishings: setup.Furnishings(), start: start}
+	n := &initProcess{socket: uintptr(inherited.socket), furnishings: features.Furnishings(), start: start}
 	n.furnish.password, n.clear.password = uintptr(password), uintptr(password)
 	n.detach.leaveLauncher(append(inherited.opened(), inherited.socket))
-	n.setUp.joinGroups(inherited.groups)
-	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(setup))
+	n.setUp.joinGroups(opened(inherited.groups[:]))
+	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(features))
 	n.setUp.restrictPrograms(password)
-	n.furnish.furnish(setup, inherited.fuse)
+	n.furnish.furnish(features, inherited.fuse)
 	n.enter.becomeAgent()
-	n.clear.clear(setup)
+	n.clear.clear(features)
 	// The environment may have held secrets.
 	n.clear.add("madvise", unix.SYS_MADVISE, start, maxStartBytes, unix.MADV_DONTNEED)
 	return n, err
@@ -112,13 +115,13 @@ func (p *plan) raiseLoopback() error {
 }
 
 // setLimits lowers init's own rlimits, which programs inherit and cannot raise.
-func (p *plan) setLimits(setup *Setup) error {
+func (p *plan) setLimits(features *Features) error {
 	const openFiles = 16384
 	limits := map[int]uint64{
-		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_FSIZE: setup.FileBytes, unix.RLIMIT_NPROC: setup.Processes,
+		unix.RLIMIT_CORE: 0, unix.RLIMIT_NOFILE: openFiles, unix.RLIMIT_FSIZE: features.FileBytes, unix.RLIMIT_NPROC: features.Processes,
 	}
-	if setup.DataBytes != 0 {
-		limits[unix.RLIMIT_DATA] = setup.DataBytes
+	if features.DataBytes != 0 {
+		limits[unix.RLIMIT_DATA] = features.DataBytes
 	}
 	for resource, value := range limits {
 		var limit syscall.Rlimit
