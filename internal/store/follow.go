@@ -20,8 +20,8 @@ const (
 	nearby = 256
 	// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked.
 	feedPatience = 150 * time.Millisecond
-	// leaderPatience is how long a store feeds from the leader before it tries for a follower again.
-	leaderPatience = 2 * time.Second
+	// sourcePatience is how long a store stays with a sequencer that feeds it, before it tries for a better one.
+	sourcePatience = 2 * time.Second
 	// stagePatience is how long a few missing pieces are expected from their worker, before peers are asked.
 	stagePatience = 20 * time.Millisecond
 	fewPieces     = 1024
@@ -65,6 +65,9 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
 			f.failures, f.trimmed = 0, false
+			if f.front && reply.ThroughIndex < reply.CommitIndex {
+				f.backlog.Store(reply.CommitIndex)
+			}
 			if f.copyFarBehind(r, request, reply.CommitIndex) {
 				continue
 			}
@@ -73,10 +76,22 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			}
-			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
-				f.next()
+			if time.Since(f.switched) > sourcePatience {
+				f.reconsider(sequencers, request, reply)
 			}
 		}
+	}
+}
+
+// reconsider picks the sequencer to go on with. The leader knows of a commit a round before its followers, and
+// each new branch waits for that. But cutting the log is work, so only a store that takes all of it asks the leader.
+func (f *follower) reconsider(sequencers []string, request *pb.FeedRequest, reply *pb.FeedReply) {
+	whole := len(request.Shards) == len(f.shards) && reply.ThroughIndex >= reply.CommitIndex
+	switch leader := slices.Index(sequencers, f.link.Load().Leader()); {
+	case f.front && f.starved.Swap(false), reply.Leader && !whole:
+		f.next()
+	case !reply.Leader && whole && leader >= 0 && f.node.Peers.To(sequencers[leader]).Silence() == 0:
+		f.turn, f.switched = leader, time.Now()
 	}
 }
 
