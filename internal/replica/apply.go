@@ -268,7 +268,8 @@ func (a *applier) applyChunk(chunk *pb.Chunk) error {
 
 func (a *applier) usePieces(s *shard, body *pb.Body) {
 	piecesOf(s.number, body, func(id pieceID) {
-		a.located[0].appendTo(a.listed[s.number].add(id.key(tablePieces), locationSize)[:0])
+		a.key = id.appendKey(a.key[:0], tablePieces)
+		a.located[0].appendTo(a.listed[s.number].add(a.key, locationSize)[:0])
 		a.used, a.located = append(a.used, id), a.located[1:]
 	})
 }

@@ -30,28 +30,31 @@ const (
 	// settleRows is how many rows go to Pebble under one hold of the lock.
 	settleRows = 256
 	// overdue is how many times its limit a list may reach before Apply stops to settle it.
-	overdue = 2
+	overdue = 4
 )
 
 // deferred holds one shard's rows that Pebble does not have yet.
 type deferred struct {
 	settling sync.Mutex // held throughout a settlement; taken before Replica.writing
-	order    []sortable // guarded by settling
 
 	mutex      sync.Mutex // held while rows move, so that none is in neither place; taken after Replica.writing
-	young, old rowList    // old has rows only during a settlement, or after one has failed
+	young, old *rowList   // either may be nil; there is an old one during a settlement, and after one has failed
 	size       atomic.Int64
 }
 
-// A rowList is rows in the order in which they were added. It keeps its memory when it is emptied.
+// A rowList is rows in the order in which they were added.
 type rowList struct {
 	data  []byte
 	rows  []listedRow
-	heads []uint32 // for each chain, the number of its last row, counting from 1
+	heads []uint32   // for each chain, the number of its last row, counting from 1
+	order []sortable // the rows, while they are settled
 }
 
+// spareLists keeps the memory of lists that were settled.
+var spareLists = sync.Pool{New: func() any { return &rowList{heads: make([]uint32, chains)} }}
+
 type listedRow struct {
-	start, keyEnd, end int
+	start, keyEnd, end uint32
 	previous           uint32 // in its chain
 	moved              bool
 }
@@ -68,7 +71,7 @@ func (l *rowList) key(row *listedRow) []byte { return l.data[row.start:row.keyEn
 func (l *rowList) add(key []byte, valueSize int) []byte {
 	start, keyEnd := len(l.data), len(l.data)+len(key)
 	l.data = slices.Grow(append(l.data, key...), valueSize)[:keyEnd+valueSize]
-	l.rows = append(l.rows, listedRow{start: start, keyEnd: keyEnd, end: len(l.data)})
+	l.rows = append(l.rows, listedRow{start: uint32(start), keyEnd: uint32(keyEnd), end: uint32(len(l.data))})
 	return l.data[keyEnd:]
 }
 
@@ -89,16 +92,28 @@ func chainOf(key []byte) uint64 {
 	return xxhash.Sum64(key) % chains
 }
 
-// take moves a batch's rows here.
+// doubled makes room for more items. Append adds only a quarter, and would leave four times a list as garbage.
+func doubled[T any](items []T, more int) []T {
+	if len(items)+more <= cap(items) {
+		return items
+	}
+	return append(make([]T, 0, 2*(len(items)+more)), items...)
+}
+
+// take copies a batch's rows here.
 func (d *deferred) take(batch *rowList) {
+	if len(batch.rows) == 0 {
+		return
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	l := &d.young
-	if l.heads == nil && len(batch.rows) > 0 {
-		l.heads = make([]uint32, chains)
+	if d.young == nil {
+		d.young = spareLists.Get().(*rowList)
 	}
+	l := d.young
+	l.data, l.rows = doubled(l.data, len(batch.data)), doubled(l.rows, len(batch.rows))
 	for _, row := range batch.rows {
-		head, shift := &l.heads[chainOf(batch.key(&row))], len(l.data)
+		head, shift := &l.heads[chainOf(batch.key(&row))], uint32(len(l.data))
 		l.rows = append(l.rows, listedRow{start: row.start + shift, keyEnd: row.keyEnd + shift, end: row.end + shift, previous: *head})
 		*head = uint32(len(l.rows))
 	}
@@ -110,7 +125,7 @@ func (d *deferred) take(batch *rowList) {
 func (d *deferred) discard() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.young, d.old, d.order = rowList{}, rowList{}, nil
+	d.young, d.old = nil, nil
 	d.size.Store(0)
 }
 
@@ -137,8 +152,8 @@ func (r *Replica) reveal(key []byte) error {
 	d, chain := &r.shards[binary.BigEndian.Uint16(key)].deferred, chainOf(key)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, l := range []*rowList{&d.old, &d.young} {
-		if l.heads == nil || l.heads[chain] == 0 {
+	for _, l := range []*rowList{d.old, d.young} {
+		if l == nil || l.heads[chain] == 0 {
 			continue
 		}
 		var order []sortable
@@ -164,7 +179,7 @@ func (r *Replica) settle(s *shard) error {
 	}
 	at := s.at.Load() // It is stored after its rows are added.
 	d.mutex.Lock()
-	d.young, d.old = d.old, d.young
+	d.young, d.old = nil, d.young
 	d.size.Store(0)
 	d.mutex.Unlock()
 	if err := d.drain(r.db); err != nil {
@@ -176,17 +191,17 @@ func (r *Replica) settle(s *shard) error {
 
 // drain empties the old list. Its keys do not change meanwhile, so sorting them needs no lock.
 func (d *deferred) drain(db *pebble.DB) error {
-	l := &d.old
-	if len(l.rows) == 0 {
+	l := d.old
+	if l == nil {
 		return nil
 	}
-	d.order = d.order[:0]
+	l.order = doubled(l.order[:0], len(l.rows))
 	for i := range l.rows {
 		var start [16]byte
 		copy(start[:], l.key(&l.rows[i])[tablePrefix-1:])
-		d.order = append(d.order, sortable{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), uint32(i)})
+		l.order = append(l.order, sortable{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), uint32(i)})
 	}
-	slices.SortFunc(d.order, func(a, b sortable) int {
+	slices.SortFunc(l.order, func(a, b sortable) int {
 		if a.high != b.high {
 			return cmp.Compare(a.high, b.high)
 		} else if a.low != b.low {
@@ -194,7 +209,7 @@ func (d *deferred) drain(db *pebble.DB) error {
 		}
 		return cmp.Or(bytes.Compare(l.key(&l.rows[a.row]), l.key(&l.rows[b.row])), cmp.Compare(a.row, b.row))
 	})
-	for order := range slices.Chunk(d.order, settleRows) {
+	for order := range slices.Chunk(l.order, settleRows) {
 		d.mutex.Lock()
 		err := l.move(db, order)
 		d.mutex.Unlock()
@@ -203,8 +218,10 @@ func (d *deferred) drain(db *pebble.DB) error {
 		}
 	}
 	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.old = nil
+	d.mutex.Unlock()
 	l.reset()
+	spareLists.Put(l)
 	return nil
 }
 

@@ -122,7 +122,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]struct{}{}}, merged: newMerged(memory / 4)}
 	share := memory / int64(options.Shards)
-	r.deferLimit, r.filterWords, r.listed = share/16, share/8/8, make([]rowList, options.Shards)
+	r.deferLimit, r.filterWords, r.listed = share/32, share/8/8, make([]rowList, options.Shards)
 	for number := range uint32(options.Shards) {
 		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, share/2, options.Seed)})
 	}

@@ -37,7 +37,11 @@ const (
 )
 
 func tableKey(shard uint32, table byte) []byte {
-	return append(make([]byte, 0, 96), byte(shard>>8), byte(shard), table)
+	return appendTable(make([]byte, 0, 96), shard, table)
+}
+
+func appendTable(key []byte, shard uint32, table byte) []byte {
+	return append(key, byte(shard>>8), byte(shard), table)
 }
 
 func appendNumber(key []byte, n uint64) []byte { return binary.BigEndian.AppendUint64(key, n) }
@@ -68,7 +72,7 @@ func groupKey(shard uint32, space pb.Space, name string, directory bool) []byte 
 }
 
 func appendGroupKey(key []byte, shard uint32, space pb.Space, name string, directory bool) []byte {
-	key = append(key, byte(shard>>8), byte(shard), tableNames, byte(space))
+	key = append(appendTable(key, shard, tableNames), byte(space))
 	if space == pb.Space_PATHS {
 		key = appendText(key, keys.Parent(name))
 		name = name[strings.LastIndexByte(name, '/')+1:]
@@ -133,8 +137,10 @@ func (id pieceID) piece(data []byte) *pb.Piece {
 	return &pb.Piece{Shard: id.shard, Serial: id.serial, Ordinal: id.ordinal, Number: id.number, Data: data}
 }
 
-func (id pieceID) key(table byte) []byte {
-	return appendNumber(serialKey(id.shard, table, id.serial), uint64(id.ordinal)<<32|uint64(id.number))
+func (id pieceID) key(table byte) []byte { return id.appendKey(make([]byte, 0, tablePrefix+16), table) }
+
+func (id pieceID) appendKey(key []byte, table byte) []byte {
+	return appendNumber(appendNumber(appendTable(key, id.shard, table), id.serial), uint64(id.ordinal)<<32|uint64(id.number))
 }
 
 func parsePieceKey(key []byte) pieceID {

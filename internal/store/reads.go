@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
@@ -67,9 +69,23 @@ func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], an
 	method.HandleAsync(s.node.Server, func(request *Request, reply func(*Reply, error)) { queue(request, reply, false) })
 }
 
+// A lookupRequest decodes with two allocations for all its names.
+type lookupRequest struct{ pb.LookupRequest }
+
+func (r *lookupRequest) UnmarshalVT(frame []byte) error {
+	const usualName = 16 // bytes, at least
+	r.Names = make([]string, 0, min(len(frame)/usualName, briefNames))
+	err := r.UnmarshalVTUnsafe(bytes.Clone(frame))
+	r.Tenant = strings.Clone(r.Tenant)
+	return err
+}
+
 func (s *server) serveLookups() {
-	queue := queuer(s, storeapi.Lookup, (*replica.Replica).LookupWith)
-	storeapi.Lookup.HandleAsync(s.node.Server, func(request *pb.LookupRequest, reply func(*pb.LookupReply, error)) {
+	method := wire.Method[lookupRequest, pb.LookupReply](storeapi.Lookup)
+	queue := queuer(s, method, func(r *replica.Replica, scratch *replica.Scratch, request *lookupRequest) (*pb.LookupReply, error) {
+		return r.LookupWith(scratch, &request.LookupRequest)
+	})
+	method.HandleAsync(s.node.Server, func(request *lookupRequest, reply func(*pb.LookupReply, error)) {
 		queue(request, reply, len(request.Names) <= briefNames)
 	})
 }

@@ -64,6 +64,8 @@ type stageRequest struct {
 func (r *stageRequest) UnmarshalVT(frame []byte) error {
 	r.buffer = stageBuffers.Get().(*[]byte)
 	*r.buffer = append((*r.buffer)[:0], frame...)
+	const usualPieces = 4
+	r.Pieces = make([]*pb.Piece, 0, usualPieces)
 	err := r.UnmarshalVTUnsafe(*r.buffer)
 	r.Tenant = strings.Clone(r.Tenant)
 	return err
