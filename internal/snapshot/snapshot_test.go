@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
@@ -129,5 +130,40 @@ func TestStageDoesNotSettleForAMinority(t *testing.T) {
 	client := clientOf(t, hanging, refuses, syncing(func(int32) (uint64, error) { return 1, nil }))
 	if proofs, err := client.Stage(ctx, "", []Upload{{Body: &pb.Body{Serial: 1}}}); !errors.Is(err, context.Canceled) {
 		t.Fatalf("it gave the proofs %v, and the error %v", proofs, err)
+	}
+}
+
+func TestASlowReplicaGetsOnlyCopiesUntilItRecovers(t *testing.T) {
+	var copies atomic.Int32
+	var recovered atomic.Bool
+	slow := func(server *wire.Server) {
+		storeapi.Receipt.HandleAsync(server, func(_ *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
+			if copies.Add(1); recovered.Load() {
+				reply(&pb.ReceiptReply{Index: 1}, nil)
+			}
+		})
+	}
+	quick := func(server *wire.Server) {
+		storeapi.Receipt.HandleAsync(server, func(_ *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
+			reply(&pb.ReceiptReply{Index: 2}, nil)
+		})
+	}
+	client := clientOf(t, slow, quick)
+	g := client.currentRoutes().groups[0]
+	ask := func() (index uint64) {
+		_, index, _ = client.Receipt(t.Context(), "", "run", 0)
+		return index
+	}
+	for g.stores[0].nextTrial.Load() == 0 {
+		ask()
+	}
+	for before := copies.Load(); copies.Load() < before+2; ask() {
+		if order := client.order(g, time.Since(client.started)); order[0] != g.stores[1] {
+			t.Fatal("a read would wait for the slow replica")
+		}
+	}
+	recovered.Store(true)
+	for ask() != 1 {
+		continue
 	}
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"runtime"
 	"sync"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/crew"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/replica"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const (
@@ -60,7 +60,7 @@ type readers struct {
 
 func newReaders(s *server) *readers {
 	return &readers{
-		server: s, limit: 2 * runtime.GOMAXPROCS(0), queue: fair.NewQueue[*read](fair.Options{FIFO: s.node.Settings.FIFO}),
+		server: s, limit: 2 * tune.Cores, queue: fair.NewQueue[*read](fair.Options{FIFO: s.node.Settings.FIFO}),
 		scratches: sync.Pool{New: func() any { return new(replica.Scratch) }},
 	}
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"math/big"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -116,6 +118,37 @@ func TestEveryVersionReadsAsItWas(t *testing.T) {
 		t.Fatalf("an unknown run has the end %v at index %d", end, index)
 	}
 	checkReplicas(t, c, 12)
+}
+
+func TestNewRunsWaitForStoresThatHaveABacklog(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 8)
+	c.Grow(10)
+	for store := range 3 {
+		c.AwaitShards(store, storetest.Shards)
+	}
+	ended := slices.Collect(maps.Keys(c.Log.Outputs))
+	c.Throttle(10)
+	c.Grow(10)
+	// The stores hear of the backlog with their next reply. Until then they say that the run is new.
+	for waited := false; !waited && c.Context.Err() == nil; {
+		soon, cancel := context.WithTimeout(c.Context, time.Second)
+		_, _, err := c.Client.Receipt(soon, "tenant", "new", 0)
+		waited = errors.Is(err, context.DeadlineExceeded)
+		cancel()
+	}
+	for _, run := range ended {
+		end, _, err := c.Client.Receipt(c.Context, "tenant", run, 0)
+		if ok(t, err); end == nil {
+			t.Fatalf("%s has no receipt", run)
+		}
+	}
+	checkVersion(t, c, 1)
+	c.Throttle(0)
+	end, index, err := c.Client.Receipt(c.Context, "tenant", "new", 0)
+	if ok(t, err); end != nil || index != 20 {
+		t.Fatalf("a new run has the end %v at index %d", end, index)
+	}
 }
 
 func TestLargeFileWithManyEdits(t *testing.T) {

@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -42,6 +43,7 @@ type Cluster struct {
 	config    *pb.Config
 	published []*pb.Batch
 	trimmed   uint64
+	limit     uint64 // the last entry that stores are fed, or 0
 	changed   chan struct{}
 	beats     [3]*pb.Heartbeat
 }
@@ -177,15 +179,16 @@ func (c *Cluster) Stop(i int) { c.stops[i]() }
 func (c *Cluster) feed(ctx context.Context, i int, request *pb.FeedRequest) (*pb.FeedReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
 	defer cancel()
-	_ = c.await(ctx, func() bool { return uint64(len(c.published)) >= request.FromIndex })
+	through := func() uint64 { return cmp.Or(c.limit, uint64(len(c.published))) }
+	_ = c.await(ctx, func() bool { return through() >= request.FromIndex })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if request.FromIndex <= c.trimmed {
 		return &pb.FeedReply{Status: pb.FeedReply_TRIMMED}, nil
 	}
 	set, committed := must(slice.NewSet(Shards, request.Shards)), uint64(len(c.published))
-	reply := &pb.FeedReply{ThroughIndex: committed, CommitIndex: committed}
-	for index := request.FromIndex; index <= committed; index++ {
+	reply := &pb.FeedReply{ThroughIndex: through(), CommitIndex: committed}
+	for index := request.FromIndex; index <= reply.ThroughIndex; index++ {
 		batch := c.published[index-1].CloneVT()
 		if c.Tamper != nil {
 			c.Tamper(i, batch)
@@ -215,6 +218,9 @@ func (c *Cluster) Grow(entries int) {
 		c.Publish(c.Log.Add())
 	}
 }
+
+// Throttle feeds the stores only up to an entry, as if they could apply no more. Zero ends that.
+func (c *Cluster) Throttle(through uint64) { c.change(func() { c.limit = through }) }
 
 // Trim drops the whole log so far.
 func (c *Cluster) Trim() { c.change(func() { c.trimmed = uint64(len(c.published)) }) }
