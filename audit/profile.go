@@ -66,7 +66,7 @@ func (l *load) offerTrespassers(ctx context.Context) {
 	mark := step{Op: "write", Key: "hot/limited", Text: "limited"}
 	for _, j := range []*job{
 		{Label: "overread", Tenant: limited.Name, Steps: append([]step{mark}, each(wideFiles, step{Op: "read", Key: "wide/%d/file"})...)},
-		{Label: "trespass", Tenant: limited.Name, Steps: []step{mark, {Op: "write", Key: "bank/0", Text: "0"}}},
+		{Label: "trespass", Tenant: limited.Name, Steps: []step{mark, {Op: "write", Key: "bank/0", Text: "limited"}}},
 	} {
 		l.group.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(time.Second) {

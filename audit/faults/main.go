@@ -1,7 +1,8 @@
 // Faults builds a cluster of fourteen hosts out of namespaces, and breaks them while the audit records.
 //
-// It needs root, loop devices, iproute2, nftables, util-linux, procps, e2fsprogs and strace. It first moves itself into new network,
-// mount and process namespaces, so it cannot touch the machine's own, and nothing outlives it but its folder.
+// It needs root, loop and tunnel devices, iproute2, nftables, util-linux, procps, e2fsprogs and strace. It first
+// moves itself into new network, mount and process namespaces, so it cannot touch the machine's own, and nothing
+// outlives it but its folder.
 package main
 
 import (

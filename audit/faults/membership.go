@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -66,7 +65,11 @@ func replace(b *testBed, h *host) error {
 					return err
 				}
 			}
-			if err := errors.Join(operate("node", "remove", h.name), h.stop()); err != nil {
+			if err := operate("node", "remove", h.name); err != nil {
+				return err
+			}
+			time.Sleep(3 * time.Second) // an operator takes a while to reach the machine
+			if err := h.stop(); err != nil {
 				return err
 			}
 			b.destroy(h)

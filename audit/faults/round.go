@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -100,7 +99,10 @@ func (b *testBed) round(blows []*blow, hold func() time.Duration) error {
 	for _, i := range b.random.Perm(len(mends)) {
 		mends[i]()
 	}
-	err := errors.Join(b.failure, b.settle())
+	err := b.failure
+	if err == nil {
+		err = b.settle()
+	}
 	for _, blow := range blows {
 		blow.Got = time.Now()
 		must(b.record.Encode(blow))
