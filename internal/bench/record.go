@@ -73,6 +73,12 @@ func complete(record *checker.Record, result *api.RunResult) {
 	record.Fork, record.Version, record.ReceiptHash = receipt.Fork, receipt.Version, receiptHash(receipt)
 	record.CommitUs, record.ParkedUs = int64(result.CommitUs), int64(receipt.ParkedUs)
 	record.WaitedUs, record.CPUUs = int64(receipt.WaitedUs), int64(receipt.CpuUs)
+	record.LostTo = make([]uint64, receipt.ConflictAborts)
+	for _, conflict := range receipt.Conflicts {
+		if i := conflict.Attempt - 1; i < receipt.ConflictAborts {
+			record.LostTo[i] = max(record.LostTo[i], conflict.Version)
+		}
+	}
 	record.Detail = ""
 	if receipt.Outcome != api.Committed && !record.Doomed {
 		record.Detail = receipt.Detail

@@ -76,3 +76,24 @@ func TestOnlyTheFloodMayBeRefused(t *testing.T) {
 		wantKinds(t, fairnessOf(history), kinds...)
 	}
 }
+
+// The flood lands a tenth of the commits, where its share is a quarter.
+func TestFailedAttemptsExcuseOnlyTheWindowsInWhichTheyFailed(t *testing.T) {
+	for _, failedEarly := range []bool{false, true} {
+		history := &History{DurationUs: 30e6}
+		for ms := int64(0); ms < 30_000; ms++ {
+			r := &Record{Tenant: "calm", ArrivalUs: 1000 * ms, EndedUs: 1000 * ms, Outcome: api.Committed, Attempts: 1, Cost: 1, Version: uint64(ms + 1)}
+			if ms%10 == 0 {
+				r.Tenant = "flood"
+			}
+			late := &Record{Tenant: "flood", ArrivalUs: r.ArrivalUs, EndedUs: 600e6, Outcome: api.Aborted, ConflictAborts: 1, LostTo: []uint64{r.Version}}
+			if failedEarly {
+				late.ArrivalUs, late.LostTo[0] = 0, 1
+			}
+			history.Records = append(history.Records, r, late, &Record{Tenant: "flood", ArrivalUs: r.ArrivalUs, EndedUs: r.ArrivalUs, Outcome: Refused})
+		}
+		if unfair := fairnessOf(history).Counts[KindFairness] > 0; unfair != failedEarly {
+			t.Errorf("with all failures at the start %v, the flood's shortfall is a violation: %v", failedEarly, unfair)
+		}
+	}
+}

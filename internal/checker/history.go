@@ -57,6 +57,8 @@ type Record struct {
 	Cost           uint32 `json:"cost,omitempty"`
 	Fork           uint64 `json:"fork,omitempty"`
 	Version        uint64 `json:"version,omitempty"`
+	// LostTo has, for each attempt that was aborted, the latest version that it conflicted with, or 0.
+	LostTo []uint64 `json:"lost_to,omitempty"`
 	// CommitUs is 0 if the receipt had to be looked up.
 	CommitUs int64 `json:"commit_us,omitempty"`
 	ParkedUs int64 `json:"parked_us,omitempty"`

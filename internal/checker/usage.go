@@ -73,8 +73,12 @@ type usage struct {
 // run is taken to be as large as its tenant's mean.
 func measure(tenants []trace.Tenant, history *History) []*usage {
 	byTenant := map[string][]*Record{}
+	landedUs := map[uint64]int64{} // by version
 	for _, r := range history.Records {
 		byTenant[r.Tenant] = append(byTenant[r.Tenant], r)
+		if r.Outcome == api.Committed {
+			landedUs[r.Version] = r.EndedUs
+		}
 	}
 	all := make([]*usage, len(tenants))
 	for i, tenant := range tenants {
@@ -87,7 +91,7 @@ func measure(tenants []trace.Tenant, history *History) []*usage {
 		for _, c := range curves {
 			*c = make(curve, history.DurationUs/tickUs+1)
 		}
-		u.add(byTenant[tenant.ID])
+		u.add(byTenant[tenant.ID], landedUs)
 		for _, c := range curves {
 			c.accumulate()
 		}
@@ -109,7 +113,7 @@ func measure(tenants []trace.Tenant, history *History) []*usage {
 	return all
 }
 
-func (u *usage) add(records []*Record) {
+func (u *usage) add(records []*Record, landedUs map[uint64]int64) {
 	ofCommits, ofCPU := &u.accounts[commits], &u.accounts[cpu]
 	var accepted, committed, cost, cpuUs float64
 	for _, r := range records {
@@ -124,7 +128,7 @@ func (u *usage) add(records []*Record) {
 		accepted, cpuUs = accepted+1, cpuUs+float64(r.CPUUs)
 		ofCPU.due.spread(r.ArrivalUs, dueUs, float64(r.CPUUs))
 		ofCPU.delivered.spread(min(r.ArrivalUs+r.WaitedUs, r.EndedUs), r.EndedUs, float64(r.CPUUs))
-		u.failed.spread(r.ArrivalUs, r.EndedUs, float64(r.ConflictAborts))
+		u.addAborts(r, landedUs)
 		if r.Outcome != api.Committed {
 			u.failed.spread(r.EndedUs, 0, 1)
 			continue
@@ -142,4 +146,17 @@ func (u *usage) add(records []*Record) {
 		}
 		ofCPU.refused.spread(r.ArrivalUs, 0, max(ofCPU.perRun, float64(r.BurnUs)))
 	}
+}
+
+// addAborts dates each aborted attempt by the commit that it lost to. A run may wait for a minute between
+// attempts, so only one that names no such commit is spread over the run's life.
+func (u *usage) addAborts(r *Record, landedUs map[uint64]int64) {
+	undated := float64(r.ConflictAborts)
+	for _, version := range r.LostTo {
+		if at, known := landedUs[version]; known && version > 0 {
+			u.failed.spread(at, 0, 1)
+			undated--
+		}
+	}
+	u.failed.spread(r.ArrivalUs, r.EndedUs, undated)
 }
