@@ -164,18 +164,21 @@ func TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly(t *testing.T) {
 	flood := m.line("noisy")
 	m.offer("quiet", 1, time.Millisecond)
 	quiet := m.queue[0].ticket
-	pass := func(latency time.Duration) {
-		for range 200 {
+	pass := func(ticks int, latency time.Duration) {
+		for range ticks {
 			m.offer("noisy", 500, time.Millisecond)
 			m.offer("quiet", 1, time.Millisecond)
 			m.step()
 			quiet.Committed(latency)
 		}
 	}
-	if pass(2 * slowCommit); flood.limit != m.seats/2 || flood.busy > flood.limit {
+	if pass(40, 2*slowCommit); flood.limit != m.seats/2 || flood.busy > flood.limit {
 		t.Errorf("one of two equal tenants has %d seats and may have %d, of %d", flood.busy, flood.limit, m.seats)
 	}
-	if pass(slowCommit / 2); flood.limit < m.seats {
+	if pass(200, slowCommit/2); flood.limit < m.seats {
 		t.Errorf("with commits fast again, the flood may have %d of %d seats", flood.limit, m.seats)
+	}
+	if pass(400, 2*slowCommit); flood.limit < m.seats {
+		t.Errorf("though restraining it made no commit faster, the flood may have only %d of %d seats", flood.limit, m.seats)
 	}
 }

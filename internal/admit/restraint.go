@@ -18,6 +18,8 @@ const (
 	slowCommit = 40 * time.Millisecond
 	// A tick with a slow commit multiplies the allowance by tighten, and any other adds relax.
 	tighten, relax = 0.8, 0.01
+	// Commits that stay slow under this small an allowance are slow for some other reason, and count as usual.
+	exhausted = 0.1
 )
 
 type restraint struct {
@@ -33,9 +35,11 @@ func (t *Ticket) Committed(latency time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &c.restraint
-	if c.waiting == 0 {
+	modest := c.waited(t.line) <= backlogTicks
+	if c.waiting == 0 || modest && r.allowance < exhausted {
 		r.calm += (latency - r.calm) / 64
-	} else if c.waited(t.line) <= backlogTicks && latency > max(slowCommit, r.calm*3/2) {
+	}
+	if c.waiting > 0 && modest && latency > max(slowCommit, r.calm*3/2) {
 		r.slow = true
 	}
 }
