@@ -9,8 +9,8 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// rememberedRemovals is how many removed incarnations are kept from registering again.
-const rememberedRemovals = 1024
+// rememberedRemovals is how many removed nodes are kept from registering again.
+const rememberedRemovals = maxNodes
 
 type tenant struct {
 	*api.Tenant
@@ -24,6 +24,7 @@ type tenant struct {
 	barredUntil time.Duration // it may start no reserving attempt before this
 	pacedUntil  time.Duration // until then it is paced, whenever it is over its share
 	nextPaced   time.Duration // when it may next reserve, if it is paced
+	debt        float64       // commits that others must land before then
 }
 
 // nextConfig returns a copy of the configuration that shares its parts.
@@ -59,9 +60,9 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 	if change.SetNode != nil {
 		config.Nodes = withNamed(config.Nodes, change.SetNode)
 	}
-	if node := s.nodes[change.RemoveNode]; node != nil {
-		config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(other *pb.Node) bool { return other == node })
-		s.removed = append(s.removed[max(0, len(s.removed)+1-rememberedRemovals):], node.Incarnation)
+	if name := change.RemoveNode; name != "" {
+		config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(node *pb.Node) bool { return node.Name == name })
+		s.removed = append(s.removed[max(0, len(s.removed)+1-rememberedRemovals):], name)
 	}
 	if len(change.Shards) > 0 {
 		config.Shards = change.Shards

@@ -91,7 +91,10 @@ func (l *Leader) drain(name string) error {
 // removeNode forgets a node that has no data and no runs. Removing one that is not there changes nothing.
 func (l *Leader) removeNode(name string) error {
 	s := l.state
-	if s.nodes[name] == nil {
+	if len(name) > limits.NameLength {
+		return fmt.Errorf("a node's name has at most %d bytes", limits.NameLength)
+	}
+	if slices.Contains(s.removed, name) {
 		return nil
 	}
 	for i, shard := range s.config.Shards {

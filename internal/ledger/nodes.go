@@ -46,7 +46,9 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	known := s.nodes[node.Name]
 	fresh := known == nil || known.Incarnation != node.Incarnation
 	switch {
-	case fresh && (!beat.First || slices.Contains(s.removed, node.Incarnation)):
+	case known == nil && slices.Contains(s.removed, node.Name):
+		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
+	case fresh && !beat.First:
 		return &pb.Response{Status: pb.Response_FENCED}
 	case known != nil && known.Role != node.Role:
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))

@@ -46,3 +46,26 @@ func TestAFloodOfWideReservationsIsPacedOnlyAmongOthers(t *testing.T) {
 	c.pass(guardPeriod)
 	reserve("among others").waits()
 }
+
+func TestAFloodReservesAgainOnlyWhenWhatItParkedIsRare(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	reserve := func(a *agent, path string) *answer {
+		return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Footprint: &pb.Footprint{Reads: files(path)}, OverShare: true}}})
+	}
+	othersCommit := func(round int) {
+		for i := range landedPerParked / 2 {
+			c.start(fmt.Sprint("other", round, i)).submit(nil).commits()
+			c.pass(2 * shareWindow / landedPerParked)
+		}
+	}
+	reserve(c.startAs("flood", "first"), "a").is(pb.Response_OK)
+	c.start("victim").submit(nil, create("a")).waits()
+	othersCommit(0)
+	c.pass(guardPeriod)
+	next := c.startAs("flood", "next")
+	reserve(next, "b").waits()
+	othersCommit(1)
+	othersCommit(2)
+	reserve(next, "b").is(pb.Response_OK)
+}

@@ -86,7 +86,19 @@ func TestAStoreLeavesAfterItsSuccessorsHaveEverything(t *testing.T) {
 	c.configure(&pb.Configure{RemoveNode: "s1"}).is(pb.Response_INVALID)
 	c.follow(5 * time.Second)
 	c.configure(&pb.Configure{RemoveNode: "s1"}).ok()
-	c.beat(&pb.Heartbeat{Node: &pb.Node{Name: "s1", Role: roleStore, Incarnation: 11}, First: true}).is(pb.Response_FENCED)
+}
+
+func TestARemovedNodeNeverRegistersAgain(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.stop("w")
+	for _, name := range []string{"w", "not started yet"} {
+		c.configure(&pb.Configure{RemoveNode: name}).ok()
+		c.failOver()
+		for incarnation := range uint64(3) {
+			c.beat(&pb.Heartbeat{Node: &pb.Node{Name: name, Role: roleWorker, Incarnation: incarnation}, First: true}).is(pb.Response_INVALID)
+		}
+	}
+	same(t, len(c.follower.Config().Nodes), 0)
 }
 
 func TestTrimmingFollowsAQuorumOfEveryShard(t *testing.T) {

@@ -27,6 +27,9 @@ const (
 	// warmUp is how long a new leader watches before it judges.
 	warmUp = time.Second
 
+	// For each commit that a flood parks, others land this many before it reserves again, up to mostParked.
+	landedPerParked, mostParked = 500, 32
+
 	wideFootprint = 64
 	lostShare     = 0.1
 	fewestLost    = 20
@@ -69,16 +72,18 @@ func (g *grievance) costsAShare() bool {
 
 // mustWaitToReserve keeps a flood from slowing other tenants' commits long before it could cost them a share.
 // A tenant that is over its own share starts one reserving attempt in each window, if it has lately parked
-// another's commit, or if it wants so many keys that it soon would.
+// another's commit, or if it wants so many keys that it soon would. While others are committing, it also waits
+// until the commits that it has parked are too few among theirs to show in their 99th percentile.
 func (l *Leader) mustWaitToReserve(t *tenant, retry *pb.Retry) bool {
-	wide := footprintSize(retry.Footprint) > wideFootprint && l.allCommits-t.pace.commits >= fewestLost
-	return l.clock < t.barredUntil || retry.OverShare && l.clock < t.nextPaced && (wide || l.clock < t.pacedUntil)
+	amongOthers := l.allCommits-t.pace.commits >= fewestLost
+	harmful := l.clock < t.pacedUntil || amongOthers && footprintSize(retry.Footprint) > wideFootprint
+	return l.clock < t.barredUntil || retry.OverShare && harmful && (l.clock < t.nextPaced || amongOthers && t.debt > 0)
 }
 
 func (l *Leader) noteParked(r *run) {
 	if blocker, _ := r.owner.Blocker(); blocker != nil {
 		if culprit := l.state.runs.logged(blocker.Serial).tenant; culprit != r.tenant {
-			culprit.pacedUntil = l.clock + pacedFor
+			culprit.pacedUntil, culprit.debt = l.clock+pacedFor, min(culprit.debt+landedPerParked, mostParked*landedPerParked)
 		}
 	}
 }
@@ -94,6 +99,10 @@ func (l *Leader) guardShares() {
 		t := l.state.tenants[settings.Name]
 		t.updatePace(elapsed, l.clock)
 		l.allCommits += t.pace.commits
+	}
+	for _, settings := range l.state.config.Tenants {
+		t := l.state.tenants[settings.Name]
+		t.debt = max(0, t.debt-(l.allCommits-t.pace.commits)*float64(elapsed)/float64(shareWindow))
 	}
 	if l.clock < warmUp {
 		return

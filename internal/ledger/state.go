@@ -34,7 +34,7 @@ type State struct {
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	removed []uint64 // incarnations
+	removed []string // names, which are never used again
 
 	// Of the batch being applied.
 	endedNow []uint64

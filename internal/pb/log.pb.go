@@ -855,8 +855,8 @@ type LedgerSnapshot struct {
 	Marks      *Marks                         `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
-	// The incarnations of the nodes that were last removed.
-	Removed       []uint64 `protobuf:"fixed64,9,rep,packed,name=removed,proto3" json:"removed,omitempty"`
+	// The names of the nodes that were last removed.
+	Removed       []string `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -947,7 +947,7 @@ func (x *LedgerSnapshot) GetTotals() []*LedgerSnapshot_TenantTotals {
 	return nil
 }
 
-func (x *LedgerSnapshot) GetRemoved() []uint64 {
+func (x *LedgerSnapshot) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
 	}
@@ -1305,7 +1305,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
-	"\x0e_keep_versions\"\xc2\x03\n" +
+	"\x0e_keep_versions\"\xc8\x03\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1317,12 +1317,14 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x05marks\x18\x06 \x01(\v2\x19.branchyard.cluster.MarksR\x05marks\x122\n" +
 	"\x06config\x18\a \x01(\v2\x1a.branchyard.cluster.ConfigR\x06config\x12G\n" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
-	"\aremoved\x18\t \x03(\x06R\aremoved\x1aj\n" +
+	"\aremoved\x18\n" +
+	" \x03(\tR\aremoved\x1aj\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\"\xfd\x02\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytesJ\x04\b\t\x10\n" +
+	"\"\xfd\x02\n" +
 	"\vRunSnapshot\x128\n" +
 	"\baccepted\x18\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\x12/\n" +
 	"\x05began\x18\x02 \x01(\v2\x19.branchyard.cluster.BeganR\x05began\x12\x12\n" +

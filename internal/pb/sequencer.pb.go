@@ -62,7 +62,7 @@ const (
 	Response_STAGE_AGAIN Response_Status = 7
 	// Still waiting for a reservation, the token or a receipt. Call again; the place in line is kept.
 	Response_WAITING Response_Status = 8
-	// Heartbeat: another incarnation has taken this name, or the node was removed.
+	// Heartbeat: another incarnation has taken this name.
 	// Accept: also when its lease has run out, which its next heartbeat mends.
 	// Other calls: the attempt is not the logged one.
 	Response_FENCED Response_Status = 9
