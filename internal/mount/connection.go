@@ -40,6 +40,7 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 type connection struct {
 	device   *os.File
 	raw      syscall.RawConn
+	bell     *bell
 	protocol *fuse.ProtocolServer
 	charge   func(time.Duration)
 	done     chan struct{}
@@ -52,10 +53,14 @@ type connection struct {
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
-	err := syscall.SetNonblock(device, true)
+	// The device still blocks, so NewFile keeps it out of Go's poller.
 	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, charge: charge, done: make(chan struct{})}
+	err := syscall.SetNonblock(device, true)
 	if err == nil {
 		c.raw, err = c.device.SyscallConn()
+	}
+	if err == nil {
+		c.bell, err = newBell(device)
 	}
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
@@ -68,20 +73,20 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 func (c *connection) serve() {
 	defer close(c.done)
 	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
-	_ = c.raw.Read(c.answerAll)
+	c.bell.listen(func() bool { return c.answerAll(c.bell.device) })
 	// A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
 	// next one through during each reply, so an empty queue means that all have arrived.
 	c.resting = math.MaxInt
-	_ = c.raw.Control(func(device uintptr) { c.answerAll(device) })
+	c.answerAll(c.bell.device)
 }
 
 // answerAll answers requests until there are none, and reports whether the connection has ended.
-func (c *connection) answerAll(device uintptr) bool {
+func (c *connection) answerAll(device int) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
 	var lingering time.Time
 	for {
-		size, err := syscall.Read(int(device), b.request[:])
+		size, err := syscall.Read(device, b.request[:])
 		switch {
 		case err == nil:
 			cost := requestCost
@@ -89,7 +94,7 @@ func (c *connection) answerAll(device uintptr) bool {
 				cost, c.rest = max(cost, time.Since(lingering)), 0
 			}
 			c.charge(cost)
-			c.answer(int(device), b, size)
+			c.answer(device, b, size)
 			if lingering = (time.Time{}); c.resting > 0 {
 				c.resting--
 			} else {
@@ -131,7 +136,7 @@ func (c *connection) answer(device int, b *buffers, size int) {
 
 // close answers the requests that are queued, and ends the connection.
 func (c *connection) close() {
-	_ = c.device.SetReadDeadline(time.Unix(0, 1)) // it may have ended already
+	c.bell.Close()
 	<-c.done
 }
 

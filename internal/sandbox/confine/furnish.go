@@ -63,7 +63,7 @@ func (p *plan) giveToAgent(path string) {
 
 // mountWorkspace opens the device anew because the kernel wants it opened in the user namespace that mounts it.
 func (p *plan) mountWorkspace(fuse, fd int) {
-	p.add("open /dev/fuse", unix.SYS_OPENAT, unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", fuse), unix.O_RDWR|unix.O_NONBLOCK)
+	p.add("open /dev/fuse", unix.SYS_OPENAT, unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", fuse), unix.O_RDWR)
 	p.advise(fuseAdvice)
 	p.mount(mounting{"branch", Workspace, workspaceType, inert | unix.MS_NOATIME,
 		fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%[2]d,allow_other,default_permissions", fd, AgentID)})
