@@ -99,7 +99,8 @@ type Branch struct {
 	otherNames map[keys.Key]string
 	readCount  int
 	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
-	pinned     *Settings            // set once the policy has been read
+	scouted    []scouted
+	pinned     *Settings // set once the policy has been read
 
 	data  data
 	space space
@@ -131,7 +132,7 @@ func (b *Branch) clear() {
 }
 
 func (b *Branch) moveTo(version uint64) {
-	b.version, b.snapshot, b.ahead = version, b.world.At(version), nil
+	b.version, b.snapshot, b.ahead, b.scouted = version, b.world.At(version), nil, nil
 }
 
 // Version returns the version at which everything that the branch has served is true.

@@ -285,7 +285,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 		if err := b.admit(1, dir+"/", func() []keys.Key { return []keys.Key{keys.Names(dir)} }); err != nil {
 			return nil, err
 		}
-		listing, err := b.snapshot.List(b.ctx, dir, false)
+		listing, err := b.askNames(dir)
 		if err != nil {
 			return nil, b.fail(err)
 		}

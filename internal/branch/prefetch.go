@@ -1,13 +1,15 @@
 package branch
 
 import (
+	"context"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// maxAhead bounds the prefetched entries that a branch holds.
-const maxAhead = 512
+// These bound the prefetched entries and the scouted directories that a branch holds.
+const maxAhead, maxScouted = 512, 6
 
 // Prefetch fetches, in one round trip, paths that are likely to be looked up soon. It serves nothing and
 // records nothing: each is admitted and recorded if it is asked for, like any other.
@@ -20,14 +22,68 @@ func (f FS) Prefetch(paths []string) {
 			return nil
 		}
 		found, err := b.snapshot.Lookup(b.ctx, paths, true)
-		if b.ahead == nil || len(b.ahead)+len(found) > maxAhead {
-			b.ahead = make(map[string]*pb.Entry, len(found))
-		}
-		for i, entry := range found {
-			b.ahead[paths[i]] = entry
-		}
+		b.keepAhead(paths, found)
 		return err
 	})
+}
+
+func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
+	if b.ahead == nil || len(b.ahead)+len(found) > maxAhead {
+		b.ahead = make(map[string]*pb.Entry, len(found))
+	}
+	for i, entry := range found {
+		b.ahead[paths[i]] = entry
+	}
+}
+
+// Peek returns the content that was prefetched for a path, if any. It records nothing, and the branch may
+// have other content there, so no program may see it unless a read has given the same bytes.
+func (f FS) Peek(path string) []byte {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	return f.Branch.ahead[path].GetContent()
+}
+
+// scouted is a directory that was fetched at the branch's version, and not yet served.
+type scouted struct {
+	dir     string
+	listing []*pb.Entry
+	paths   []string
+	found   []*pb.Entry
+}
+
+// Scout prefetches a directory's listing, and up to this many of its first entries. Unlike any other call,
+// it lets the branch go on meanwhile. It gives up when ctx ends.
+func (f FS) Scout(ctx context.Context, dir string, entries int) {
+	b := f.Branch
+	b.mu.Lock()
+	version, snapshot := b.version, b.snapshot
+	b.mu.Unlock()
+	listing, err := snapshot.List(ctx, dir, false)
+	result := scouted{dir: dir, listing: listing}
+	for _, entry := range listing[:min(len(listing), entries)] {
+		result.paths = append(result.paths, keys.Child(dir, entry.Name))
+	}
+	if err == nil && len(result.paths) > 0 {
+		result.found, err = snapshot.Lookup(ctx, result.paths, true)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil && b.version == version {
+		b.scouted = append(slices.Delete(b.scouted, 0, max(0, len(b.scouted)+1-maxScouted)), result)
+	}
+}
+
+// askNames asks the snapshot for a listing, unless it was scouted.
+func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
+	at := slices.IndexFunc(b.scouted, func(s scouted) bool { return s.dir == dir })
+	if at < 0 {
+		return b.snapshot.List(b.ctx, dir, false)
+	}
+	result := b.scouted[at]
+	b.scouted = slices.Delete(b.scouted, at, at+1)
+	b.keepAhead(result.paths, result.found)
+	return result.listing, nil
 }
 
 // takeHanded treats the entries that came with the attempt's start as prefetched.

@@ -117,14 +117,18 @@ func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) bool {
 func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
 	n.pushBytes = 0
-	if n.seen || n.kind != agent.ModeFile || info.Size == 0 || info.Size > transferBytes || !m.appetite.take() {
+	wanted := !n.seen && n.kind == agent.ModeFile && info.Size > 0 && info.Size <= transferBytes && m.appetite.take()
+	if m.keepPrimed(r, info.Size) || !wanted {
 		return
 	}
 	if n.pushBytes = int(info.Size); n.placeholder {
-		// The kernel trusts only whole pages, or a file's last. The true size will cut off the padding.
-		m.push(r, -n.pushBytes&(os.Getpagesize()-1))
+		m.push(r, padding(n.pushBytes))
 	}
 }
+
+// padding is what a placeholder's content needs. The kernel trusts only whole pages, or a file's last.
+// The true size will cut it off.
+func padding(size int) int { return -size & (os.Getpagesize() - 1) }
 
 // push carries out that plan. No process can have opened the file yet, so none holds a lock on its pages.
 func (m *Mount) push(r request, padding int) {

@@ -50,6 +50,8 @@ type connection struct {
 	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
 	// answered meanwhile, so it may send notifications that wait for them.
 	beforeReply func()
+	// afterReply, if the request in progress sets it, runs once its reply is on its way.
+	afterReply func()
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
@@ -131,6 +133,10 @@ func (c *connection) answer(device int, b *buffers, size int) {
 		}()
 	} else if size > 0 {
 		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
+	}
+	if after := c.afterReply; after != nil {
+		c.afterReply = nil
+		after()
 	}
 }
 

@@ -27,7 +27,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 			return nil
 		}
 		if err == nil {
-			m.enter(r, name, info, out)
+			m.planPrime(r, m.enter(r, name, info, out))
 		}
 		return err
 	})
@@ -36,7 +36,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 // Forget hears that the kernel has dropped a node.
 func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 
-func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) {
+func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
 	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
 	r := request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}
@@ -45,6 +45,7 @@ func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.Entry
 	}
 	m.tellSize(r, info.Size)
 	n.seen = true
+	return n
 }
 
 // create adds a name to a directory, with a new node.
@@ -160,6 +161,7 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 				return err
 			}
 			m.nodes.setListing(r.node, entries)
+			m.scout(r)
 			rest, _ = m.nodes.listingAfter(r.node, in.Offset)
 		}
 		for _, entry := range rest {

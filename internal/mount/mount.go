@@ -54,13 +54,15 @@ type Mount struct {
 	nodes   *tree
 
 	appetite appetite
+	primer   primer
+	scouts   *scouts
 	// changes counts the invalidations begun.
 	changes atomic.Uint64
 }
 
 // Serve answers the kernel on a mounted FUSE device, which it takes over.
 func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
-	m := &Mount{RawFileSystem: fuse.NewDefaultRawFileSystem(), branch: b, options: options, nodes: newTree()}
+	m := &Mount{RawFileSystem: fuse.NewDefaultRawFileSystem(), branch: b, options: options, nodes: newTree(), scouts: newScouts()}
 	protocol := fuse.NewProtocolServer(m, &fuse.MountOptions{
 		Name:                     "branchyard",
 		MaxWrite:                 transferBytes,
@@ -94,6 +96,7 @@ func (m *Mount) Close() {
 		m.kernel.dropContent(n)
 	}
 	m.kernel.close()
+	m.scouts.stop()
 	m.nodes.closeHandles()
 }
 

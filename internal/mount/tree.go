@@ -41,6 +41,10 @@ type node struct {
 	placeholder, seen bool
 	pushBytes         int
 
+	// It alone uses these too. A placeholder is primed while it holds content that nobody has checked.
+	// A directory is expected once a walk may come to it next, and scouted once it has been fetched for that.
+	primed, expected, scouted bool
+
 	// size is a file's, as the kernel was last told it. None of its cached pages is from a shorter file.
 	size atomic.Int64
 
@@ -67,15 +71,28 @@ func (t *tree) resolve(id uint64) (n *node, path string, removed bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n = t.byID[id]
+	path, removed = t.locate(n)
+	return n, path, removed
+}
+
+// path returns a node's path, which is the root's if it has been removed.
+func (t *tree) path(n *node) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	path, _ := t.locate(n)
+	return path
+}
+
+func (t *tree) locate(n *node) (path string, removed bool) {
 	names := make([]string, 0, 16)
 	for at := n; at != t.root; at = at.parent {
 		if at == nil {
-			return n, "", true
+			return "", true
 		}
 		names = append(names, at.name)
 	}
 	slices.Reverse(names)
-	return n, strings.Join(names, "/"), false
+	return strings.Join(names, "/"), false
 }
 
 // reference returns the node of a name that the kernel is about to be told of.
