@@ -32,7 +32,7 @@ type Calls interface {
 	Stat(path string) (Info, error)
 	// List returns a directory's entries, sorted by name.
 	List(dir string) ([]DirEntry, error)
-	// WriteFile replaces or creates a file, and the directories above it. It never merges.
+	// WriteFile replaces or creates a file, and the directories above it. It never merges. It does not keep data.
 	WriteFile(path string, data []byte) error
 	// Remove removes a file or link.
 	Remove(path string) error

@@ -78,7 +78,7 @@ func (b *Branch) Names() map[keys.Key]string {
 }
 
 func (b *Branch) allNames() map[keys.Key]string {
-	names := b.keyNames()
+	names := b.keyNames(2 * len(b.entries))
 	for _, e := range b.entries {
 		names[keys.File(e.path)], names[keys.Base(e.path)], names[keys.Dir(e.path)] = e.path, e.path, e.path
 	}

@@ -107,7 +107,7 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 	if len(stale) == 0 {
 		return nil
 	}
-	served := b.keyNames()
+	served := b.keyNames(0)
 	return b.react(head, slices.DeleteFunc(stale, func(s *pb.Stale) bool { return served[s.Key] == "" }))
 }
 
@@ -189,9 +189,9 @@ func (b *Branch) servedKeys() []keys.Key {
 	return served
 }
 
-// keyNames names every served key. A listing is its directory with a final slash.
-func (b *Branch) keyNames() map[keys.Key]string {
-	names := make(map[keys.Key]string, b.readCount)
+// keyNames names every served key, in a map with room for more. A listing is its directory with a final slash.
+func (b *Branch) keyNames(room int) map[keys.Key]string {
+	names := make(map[keys.Key]string, b.readCount+room)
 	b.eachServed(func(key keys.Key, name string, isDir bool) {
 		if isDir {
 			name += "/"

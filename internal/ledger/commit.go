@@ -196,6 +196,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	for _, m := range commit.Mutations {
 		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + m.Edit.SizeVT()
 	}
+	l.winners.add(commit.Version, r.Run)
 	l.end(r, end)
 	return receipt
 }

@@ -52,6 +52,17 @@ func TestRaces(t *testing.T) {
 	}
 }
 
+func TestALoserIsToldTheWinnerUnlessTheLeaderHasChanged(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.start("load").submit(nil, create("x")).commits()
+	early, late := c.start("early"), c.start("late")
+	c.start("winner").submit(nil, put("x")).commits()
+	c.start("bystander").submit(nil, create("y")).commits()
+	same(t, early.submit(nil, put("x")).is(pb.Response_CONFLICT).Stale[0].Winner, "winner")
+	c.failOver()
+	same(t, late.submit(nil, put("x")).is(pb.Response_CONFLICT).Stale[0].Winner, "")
+}
+
 func (c *cluster) effects(id string) string {
 	var effects []string
 	for _, m := range c.ends[id].Commit.Mutations {

@@ -75,6 +75,7 @@ type Leader struct {
 	logged   int // bytes of bodies and values in records
 
 	lastContested *pb.Commit // see handover
+	winners       winners
 
 	members     map[string]*member
 	diskLow     string // why new runs are refused
@@ -230,6 +231,7 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 		return
 	}
 	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
+	l.winners.name(response.Stale)
 	l.replies = append(l.replies, Reply{c.reply, response})
 	c.reply = nil
 }

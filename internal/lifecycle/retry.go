@@ -154,7 +154,7 @@ func (r *Run) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (confl
 		if len(conflicts) == namedConflicts || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.Path == path }) {
 			continue
 		}
-		conflict := &api.Conflict{Path: path, Version: s.Version, Run: s.Run}
+		conflict := &api.Conflict{Path: path, Version: s.Version, Run: cmp.Or(s.Run, s.Winner)}
 		if conflict.Run == "" {
 			if conflict.Run, err = r.winnerOf(s.Version, winners); err != nil {
 				return nil, err

@@ -42,6 +42,7 @@ type Run struct {
 	footprint footprint
 	repairs   uint32 // of the current branch
 	ordinal   uint32 // of the last body staged
+	staged    staging
 	fork      uint64 // what the last attempt saw
 	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
 	result   bytes.Buffer

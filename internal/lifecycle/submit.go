@@ -114,24 +114,6 @@ func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snaps
 	return upload.Body, uploads
 }
 
-// stageAndCall stages bodies and sends the request that refers to them, again whenever the stores
-// that vouched for them no longer count.
-func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proofs *[]*pb.StageProof, staged func(), request *pb.Request) (*pb.Response, error) {
-	for {
-		var err error
-		if len(uploads) > 0 {
-			if *proofs, err = r.host.Stores.Stage(ctx, r.spec.Tenant, uploads); err != nil {
-				return nil, err
-			}
-		}
-		staged()
-		response, err := r.call(ctx, request)
-		if err != nil || response.Status != pb.Response_STAGE_AGAIN {
-			return response, err
-		}
-	}
-}
-
 // finish gets the run its receipt. why is the reason that it ended.
 func (r *Run) finish(why error) error {
 	ended, isOver := errors.AsType[*over](why)

@@ -721,7 +721,9 @@ type Stale struct {
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Set when the attempt held the key: the run that overrode it, to end a deadlock or with the token.
 	// The key may be one that only an earlier attempt touched.
-	Run           string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Run string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	// The run that made the version, if the leader remembers it.
+	Winner        string `protobuf:"bytes,4,opt,name=winner,proto3" json:"winner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -773,6 +775,13 @@ func (x *Stale) GetVersion() uint64 {
 func (x *Stale) GetRun() string {
 	if x != nil {
 		return x.Run
+	}
+	return ""
+}
+
+func (x *Stale) GetWinner() string {
+	if x != nil {
+		return x.Winner
 	}
 	return ""
 }
@@ -2141,11 +2150,12 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12/\n" +
-	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\"E\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
-	"\x03run\x18\x03 \x01(\tR\x03run\"]\n" +
+	"\x03run\x18\x03 \x01(\tR\x03run\x12\x16\n" +
+	"\x06winner\x18\x04 \x01(\tR\x06winner\"]\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +

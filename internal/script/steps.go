@@ -7,10 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -55,7 +57,6 @@ type attempt struct {
 	needsDigest bool
 	// fetched holds the contents that the next read and add steps will see.
 	fetched []agent.File
-	written []byte // reused, since WriteFile copies
 }
 
 // execute carries out the first of steps, and looks at the others only to read ahead.
@@ -182,11 +183,24 @@ func (a *attempt) read(path string, steps []Step) ([]byte, error) {
 		if a.fetched, err = a.branch.ReadFiles(paths); err != nil {
 			return nil, err
 		}
+		warm(a.fetched)
 	}
 	content := a.fetched[0].Data
 	a.fetched = a.fetched[1:]
 	a.observe(content, number(content))
 	return content, nil
+}
+
+// warm brings the start of each file into the processor's cache. Here the misses overlap, and while hashing they would not.
+func warm(files []agent.File) {
+	const line, start = 64, 4 << 10
+	var sum byte
+	for _, file := range files {
+		for at := 0; at < min(len(file.Data), start); at += line {
+			sum += file.Data[at]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 func (a *attempt) add(path string, steps []Step) error {
@@ -248,8 +262,7 @@ func (a *attempt) scan(root string) error {
 
 func (a *attempt) write(path, text string, pad int64) error {
 	if pad <= 0 {
-		a.written = append(a.written[:0], text...)
-		return a.branch.WriteFile(path, a.written)
+		return a.branch.WriteFile(path, unsafe.Slice(unsafe.StringData(text), len(text))) // it neither keeps nor changes them
 	}
 	if err := limits.Check("a file's padding in lines", pad, limits.FileSize/FillerLineBytes); err != nil {
 		return err
