@@ -3,6 +3,7 @@ package codec
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 )
@@ -17,14 +18,26 @@ type Binary struct{}
 func (Binary) Name() string { return "proto" }
 
 // Marshal encodes a message.
-func (Binary) Marshal(message any) ([]byte, error) {
+func (b Binary) Marshal(message any) ([]byte, error) { return b.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers. Otherwise each message that is sent adds one of its own size
+// to their pool, and a stream with large requests and small answers has to grow one for every request.
+func (Binary) MarshalAppend(to []byte, message any) ([]byte, error) {
 	switch m := message.(type) {
-	case interface{ MarshalVT() ([]byte, error) }:
-		return m.MarshalVT()
+	case generated:
+		size := m.SizeVT()
+		to = slices.Grow(to, size)[:len(to)+size]
+		_, err := m.MarshalToSizedBufferVT(to[len(to)-size:])
+		return to, err
 	case proto.Message: // gRPC's own status
-		return proto.Marshal(m)
+		return proto.MarshalOptions{}.MarshalAppend(to, m)
 	}
 	return nil, fmt.Errorf("%T is not a protobuf message", message)
+}
+
+type generated interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
 }
 
 // Unmarshal decodes a message.
