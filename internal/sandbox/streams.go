@@ -18,39 +18,66 @@ const drainTime = time.Second
 // streams carries a command's standard input, output and error through pipes.
 type streams struct {
 	// remote are the program's ends, which the caller must close.
-	remote  []int
-	local   []*os.File
+	remote []int
+	local  []*os.File
+	// input is among the local ends, unless it is nil because all has been written.
+	input   *os.File
 	copying sync.WaitGroup
 }
 
 func openStreams(command *Command) (*streams, error) {
 	s := &streams{}
-	for _, localEnd := range []int{1, 0, 0} {
-		if err := s.addPipe(localEnd); err != nil {
-			confine.CloseAll(s.remote...)
-			s.close()
-			return nil, os.NewSyscallError("pipe", err)
-		}
+	if err := errors.Join(s.addInput(command.Stdin), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
+		confine.CloseAll(s.remote...)
+		s.close()
+		s.copying.Wait()
+		return nil, os.NewSyscallError("pipe", err)
 	}
-	s.copying.Go(func() {
-		_, _ = s.local[0].Write(command.Stdin) // a program need not read its input
-		s.local[0].Close()
-	})
-	s.copying.Go(func() { drain(command.Stdout, s.local[1]) })
-	s.copying.Go(func() { drain(command.Stderr, s.local[2]) })
 	return s, nil
 }
 
-func (s *streams) addPipe(localEnd int) error {
-	var ends [2]int
-	if err := syscall.Pipe2(ends[:], syscall.O_CLOEXEC); err != nil {
+// addInput needs a goroutine only for what the pipe cannot hold.
+func (s *streams) addInput(input []byte) error {
+	fd, err := s.addPipe(1)
+	if err != nil {
 		return err
 	}
+	written, _ := syscall.Write(fd, input) // after an error, all of it is left
+	if input = input[max(written, 0):]; len(input) == 0 {
+		return syscall.Close(fd)
+	}
+	s.input = os.NewFile(uintptr(fd), "pipe")
+	s.local = append(s.local, s.input)
+	s.copying.Go(func() {
+		_, _ = s.input.Write(input) // a program need not read its input
+		s.input.Close()
+	})
+	return nil
+}
+
+func (s *streams) addOutput(to io.Writer) error {
+	fd, err := s.addPipe(0)
+	if err == nil {
+		pipe := os.NewFile(uintptr(fd), "pipe")
+		s.local = append(s.local, pipe)
+		s.copying.Go(func() { drain(to, pipe) })
+	}
+	return err
+}
+
+// addPipe returns the worker's end of a new pipe.
+func (s *streams) addPipe(localEnd int) (int, error) {
+	var ends [2]int
+	if err := syscall.Pipe2(ends[:], syscall.O_CLOEXEC); err != nil {
+		return 0, err
+	}
+	s.remote = append(s.remote, ends[1-localEnd])
 	// A program that opens /dev/stdout needs the pipe's permission, and it may not be the pipe's owner.
 	err := errors.Join(syscall.SetNonblock(ends[localEnd], true), syscall.Fchmod(ends[localEnd], 0o666))
-	s.local = append(s.local, os.NewFile(uintptr(ends[localEnd]), "pipe"))
-	s.remote = append(s.remote, ends[1-localEnd])
-	return err
+	if err != nil {
+		confine.CloseAll(ends[localEnd])
+	}
+	return ends[localEnd], err
 }
 
 // drain copies a pipe to its end. The buffer starts small, since most agents say little.
@@ -76,7 +103,7 @@ func drain(to io.Writer, pipe *os.File) {
 // finish waits for the end of the output. That comes at once unless the command passed a pipe to
 // another of its tenant's sandboxes, so the wait is bounded by ctx.
 func (s *streams) finish(ctx context.Context) {
-	s.local[0].Close()
+	s.input.Close()
 	stop := context.AfterFunc(ctx, func() {
 		for _, pipe := range s.local {
 			_ = pipe.SetDeadline(time.Now().Add(drainTime)) // it may be closed already

@@ -2,6 +2,7 @@ package script
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
@@ -19,7 +20,7 @@ type Clock interface {
 // Forever outlasts every time limit.
 const Forever = 100 * 365 * 24 * time.Hour
 
-// RealClock is the Clock of a real agent. It stops when its context ends.
+// RealClock is the Clock of an agent that runs inside a worker. It stops when its context ends.
 type RealClock struct {
 	Context context.Context
 }
@@ -40,21 +41,42 @@ func (c RealClock) Sleep(d time.Duration) error {
 func (c RealClock) Burn(d time.Duration) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
+	return burn(c.Context, unix.CLOCK_THREAD_CPUTIME_ID, d)
+}
+
+// processClock is the Clock of an agent that has a process to itself. It needs none of the threads that
+// Go starts for timers and for locking a goroutine to a thread.
+type processClock struct{}
+
+func (processClock) Sleep(d time.Duration) error {
+	left := unix.NsecToTimespec(int64(d))
+	for {
+		if err := unix.Nanosleep(&left, &left); !errors.Is(err, unix.EINTR) {
+			return err
+		}
+	}
+}
+
+func (processClock) Burn(d time.Duration) error {
+	return burn(context.Background(), unix.CLOCK_PROCESS_CPUTIME_ID, d)
+}
+
+func burn(ctx context.Context, clock int32, d time.Duration) error {
 	var start, now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start); err != nil {
+	if err := unix.ClockGettime(clock, &start); err != nil {
 		return err
 	}
-	for c.Context.Err() == nil {
-		// Reading the thread's clock is a system call, so most of the time passes in this loop.
+	for ctx.Err() == nil {
+		// Reading a CPU clock is a system call, so most of the time passes in this loop.
 		for until := time.Now().Add(20 * time.Microsecond); time.Now().Before(until); {
 			continue
 		}
-		if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now); err != nil {
+		if err := unix.ClockGettime(clock, &now); err != nil {
 			return err
 		}
 		if time.Duration(now.Nano()-start.Nano()) >= d {
 			return nil
 		}
 	}
-	return context.Cause(c.Context)
+	return context.Cause(ctx)
 }

@@ -1,7 +1,6 @@
 package script
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
@@ -43,5 +42,5 @@ func runProcess() (int, error) {
 		return 0, err
 	}
 	defer branch.Close()
-	return script.Run(branch, RealClock{context.Background()}, os.Stdout)
+	return script.Run(branch, processClock{}, os.Stdout)
 }
