@@ -36,15 +36,21 @@ func (p *plan) furnish(features *Features, fuse int) {
 	}
 }
 
+// used holds a place for each of a command's mounts. Every unmount interrupts all of the machine's busy CPUs and
+// waits for them, so the mounts are moved under one and go together.
+const used = "/.branchyard/used"
+
 // clear undoes furnish. Unmounting the workspace ends the worker's FUSE connection.
 func (p *plan) clear(features *Features) {
 	mounts := []string{"/tmp", scratch}
 	if features.Mount {
 		mounts = append(mounts, Workspace)
 	}
+	p.mount(mounting{used, used, "", unix.MS_BIND, ""})
 	for _, path := range mounts {
-		p.add("unmount "+path, unix.SYS_UMOUNT2, path, unix.MNT_DETACH)
+		p.mount(mounting{path, used + path, "", unix.MS_MOVE, ""})
 	}
+	p.add("unmount "+used, unix.SYS_UMOUNT2, used, unix.MNT_DETACH)
 }
 
 func (p *plan) mountScratch(bytes uint64) {
