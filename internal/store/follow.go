@@ -15,13 +15,14 @@ import (
 )
 
 const (
-	feedBytes = 4 << 20
+	// A reply holds about feedBytes of log, or for shards that are catching up catchUpBytes. More than that is a backlog.
+	feedBytes, catchUpBytes = 1 << 20, 4 << 20
 	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
 	nearby = 256
 	// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked.
 	feedPatience = 150 * time.Millisecond
-	// sourcePatience is how long a store stays with a sequencer that feeds it, before it tries for a better one.
-	sourcePatience = 2 * time.Second
+	// leaderPatience is how long a store feeds from the leader before it tries for a follower again.
+	leaderPatience = 2 * time.Second
 	// stagePatience is how long a few missing pieces are expected from their worker, before peers are asked.
 	stagePatience = 20 * time.Millisecond
 	fewPieces     = 1024
@@ -65,9 +66,6 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
 			f.failures, f.trimmed = 0, false
-			if f.front && reply.ThroughIndex < reply.CommitIndex {
-				f.backlog.Store(reply.CommitIndex)
-			}
 			if f.copyFarBehind(r, request, reply.CommitIndex) {
 				continue
 			}
@@ -76,22 +74,10 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
 			}
-			if time.Since(f.switched) > sourcePatience {
-				f.reconsider(sequencers, request, reply)
+			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
+				f.next()
 			}
 		}
-	}
-}
-
-// reconsider picks the sequencer to go on with. The leader knows of a commit a round before its followers, and
-// each new branch waits for that. But cutting the log is work, so only a store that takes all of it asks the leader.
-func (f *follower) reconsider(sequencers []string, request *pb.FeedRequest, reply *pb.FeedReply) {
-	whole := len(request.Shards) == len(f.shards) && reply.ThroughIndex >= reply.CommitIndex
-	switch leader := slices.Index(sequencers, f.link.Load().Leader()); {
-	case f.front && f.starved.Swap(false), reply.Leader && !whole:
-		f.next()
-	case !reply.Leader && whole && leader >= 0 && f.node.Peers.To(sequencers[leader]).Silence() == 0:
-		f.turn, f.switched = leader, time.Now()
 	}
 }
 
@@ -125,6 +111,9 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 	for _, shard := range progress {
 		if near := shard.AppliedIndex+nearby >= highest; near == f.front {
 			request.Shards, request.FromIndex = append(request.Shards, shard.Shard), min(request.FromIndex, shard.AppliedIndex+1)
+			if !f.shards[shard.Shard].current.Load() {
+				request.MaxBytes = catchUpBytes
+			}
 		}
 	}
 	return request
@@ -180,6 +169,10 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 	feed, err := replica.NewFeed(request, reply)
 	if err != nil {
 		return err
+	}
+	if f.front {
+		f.brake.begin(reply)
+		defer func() { f.brake.end(time.Now()) }()
 	}
 	for _, entry := range reply.Entries {
 		f.overdrawn.Add(int64(len(entry.Batch)))

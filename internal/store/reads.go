@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
-	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/storeapi"
@@ -91,20 +90,16 @@ func (s *server) serveLookups() {
 }
 
 // serveReceipts answers for a new run at once, since that costs less than queueing the call would.
-//
-// It is also the brake on a cluster whose stores apply too slowly. Every run starts with this call, even one that
-// will read nothing. A store with a backlog does not say "no receipt" until it has applied that, so the caller turns to
-// another replica. If they all have one, new runs wait.
 func (s *server) serveReceipts() {
-	braking := func(reply *pb.ReceiptReply) bool {
-		return reply.End == nil && reply.Index < s.backlog.Load() && !s.halted()
-	}
-	queue := queuer(s, storeapi.Receipt, func(r *replica.Replica, _ *replica.Scratch, request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
-		reply, err := r.Receipt(request)
-		if err == nil && braking(reply) {
-			return nil, replica.BehindError{Shard: uint32(keys.ShardOfName(request.Run, len(s.shards)))}
+	braked := func(reply *pb.ReceiptReply, err error) (*pb.ReceiptReply, error) {
+		// A store whose disk is full applies nothing, and the leader refuses new runs with that reason.
+		if err == nil && reply.End == nil && !s.halted() && !s.brake.pass(reply.Index, time.Now()) {
+			return nil, errBraking
 		}
 		return reply, err
+	}
+	queue := queuer(s, storeapi.Receipt, func(r *replica.Replica, _ *replica.Scratch, request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
+		return braked(r.Receipt(request))
 	})
 	storeapi.Receipt.HandleAsync(s.node.Server, func(request *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
 		var none *pb.ReceiptReply
@@ -112,8 +107,8 @@ func (s *server) serveReceipts() {
 			none = r.NoReceipt(request)
 			return nil
 		})
-		if none != nil && !braking(none) {
-			reply(none, nil)
+		if none != nil {
+			reply(braked(none, nil))
 		} else {
 			queue(request, reply, true)
 		}

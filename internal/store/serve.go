@@ -40,6 +40,7 @@ type server struct {
 	metrics *metrics
 	readers *readers
 	stager  *stager
+	brake   brake
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
@@ -57,7 +58,6 @@ type server struct {
 	level      atomic.Int32  // a disk.Level
 	overdrawn  atomic.Int64  // bytes applied since the disk was last seen to have room
 	attended   atomic.Uint64 // how many findings of damage came before the last attempt at repair
-	backlog    atomic.Uint64 // the commit index when the log last had more than one reply could take
 	trouble    atomic.Pointer[trouble]
 }
 

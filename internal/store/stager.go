@@ -142,7 +142,7 @@ func (s *stager) run(ctx context.Context, r *replica.Replica) {
 	for ctx.Err() == nil {
 		pacer.Rest()
 		if calls = s.take(calls[:0], groupBytes, true); len(calls) > 0 {
-			pacer.Took(len(calls), pace.Gap)
+			pacer.Took(len(calls), pace.SyncGap)
 			s.sync(r, calls)
 			clear(calls)
 			continue
