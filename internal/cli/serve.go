@@ -86,4 +86,5 @@ func require(command *cobra.Command, flags ...string) {
 }
 
 // leastThreads lists the roles that mostly pass messages on. A sequencer's second thread works while the first syncs.
-var leastThreads = map[string]int{folder.Gateway: 1, folder.Sequencer: 2}
+// A store also writes tables in the background.
+var leastThreads = map[string]int{folder.Gateway: 1, folder.Sequencer: 2, folder.Store: 3}
