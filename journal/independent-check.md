@@ -18,7 +18,7 @@ sandboxes on each worker. Each had its own ext4 on a loop device.
 | faults | SIGKILL; power loss that drops unsynced writes, on one node or all; pauses; partitions that are whole, one-way or from half of the peers; 5 to 40% packet loss; full disks; empty disks; old copies; garbled, shortened or deleted files |
 | overlap | Up to five at once, held for up to 13 s. A quarter of the rounds take out a majority of some role. One disk is lost at a time, sometimes during a blackout |
 
-## Results
+## Results of the basic trial
 
 Commit `1b3ae01`, two clusters side by side with the fresh seeds 1514 and 1515, run once: **305 faults and 71,143 commits,
 with no wrong answer. Promise 4 was missed, so both trials exit 1.** `verify` passed on both, for 36 replicas each.
@@ -61,7 +61,7 @@ flood's backlog. The rule was left as it is.
 
 ## Does the audit find bugs?
 
-Its unit test plants 21 faults in a record, and each is found. Two bugs were planted in the real binary:
+Its unit test plants faults in a record, and each is found. Two bugs were planted in the real binary:
 
 | planted bug | the audit | `verify` |
 | --- | --- | --- |
@@ -87,11 +87,79 @@ check that the holder really cost another tenant its share.
 `742262d` changed `TestAFloodLeavesOthersTheirShare` to expect 8 slots in place of 6. That is as strict: the count is still
 exact, and higher. But 8 is the cap of twice the capacity, so in that first wave a tenant of weight 3 has half of the slots.
 
+## Why shares fell short
+
+`faults -strike` makes chosen faults, and `audit timeline` shows each tenant's commits by second and worker. On `9ef6d48`, seed 1514
+gave 2 short windows of 1,350 in 62 faults, and chosen faults gave the rest at will.
+
+| kind | fault | what happened | worst share |
+| --- | --- | --- | ---: |
+| unequal backlogs | one or two workers cut off from the gateways, or both gateways down | Each worker had accepted 256 flood runs and about 25 steady ones. The steady ones ran out in 4 s, and the flood then had every sandbox | 19% |
+| first wave | 3 of 8 blackouts | The flood's retries reached the restarted workers first. The wave ended 32 to 32, but a window's edge cut it at 33 to 11 | 51% |
+| one tenant's shard | two stores down | The flood's directory was on a shard with no majority. It got nothing for 6 s, and the basic load judges only the other tenant | not judged |
+
+The first kind shows only early in a trial, since the steady tenant's own backlog grows until it hides it. On `a14ca00`, one trial with two
+workers cut off, both gateways down and two blackouts had no short window under those faults.
+
+## The wider audit
+
+The mixes `rough` and `changes`, and the loads `sandboxes`, `commits` and `cpu`, were added beside the basic trial, which draws the same
+faults and runs from a seed as before. Each trial here ran once, on four cores of a shared machine. None had a wrong answer.
+
+| commit | load and faults | commits | result |
+| --- | --- | ---: | --- |
+| `9ef6d48` | `commits`; delay, clock jumps, failed and slow syncs, dead disks | 93,473 | held, with the rule for shares below; worst share 94% |
+| `9ef6d48` | `cpu`; a node of each role replaced | 4,490 | held, likewise; worst share of CPU 85% |
+| `d19bcc3` | `sandboxes`; 106 `rough` faults, seed 21 | 20,442 | **34 of 4,820 windows short, the worst 76%**, for the flood, while stores' syncs were unequally slow |
+| `d19bcc3` | `commits`; 7 of the 9 `changes`, seed 22 | 308,488 | no run lost, worst share 98%. **A removed gateway that still ran joined again**, and was then `down` for good; `d6f56bc` refuses it |
+| `a14ca00` | `basic`; a worker replaced | 11,957 | **100 of 1,474 windows short, the worst 72%**: 125 parked commits of the flood landed at once as the drain ended |
+| `a14ca00` | `cpu`; a gateway replaced | 1,331 | held; worst share of CPU 81% |
+
+**Options.** This kernel has no netem, so delay goes through two tunnel devices. `libfaketime` does not reach a static Go binary, and a time
+namespace does not move the wall clock, so clock jumps use a build overlay on `time.Now`. CPU use comes from the kernel's counts, which each agent prints, since
+a receipt is the system's own account.
+
+**Wrong guesses.**
+
+- Taking a window whole, as the basic load does, failed 146 windows in which a tenant got all that it asked for until nobody got anything, or which ended just
+  after the flood began. No scheduler can meet that. The new loads owe a tenant its part of each 100 ms's deliveries, as far as it had asked by then, and still count the windows that the two rules judge differently.
+- The job that writes outside its prefix wrote `0` to an account, and twice committed, when the balance was 0. It now writes what is never there.
+- `slow-power` first let a disk have syncs of 50 ms, and that one node saved what a planted bug lost on the others. Its syncs now take 200 ms or more, and all nodes die before any disk stops.
+
+The unit test plants 29 faults in a record. These bugs were planted in the binary:
+
+| planted bug | trial | the audit |
+| --- | --- | --- |
+| CPU weights are not applied | `-load cpu` | 161 windows short, the worst 68% |
+| sandboxes are shared by the cube of the weight | `-load sandboxes` | the flood got 32% of its share |
+| the read quota is ignored | the same | 21 runs committed past it |
+| a worker exits at once on SIGTERM | `restart:worker-1` | 204 lost runs |
+| `node remove` does not wait for the drain | `replace:worker-1` | the change failed, since the leader refused it |
+| the leader's timers follow the wall clock | `clock-jump:leader 1s` | 867 runs ended for no reason of their own |
+| the log's sync is waited for only 30 ms | `slow-power:sequencer 3s` | 2,474 violations of the history, once the fault was made harsher as above; three runs before that passed |
+| the log ignores a failed sync | `failed-sync:sequencer 3s` | the record has 186 versions acknowledged twice. Runs hung, and the trial was stopped after 7 minutes, before `check` |
+| a heartbeat gives up after 60 ms | `delay:worker 13s` | **passed**: no run was lost, so no planted bug has yet shown what only delay can find |
+
+## What is promised, and what covers it
+
+| promise | covered by |
+| --- | --- |
+| 1: power loss everywhere, a full disk, damaged files, an empty or old disk | `basic` mix |
+| 1: the permanent loss of a machine; failed and slow syncs | `changes`; `rough` |
+| 1: asking again gives the same receipt; replay gives every replica's state | every load; `verify` |
+| 2: real-time order, snapshots, losing attempts, missing paths, listings, context, counters, mailboxes, `append` and `keys` | every load |
+| 2: none of it rests on a clock | `rough` |
+| 3: one lasting receipt with the right reason, nothing left by other runs, no run lost with another role | every load; `forbidden` in all but `basic` |
+| 4: commits, from the flood's start, with weights; CPU | `basic`, `sandboxes`, `commits`; `cpu` |
+| 5: five aborts, across failovers, with new paths in each attempt | every load |
+| 6: refusals; the majority goes on; the read quota | every load and mix; the quota in all but `basic` |
+| the manual: nodes are added, drained, removed and restarted while commits flow, and no run fails | `changes` |
+
 ## Not covered
 
-- Real machines, real power loss, sectors torn by a device, network delay, clock jumps and slow disks.
-- Shares of CPU, unequal weights, and a saturated sequencer or store: the flood saturated sandboxes only.
-- Reservations that hold up another tenant, kills for fairness, the read quota, memory limits, and tenants' isolation.
-- The `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
-- A node that never returns, changes of membership, and a trimmed log: every fault was mended within about 15 s.
-- Clusters of three sequencers, more than about 100 commits a second, and trials longer than 15 minutes.
+- Real machines, real power loss, sectors torn by a device, and full disks on workers and gateways.
+- Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
+- Reservations that hold up another tenant, kills for fairness, the quotas of live runs and bytes, memory limits, and tenants' isolation.
+- Reads of metadata and context ranges, the `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
+- A store that stays away until the cluster copies its shards by itself, and a trimmed log.
+- Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.

@@ -34,8 +34,8 @@ var faults = map[string]fault{
 	"damage":     onEach(offline(damage)),
 
 	"delay":       onEach(delay),
-	"slow-disk":   onEach(slowDisk),
-	"slow-power":  thenPowerLoss(slowDisk),
+	"slow-disk":   onEach(slowSyncs("50ms", "200ms", "500ms")),
+	"slow-power":  thenPowerLoss(slowSyncs("200ms", "350ms", "500ms")), // one quick disk would save what the others lose
 	"failed-sync": thenPowerLoss(failSyncs),
 	"dead-disk":   onEach(deadDisk),
 	"clock-jump":  onEach(clockJump),

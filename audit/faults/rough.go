@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 )
 
@@ -51,10 +52,12 @@ func (h *host) tamperWithSyncs(how string) func() {
 	}
 }
 
-func slowDisk(b *testBed, h *host) func() {
-	lag := choose(b.random, []string{"50ms", "200ms", "500ms"})
-	fmt.Println("   ", h.name, "by", lag)
-	return h.tamperWithSyncs("delay_enter=" + lag)
+func slowSyncs(lags ...string) func(*testBed, *host) func() {
+	return func(b *testBed, h *host) func() {
+		lag := choose(b.random, lags)
+		fmt.Println("   ", h.name, "by", lag)
+		return h.tamperWithSyncs("delay_enter=" + lag)
+	}
 }
 
 // thenPowerLoss ends a fault of syncs by cutting the power, which loses whatever was acknowledged without one.
@@ -62,6 +65,9 @@ func thenPowerLoss(tamper func(*testBed, *host) func()) fault {
 	return func(b *testBed, victims []*host) func() {
 		stop := onEach(tamper)(b, victims)
 		return func() {
+			for _, h := range victims {
+				h.signal(syscall.SIGKILL) // stopping a disk takes long enough for the other nodes to finish their syncs
+			}
 			reboot := onEach(powerLoss)(b, victims)
 			stop()
 			reboot()
