@@ -23,7 +23,7 @@ import (
 
 const (
 	// diskParallelism is how many directories are listed or written at once.
-	diskParallelism = 16
+	diskParallelism = 8
 	// An import reads groupsAhead groups of files before their turn, which fills several messages while one is sent.
 	// A group has up to groupFiles. Those that would take it past groupBytes are read only as they are sent.
 	groupsAhead, groupFiles, groupBytes = 64, 32, 4 << 20
