@@ -119,7 +119,6 @@ func (g growth) load() {
 		}
 	})
 	g.setPolicy("[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n")
-	g.time("make the history, 32 commits at a time", 1, func() { g.makeHistory(connection) })
 	for key := 0; key < g.scaled(contextKeys); {
 		spec := &api.RunSpec{}
 		for ; len(spec.Effects) < 8; key++ {
@@ -127,6 +126,7 @@ func (g growth) load() {
 		}
 		ended(g.t, succeeds(connection.Run(g.t.Context(), spec))(g.t).Receipt, api.Committed, "")
 	}
+	g.time("make the history, 32 commits at a time", 1, func() { g.makeHistory(connection) })
 }
 
 func (g growth) makeHistory(connection *client.Client) {
@@ -162,7 +162,7 @@ func (g growth) timeReads() {
 	g.timeCommand("`log` of a directory that never changed", 3, "log", "tree/0")
 	g.timeCommand("`log` of the large directory", 3, "log", "flat")
 	g.timeCommand("`context list` of all the values", 1, "context", "list")
-	g.timeCommand("`diff` of a small commit", 5, "diff", "--version", "3")
+	g.timeCommand("`diff` of a small commit", 5, "diff", "--version", fmt.Sprint(g.scaled(pastCommits)))
 }
 
 func (g growth) timeRuns() {

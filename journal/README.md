@@ -18,6 +18,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
 | [store-reads](store-reads.md) | How are lookups kept off the disk? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
+| [queued-runs](queued-runs.md) | How is a run killed before it is accepted? |
 | [what-grows](what-grows.md) | What grew faster than its job? |
 | **Runs** | |
 | [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
