@@ -26,6 +26,9 @@ const (
 	// Arrears, in commits of the tenant's usual cost.
 	behind, outOfReach, mostArrears = 2, 8, 24
 
+	// Held commits land at most this many times as fast as new ones come, or they would overrun a later window.
+	catchUp, mostAllowance = 1.25, 4
+
 	// Runs shorter than shortestHold end in about the order in which they started.
 	shortestHold, longestHold = 200 * time.Millisecond, 5 * time.Second
 )
@@ -47,6 +50,7 @@ type account[T any] struct {
 	until        time.Duration // when it stops being backlogged
 	arrears      float64
 	held         []hold[T]
+	allowance    float64 // held commits that may land while it is not in arrears
 	active       bool
 }
 
@@ -101,15 +105,18 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 		a.length = length
 	}
 	a.length += (length - a.length) / 16
-	if !a.yields(now) || a.length < shortestHold || !l.blocked(now) {
+	a.allowance = min(a.allowance+catchUp, mostAllowance)
+	if !a.yields(now) || a.length < shortestHold || !l.saturated() || len(a.held) == 0 && !l.blocked(now) {
 		return false
 	}
 	a.held = append(a.held, hold[T]{item, now + min(a.length, longestHold)})
 	return true
 }
 
+func (l *Leveller[T]) saturated() bool { return l.wait >= backlogWait/2 }
+
 func (l *Leveller[T]) blocked(now time.Duration) bool {
-	return l.wait >= backlogWait/2 && slices.ContainsFunc(l.active, func(a *account[T]) bool {
+	return slices.ContainsFunc(l.active, func(a *account[T]) bool {
 		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.cost
 	})
 }
@@ -125,6 +132,7 @@ func (l *Leveller[T]) Next(now time.Duration) (item T, ok bool) {
 	}
 	item = a.held[0].item
 	a.held[0], a.held = hold[T]{}, a.held[1:]
+	a.allowance = max(a.allowance-1, 0)
 	return item, true
 }
 
@@ -132,8 +140,9 @@ func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
 	for _, a := range l.active {
 		switch {
 		case len(a.held) == 0:
-		case a.held[0].due <= now || !a.yields(now):
+		case a.held[0].due <= now || !a.yields(now) || !l.saturated():
 			return a
+		case a.allowance < 1 && a.arrears < a.cost/2:
 		case neediest == nil || a.arrears > neediest.arrears:
 			neediest = a
 		}

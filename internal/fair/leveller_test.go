@@ -3,6 +3,7 @@ package fair
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -124,5 +125,25 @@ func TestNobodyGoesOnWaitingForATenantThatLandsNothing(t *testing.T) {
 	})
 	if held := longestHeld(landings, "sound", 10*time.Second); held > 0 || !slices.ContainsFunc(landings, func(l landing) bool { return l.at > l.heldAt }) {
 		t.Errorf("after 10 s a commit was held for %v, or none was before", held)
+	}
+}
+
+func TestHeldCommitsDoNotLandAllAtOnceWhenATenantIsGivenUp(t *testing.T) {
+	const perSecond = 50
+	var l Leveller[struct{}]
+	landed := map[time.Duration]int{} // in each second
+	for now := time.Duration(0); now < 40*time.Second; now += time.Second / perSecond {
+		l.Started(now, "sound", 1, time.Second)
+		l.Started(now, "failing", 1, time.Second)
+		for lands := !l.Hold(now, "sound", longestHold, struct{}{}); lands || l.Ready(now); lands = false {
+			if !lands {
+				l.Next(now)
+			}
+			l.Landed(now, "sound", 1)
+			landed[now.Truncate(time.Second)]++
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(landed))); landed[2*time.Second] > 0 || most > perSecond*3/2 || landed[39*time.Second] != perSecond {
+		t.Errorf("%d commits came in each second, and these landed: %v", perSecond, landed)
 	}
 }
