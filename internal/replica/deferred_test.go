@@ -150,3 +150,38 @@ func TestTheFilterNeverDeniesAReceipt(t *testing.T) {
 	check("just restarted", rebuilt, versions, false)
 	check("restarted", rebuilt, versions, true)
 }
+
+func TestAFlushAtAnyMomentSavesNoPositionWithoutItsRows(t *testing.T) {
+	for seed := range uint64(8) {
+		log, random := storetest.NewLog(seed), rand.New(rand.NewPCG(seed, 3))
+		d := newDisk(t, log)
+		for range 40 {
+			ok(d.Stage(log.Add().Pieces()))
+			d.apply()
+			if random.IntN(3) == 0 {
+				ok(d.Sync())
+			} else if random.IntN(3) == 0 {
+				ok(d.FlushMemtable())
+				d.losePower(random)
+				d.apply()
+				d.checkFiles(t, log.Head())
+			}
+		}
+	}
+}
+
+func TestCompactionMovesAPieceWhoseRowIsDeferred(t *testing.T) {
+	log := storetest.NewLog(10)
+	d := newDisk(t, log)
+	ok(d.Stage(log.AddFile("z", nil).Pieces()))
+	d.apply()
+	garbage := []*pb.Piece{{Serial: 1, Ordinal: 1 << 30, Data: make([]byte, 20_000)}}
+	ok(d.Stage(append(log.AddFile("a", make([]byte, 1000)).Pieces(), garbage...)))
+	ok(errors.Join(d.Stage(garbage), d.Sync(), d.Sync()))
+	before := d.bodyBytes()
+	d.apply()
+	finish(d.NewScrub(false).Step)
+	if d.checkFiles(t, log.Head()); d.bodyBytes() >= before || d.Condition().Findings > 0 {
+		t.Fatalf("the bodies went from %d to %d bytes, with %d findings of damage", before, d.bodyBytes(), d.Condition().Findings)
+	}
+}
