@@ -79,6 +79,7 @@ func (l *load) commitGroup(choose func() int) {
 	ok(l.Stage(pieces))
 	reply := &pb.FeedReply{ThroughIndex: l.index, Entries: []*pb.FeedEntry{{Index: l.index, Batch: must(batch.MarshalVT())}}}
 	must(l.Apply(must(replica.NewFeed(&pb.FeedRequest{FromIndex: l.index, Shards: l.shards}, reply))))
+	ok(l.Settle())
 }
 
 func BenchmarkStageAndApply(b *testing.B) {
