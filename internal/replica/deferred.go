@@ -44,10 +44,11 @@ type deferred struct {
 
 // A rowList is rows in the order in which they were added.
 type rowList struct {
-	data  []byte
-	rows  []listedRow
-	heads []uint32   // for each chain, the number of its last row, counting from 1
-	order []sortable // the rows, while they are settled
+	data   []byte
+	rows   []listedRow
+	heads  []uint32   // for each chain, the number of its last row, counting from 1
+	linked int        // how many rows are in their chains
+	order  []sortable // the rows, while they are settled
 }
 
 // spareLists keeps the memory of lists that were settled.
@@ -80,7 +81,7 @@ func (l *rowList) addMessage(key []byte, m message) {
 }
 
 func (l *rowList) reset() {
-	l.data, l.rows = l.data[:0], l.rows[:0]
+	l.data, l.rows, l.linked = l.data[:0], l.rows[:0], 0
 	clear(l.heads)
 }
 
@@ -90,6 +91,15 @@ func chainOf(key []byte) uint64 {
 		key = key[:tablePrefix+1+bytes.IndexByte(key[tablePrefix+1:], 0)]
 	}
 	return xxhash.Sum64(key) % chains
+}
+
+// link brings the chains up to date. That is left to readers, since it is far quicker for many rows at once.
+func (l *rowList) link() {
+	for ; l.linked < len(l.rows); l.linked++ {
+		row := &l.rows[l.linked]
+		head := &l.heads[chainOf(l.key(row))]
+		row.previous, *head = *head, uint32(l.linked+1)
+	}
 }
 
 // doubled makes room for more items. Append adds only a quarter, and would leave four times a list as garbage.
@@ -112,10 +122,9 @@ func (d *deferred) take(batch *rowList) {
 	}
 	l := d.young
 	l.data, l.rows = doubled(l.data, len(batch.data)), doubled(l.rows, len(batch.rows))
+	shift := uint32(len(l.data))
 	for _, row := range batch.rows {
-		head, shift := &l.heads[chainOf(batch.key(&row))], uint32(len(l.data))
-		l.rows = append(l.rows, listedRow{start: row.start + shift, keyEnd: row.keyEnd + shift, end: row.end + shift, previous: *head})
-		*head = uint32(len(l.rows))
+		l.rows = append(l.rows, listedRow{start: row.start + shift, keyEnd: row.keyEnd + shift, end: row.end + shift})
 	}
 	l.data = append(l.data, batch.data...)
 	d.size.Store(int64(len(l.data)))
@@ -153,7 +162,9 @@ func (r *Replica) reveal(key []byte) error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, l := range []*rowList{d.old, d.young} {
-		if l == nil || l.heads[chain] == 0 {
+		if l == nil {
+			continue
+		} else if l.link(); l.heads[chain] == 0 {
 			continue
 		}
 		var order []sortable
