@@ -17,6 +17,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | **Storage** | |
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
 | [store-reads](store-reads.md) | How are lookups kept off the disk? |
+| [store-cpu](store-cpu.md) | What can a store leave undone for each commit, and what if it is too slow? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
 | [queued-runs](queued-runs.md) | How is a run killed before it is accepted? |
 | [what-grows](what-grows.md) | What grew faster than its job? |
