@@ -24,7 +24,7 @@ func delay(b *testBed, h *host) func() {
 	run("sysctl", "-q", "net.ipv4.ip_forward=1", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf."+name+"out.rp_filter=0")
 	h.run("sysctl", "-q", "net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.eth0.rp_filter=0")
 	h.run("ip", "link", "set", name+"in", "txqueuelen", "10000", "up")
-	h.run("ip", "route", "add", "10.77.0.0/25", "dev", name+"in", "src", h.address)
+	h.run("ip", "route", "add", "192.168.50.0/25", "dev", name+"in", "src", h.address)
 
 	type packet struct {
 		due  time.Time

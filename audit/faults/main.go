@@ -160,7 +160,7 @@ func newTestBed() *testBed {
 	b := &testBed{random: rand.New(rand.NewPCG(*seed, 0)), made: map[string]int{}}
 	run("ip", "link", "set", "lo", "up")
 	run("ip", "link", "add", "bridge0", "address", "02:00:00:00:00:01", "up", "type", "bridge")
-	run("ip", "address", "add", "10.77.0.1/24", "dev", "bridge0")
+	run("ip", "address", "add", "192.168.50.1/24", "dev", "bridge0")
 	// Few sandboxes, so that the audit's flood saturates them on any machine.
 	initialize := []string{*binaryPath, "init", "--no-cgroups", "--slots", "12"}
 	if *load == "cpu" {
@@ -196,7 +196,7 @@ func (b *testBed) nextAddress() string {
 	for _, count := range b.made {
 		last += count
 	}
-	return fmt.Sprint("10.77.0.", last)
+	return fmt.Sprint("192.168.50.", last)
 }
 
 // newHost makes the host for a role's next node, under the name that the cluster will give that node.
