@@ -17,7 +17,7 @@ profile() {
 		sleep 0.2
 	done
 	for node in "$BRANCHYARD_DIR"/nodes/*.json; do
-		address=$(sed -n 's/.*"http_address": *"\([^"]*\)".*/\1/p' "$node")
+		address=$(grep -m1 '"http_address"' "$node" | cut -d'"' -f4)
 		curl -fsS -H "Authorization: Bearer $(cat "$BRANCHYARD_DIR/admin.token")" \
 			-o "$work/$1-${node##*/}.pprof" "http://$address/debug/pprof/profile?seconds=12" &
 	done
@@ -25,5 +25,5 @@ profile() {
 }
 
 profile commit-path
-profile hot-files --variant both
-go tool pprof -proto "$work"/*.pprof >cmd/branchyard/default.pgo
+profile hot-files --variant both --hot-only --rate 1500
+go tool pprof -proto -output cmd/branchyard/default.pgo "$work"/*.pprof
