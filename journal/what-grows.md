@@ -71,7 +71,8 @@ is still filled in quadratic time.
 
 - `export` is as fast as the file system: 12.2 s against 13.1 s for `cp -r` of the same 300,000 files, on three cores. Files in one
   directory are created one at a time. It now streams a directory instead of holding it, which bounds a gateway's memory and
-  gained no speed: 300,000 files in small directories took 3.9 to 4.3 s before and 4.2 to 5.2 s after, on 16 cores.
+  gained no speed: 300,000 files in small directories took 3.9 to 4.3 s before and 4.2 to 5.2 s after, on 16 cores. The
+  second figure is with 16 writers, which spent a quarter more time in the kernel. It has 8 again, and that was not measured.
 - A run that reads 100,000 files costs the same for each as one that reads 10,000. `grep` lists a flat directory before it has read
   anything, so it gets no [placeholders](serving-the-mount.md), and each file takes two requests to the mount.
 
