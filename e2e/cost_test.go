@@ -34,6 +34,7 @@ func TestCost(t *testing.T) {
 	t.Run("scripted", func(t *testing.T) { measureScriptedRuns(c.with(t)) })
 	t.Run("latency", func(t *testing.T) { measureLatency(c.with(t)) })
 	t.Run("grep", func(t *testing.T) { measureGrep(c.with(t)) })
+	t.Run("build", func(t *testing.T) { measureBuild(c.with(t)) })
 }
 
 func (c *cluster) figure(format string, args ...any) {
@@ -147,5 +148,23 @@ func measureGrep(c *cluster) {
 		}
 		c.figure("grep -r over %d files: first %.0f ms (%.1fx), second %.0f ms (%.1fx), local disk %.0f ms",
 			treeFiles, first, first/disk, second, second/disk, disk)
+	}
+}
+
+// measureBuild builds a vendored copy of this module. Each build has a warm cache, and one package to compile again.
+func measureBuild(c *cluster) {
+	dir := c.t.TempDir()
+	shell(c.t, "..", "cp -r go.mod go.sum agent api client cmd internal python "+dir+"; cd "+dir+"; go mod vendor")
+	c.ok("import", dir)
+	const build = `s=$(date +%s%N); echo "var _ = $s" >>cmd/branchyard/main.go; CGO_ENABLED=0 go build -pgo=off -o /dev/null ./cmd/branchyard
+		echo $((($(date +%s%N) - s) / 1000000))`
+	for warm := range 4 {
+		var mounted, disk float64
+		if _, err := fmt.Sscan(c.sh(build, "--dry-run")+shell(c.t, dir, build), &mounted, &disk); err != nil {
+			c.t.Fatal(err)
+		}
+		if warm > 0 {
+			c.figure("go build: %.0f ms (%.2fx), local disk %.0f ms", mounted, mounted/disk, disk)
+		}
 	}
 }

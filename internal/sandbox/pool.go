@@ -19,7 +19,8 @@ const (
 // Making a sandbox takes locks that the whole machine shares, for longer the more sandboxes there are. If each
 // command that found none idle made its own, a burst would queue on those locks while used sandboxes came back
 // to nobody, and the surplus would slow the next. So a command waits for whichever comes first, a new sandbox or
-// a used one, and only a few are made at a time. Every shape gets at least one maker, so no tenant waits for another.
+// a used one. Only a few are made at a time, and none for a command that will get one that is being cleaned.
+// Every shape gets at least one maker, so no tenant waits for another.
 type pool struct {
 	create  func(shape) (*sandbox, error)
 	discard func(*sandbox)
@@ -34,10 +35,10 @@ type pool struct {
 	weight int
 }
 
-// queue holds the commands of one shape that wait for a sandbox. It exists while it has any, or a maker.
+// queue holds the commands of one shape that wait for a sandbox. It exists while it has any, or one is on its way.
 type queue struct {
-	waiting        []chan offer
-	weight, makers int
+	waiting                  []chan offer
+	weight, makers, cleaning int
 }
 
 type offer struct {
@@ -56,11 +57,8 @@ func (p *pool) take(ctx context.Context, shape shape, weight int) (*sandbox, err
 			return s, nil
 		}
 	}
-	q := p.queues[shape]
-	if q == nil {
-		q = &queue{weight: weight}
-		p.queues[shape], p.weight = q, p.weight+weight
-	}
+	q := p.queue(shape)
+	p.weight, q.weight = p.weight-q.weight+weight, weight
 	turn := make(chan offer, 1)
 	q.waiting = append(q.waiting, turn)
 	p.staff(shape, q)
@@ -72,6 +70,7 @@ func (p *pool) take(ctx context.Context, shape shape, weight int) (*sandbox, err
 		if at := slices.Index(q.waiting, turn); at >= 0 {
 			q.waiting = slices.Delete(q.waiting, at, at+1)
 			turn <- offer{err: ctx.Err()}
+			p.staff(shape, q)
 		}
 	})
 	defer stop()
@@ -79,28 +78,35 @@ func (p *pool) take(ctx context.Context, shape shape, weight int) (*sandbox, err
 	return given.sandbox, given.err
 }
 
+func (p *pool) queue(shape shape) *queue {
+	if p.queues[shape] == nil {
+		p.queues[shape] = &queue{}
+	}
+	return p.queues[shape]
+}
+
 // staff starts as many makers as a queue needs and may have, and removes the queue if it is finished.
 func (p *pool) staff(shape shape, q *queue) {
-	for ; q.makers < min(len(q.waiting), max(1, maxMakers*q.weight/p.weight)); q.makers++ {
+	for ; q.makers < len(q.waiting)-q.cleaning && q.makers < max(1, maxMakers*q.weight/p.weight); q.makers++ {
 		p.busy.Go(func() {
 			s, err := p.create(shape)
 			p.mu.Lock()
-			p.pass(shape, offer{s, err})
+			p.pass(q, offer{s, err})
 			q.makers--
 			p.staff(shape, q)
 			p.mu.Unlock()
 			p.trim()
 		})
 	}
-	if q.makers == 0 {
+	if q.makers+q.cleaning == 0 {
 		delete(p.queues, shape)
 		p.weight -= q.weight
 	}
 }
 
 // pass makes an offer to the command that has waited longest. If there is none, a sandbox becomes idle.
-func (p *pool) pass(shape shape, given offer) {
-	if q := p.queues[shape]; q != nil && len(q.waiting) > 0 {
+func (p *pool) pass(q *queue, given offer) {
+	if len(q.waiting) > 0 {
 		q.waiting[0] <- given
 		if q.waiting = q.waiting[1:]; given.err == nil {
 			p.leased++
@@ -110,12 +116,19 @@ func (p *pool) pass(shape shape, given offer) {
 	}
 }
 
-// giveBack ends the use of a sandbox, and discards it unless it is ready again.
-func (p *pool) giveBack(s *sandbox, ready bool) {
+// giveBack ends the use of a sandbox, and discards it unless clean makes it ready again.
+func (p *pool) giveBack(s *sandbox, clean func() bool) {
+	p.mu.Lock()
+	q := p.queue(s.shape)
+	q.cleaning++
+	p.mu.Unlock()
+	ready := clean()
 	p.mu.Lock()
 	if p.leased--; ready {
-		p.pass(s.shape, offer{sandbox: s})
+		p.pass(q, offer{sandbox: s})
 	}
+	q.cleaning--
+	p.staff(s.shape, q)
 	p.mu.Unlock()
 	if !ready {
 		p.discard(s)

@@ -28,7 +28,7 @@ func TestAWaitingCommandTakesAUsedSandbox(t *testing.T) {
 		var second *sandbox
 		go func() { second, _ = p.take(t.Context(), shape{}, 1) }()
 		synctest.Wait()
-		p.giveBack(first, true)
+		p.giveBack(first, func() bool { return true })
 		synctest.Wait()
 		if second != first {
 			t.Error("it waited for a new one")
@@ -39,6 +39,27 @@ func TestAWaitingCommandTakesAUsedSandbox(t *testing.T) {
 			t.Errorf("%d idle, %d queues and %d in use", len(p.idle), len(p.queues), p.leased)
 		}
 	})
+}
+
+func TestNoSandboxIsMadeWhileOneIsBeingCleaned(t *testing.T) {
+	for _, reusable := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			p, outcomes := stalledPool()
+			close(outcomes)
+			first, _ := p.take(t.Context(), shape{}, 1)
+			cleaned := make(chan bool)
+			go p.giveBack(first, func() bool { return <-cleaned })
+			synctest.Wait()
+			var second *sandbox
+			go func() { second, _ = p.take(t.Context(), shape{}, 1) }()
+			synctest.Wait()
+			cleaned <- reusable
+			synctest.Wait()
+			if second == nil || (second == first) != reusable || len(p.idle)+len(p.queues)+p.weight != 0 {
+				t.Errorf("after %p came %p, with %d idle and %d queues", first, second, len(p.idle), len(p.queues))
+			}
+		})
+	}
 }
 
 func TestTenantsDivideTheMakersByWeight(t *testing.T) {

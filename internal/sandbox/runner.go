@@ -151,7 +151,7 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 		if s.alive() {
 			return s, nil
 		}
-		r.pool.giveBack(s, false)
+		r.pool.giveBack(s, func() bool { return false })
 	}
 }
 
@@ -159,7 +159,9 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 // so a network that was used is never used again.
 func (r *Runner) release(s *sandbox, reusable bool) {
 	defer r.pool.busy.Done()
-	r.pool.giveBack(s, reusable && !s.expired(time.Now()) && s.networkUnused() && s.makeReady() == nil && !s.group.HoldsMemory())
+	r.pool.giveBack(s, func() bool {
+		return reusable && !s.expired(time.Now()) && s.networkUnused() && s.makeReady() == nil && !s.group.HoldsMemory()
+	})
 }
 
 func (r *Runner) discard(s *sandbox) {
