@@ -133,10 +133,10 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	}
 }
 
-func TestShareCountsOnlyWhatWasDeliveredAfterAsking(t *testing.T) {
+func TestAStallExplainsAShortShareButDoesNotExcuseIt(t *testing.T) {
 	// The steady tenant asks for 10 a second throughout. For 7 s it gets them and the flood gets 90, and then nobody gets any.
 	u := &resource{
-		asked: map[string]series{steadyTenant: series{}.spread(at(0), at(10), 100)},
+		asked: map[string]series{steadyTenant: series{}.spread(at(0), at(10), 100), floodTenant: {{at(0), 1000}}},
 		got:   map[string]series{steadyTenant: series{}.spread(at(0), at(7), 70), floodTenant: series{}.spread(at(0), at(7), 630)},
 	}
 	for _, s := range []series{u.asked[steadyTenant], u.got[steadyTenant], u.got[floodTenant]} {
@@ -146,6 +146,10 @@ func TestShareCountsOnlyWhatWasDeliveredAfterAsking(t *testing.T) {
 		if owed := u.share(steadyTenant, 0.5, at(0), step); math.Abs(owed-want) > 1 {
 			t.Errorf("in steps of %v it is owed %.1f, want %.0f", step, owed, want)
 		}
+	}
+	c := newChecker([]*event{{Kind: kindProfile, ID: "commits"}, {Kind: kindEnd, Sent: at(10.05)}})
+	if c.judgeWindows(u, steadyTenant, 0.5); c.counts["windows with too small a share"] == 0 {
+		t.Errorf("70 of a share of 100 passed: %v", c.notes)
 	}
 }
 

@@ -125,9 +125,8 @@ func (c *checker) checkShares() {
 // share returns what a tenant is owed in a window, if it is given its part of what was delivered in each step, as far
 // as it had asked by then.
 //
-// The basic profile takes the window as one step. That would be wrong for a tenant that asks for less than its part: if
-// it got all it asked for 7 s and then nobody got anything, it would be owed what the other used while it had no need.
-// Idle time earns no credit, so the other profiles take short steps.
+// The promise takes the window as one step. Short steps never give more, and they leave out what the other tenant used
+// while this one had no need: before it first asked, or before a stall in which nobody got anything.
 func (u *resource) share(tenant string, part float64, from time.Time, step time.Duration) (owed float64) {
 	var asked float64
 	for t := from; t.Before(from.Add(window)); t = t.Add(step) {
@@ -139,13 +138,11 @@ func (u *resource) share(tenant string, part float64, from time.Time, step time.
 
 func (c *checker) judgeWindows(u *resource, tenant string, part float64) {
 	worst, judged, lastShort := 1.0, 0, time.Time{}
-	for from := u.asked[floodTenant][0].at.Add(-window); from.Add(window).Before(c.end.Sent); from = from.Add(slide) {
-		share, got := u.share(tenant, part, from, window), u.got[tenant].within(from, window)
-		if c.profile != basicProfile {
-			whole := share
-			if share = u.share(tenant, part, from, slide); whole >= u.smallest && got < 0.8*whole && (share < u.smallest || got >= 0.8*share) {
-				c.counts["windows short only of what was delivered before it was asked for"]++
-			}
+	floodStart := u.asked[floodTenant][0].at
+	for from := floodStart.Add(-window); from.Add(window).Before(c.end.Sent); from = from.Add(slide) {
+		share, stepwise, got := u.share(tenant, part, from, window), u.share(tenant, part, from, slide), u.got[tenant].within(from, window)
+		if tenant == floodTenant && from.Before(floodStart) {
+			share = stepwise // idle time earns no credit
 		}
 		if share < u.smallest {
 			continue
@@ -153,6 +150,9 @@ func (c *checker) judgeWindows(u *resource, tenant string, part float64) {
 		judged++
 		if worst = min(worst, got/share); got < 0.8*share {
 			c.counts["windows with too small a share"]++
+			if got >= 0.8*stepwise {
+				c.counts["windows with too small a share, but only of what was delivered before it was asked for"]++
+			}
 			if from.Sub(lastShort) > time.Second { // neighbouring windows tell the same story
 				c.fail("4 share", "%s: the %s tenant got %.4g %s of a share of %.4g, under %s", clock(from), tenant, got, u.unit, share, c.faultsAt(from, from.Add(window)))
 			}

@@ -122,7 +122,7 @@ a receipt is the system's own account.
 **Wrong guesses.**
 
 - Taking a window whole, as the basic load does, failed 146 windows in which a tenant got all that it asked for until nobody got anything, or which ended just
-  after the flood began. No scheduler can meet that. The new loads owe a tenant its part of each 100 ms's deliveries, as far as it had asked by then, and still count the windows that the two rules judge differently.
+  after the flood began. So in these trials the new loads owed a tenant its part of each 100 ms's deliveries, as far as it had asked by then. [That was too lenient](#changes-to-tests-reviewed).
 - The job that writes outside its prefix wrote `0` to an account, and twice committed, when the balance was 0. It now writes what is never there.
 - `slow-power` first let a disk have syncs of 50 ms, and that one node saved what a planted bug lost on the others. Its syncs now take 200 ms or more, and all nodes die before any disk stops.
 
@@ -140,6 +140,17 @@ The unit test plants 29 faults in a record. These bugs were planted in the binar
 | the log ignores a failed sync | `failed-sync:sequencer 3s` | the record has 186 versions acknowledged twice. Runs hung, and the trial was stopped after 7 minutes, before `check` |
 | a heartbeat gives up after 60 ms | `delay:worker 13s` | **passed**: no run was lost, so no planted bug has yet shown what only delay can find |
 
+## Changes to tests, reviewed
+
+A second model, which wrote neither the system nor these changes, judged each against the promises.
+
+| change | verdict |
+| --- | --- |
+| Shares in steps of 100 ms, for the new loads | **Right only for the flood's first windows**, where idle time earns no credit. Elsewhere it was looser than the promise, which takes a window whole: it forgave every window that ends in a stall. The whole window is judged again, and `check` counts the short ones that steps would forgive |
+| The trespasser writes `limited` in place of `0` | Right, and stricter. The manual says that a rewrite with the same bytes is a read, so the old job sometimes did nothing forbidden |
+| `TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly` looks after 40 ticks in place of 200 | Right for the new design, which gives up on restraint after 135 ticks if no commit gets faster. Stricter about how soon it starts, but no longer showed that restraint which helps goes on. In a model where it halves latency, it went on for all 4,000 ticks |
+| The queue in `TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival` is bounded by `open` in place of `seats` | **Looser.** The controller sets `open` itself, and a build that always doubles it passed. Only the FIFO case needs the double bound |
+
 ## What is promised, and what covers it
 
 | promise | covered by |
@@ -149,6 +160,7 @@ The unit test plants 29 faults in a record. These bugs were planted in the binar
 | 1: asking again gives the same receipt; replay gives every replica's state | every load; `verify` |
 | 2: real-time order, snapshots, losing attempts, missing paths, listings, context, counters, mailboxes, `append` and `keys` | every load |
 | 2: none of it rests on a clock | `rough` |
+| 3: a worker that was given up cannot commit; receipts come though it never returns | pauses and partitions of 13 s; `changes` |
 | 3: one lasting receipt with the right reason, nothing left by other runs, no run lost with another role | every load; `forbidden` in all but `basic` |
 | 4: commits, from the flood's start, with weights; CPU | `basic`, `sandboxes`, `commits`; `cpu` |
 | 5: five aborts, across failovers, with new paths in each attempt | every load |
@@ -161,5 +173,8 @@ The unit test plants 29 faults in a record. These bugs were planted in the binar
 - Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
 - Reservations that hold up another tenant, kills for fairness, the quotas of live runs and bytes, memory limits, and tenants' isolation.
 - Reads of metadata and context ranges, the `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
+- That a receipt lists every excused read, that waiting is reported and spares the time limit, `--max-attempts`, that runs waiting for a hot file hold no sandbox, and kills of queued runs.
+- That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
+- That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
 - A store that stays away until the cluster copies its shards by itself, and a trimmed log.
 - Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.
