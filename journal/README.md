@@ -25,6 +25,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [admission](admission.md) | Where is a flood held back? |
+| [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |

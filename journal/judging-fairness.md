@@ -24,3 +24,7 @@ does a 3 s stall placed so that no fixed 10 s window would show it.
 **A wrong guess.** The first `noisy-tenant` had every run read and write the same 10,000 files. Under load, latency grew,
 runs averaged 2.0 attempts, and the scenario measured conflicts instead of queues. Runs now read files that nobody
 writes and write one of 25 files for each run a second, which gave 1.01 attempts.
+
+**An aborted attempt was dated wrongly.** It was spread over its run's whole life. A flood whose runs then waited a minute to reserve
+seemed to fail 21 attempts a second, when it failed 250, so it lost its excuse and was reported at 64% of its share. Each abort is now dated by
+the commit that it lost to (e498b03). An independent review found that right and as strict as the promise: it excuses some windows that were judged, and judges some that were excused.
