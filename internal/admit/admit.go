@@ -270,6 +270,21 @@ func (c *Controller) Tick() {
 	}
 }
 
+// Behind reports whether some run has waited through a whole tick.
+func (c *Controller) Behind() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.longestWait() > 1
+}
+
+// longestWait is in ticks.
+func (c *Controller) longestWait() (longest int) {
+	for _, l := range c.order {
+		longest = max(longest, c.waited(l))
+	}
+	return longest
+}
+
 // Load returns how many runs wait, and what part of the seats is taken. That can be more than all.
 func (c *Controller) Load() (waiting int, seated float64) {
 	c.mutex.Lock()

@@ -74,7 +74,11 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 				t.Errorf("FIFO %v, flood of %v: done %v, refused %v, longest waits %v", fifo, floodCost, m.done, m.refused, m.longestWait)
 			}
 			used := time.Duration(m.done["quiet"])*time.Millisecond + time.Duration(m.done["noisy"])*floodCost
-			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > m.open || m.waiting > m.maxWaiting+60 {
+			seats := m.seats
+			if fifo { // all tenants are then one
+				seats *= unhurriedSeats
+			}
+			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > seats || m.waiting > m.maxWaiting+60 {
 				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.waiting)
 			}
 		}
@@ -180,5 +184,21 @@ func TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly(t *testing.T) {
 	}
 	if pass(400, 2*slowCommit); flood.limit < m.seats {
 		t.Errorf("though restraining it made no commit faster, the flood may have only %d of %d seats", flood.limit, m.seats)
+	}
+}
+
+func TestRestraintThatHelpsLasts(t *testing.T) {
+	m := newModel(false)
+	flood := m.line("noisy")
+	m.offer("quiet", 1, time.Millisecond)
+	quiet := m.queue[0].ticket
+	for range 1000 {
+		m.offer("noisy", 500, time.Millisecond)
+		m.offer("quiet", 1, time.Millisecond)
+		m.step()
+		quiet.Committed(time.Duration(min(flood.limit, m.seats)) * 10 * time.Millisecond)
+	}
+	if flood.limit >= m.seats {
+		t.Errorf("the flood may have %d of %d seats again", flood.limit, m.seats)
 	}
 }

@@ -8,8 +8,8 @@ package admit
 // lasts, runs start little faster than they have lately ended.
 
 const (
-	// Pacing begins when runs have waited without a break for lastingTicks, and ends when none has for as long.
-	lastingTicks = 20
+	// Pacing begins only once a run has waited for lastingTicks, and ends when no tenant has had a backlog for as long.
+	lastingTicks = 15
 	// The rate of ends is an average over usualTicks. Starts may pass it by quicker, and by boost more while seats are free.
 	usualTicks, quicker, boost = 60, 1.05, 0.3
 	// However few end, this many may start in a tick for each seat.
@@ -28,23 +28,22 @@ type pacing struct {
 	budget       float64 // runs that may start
 	room         float64 // the part of the seats that has lately been free
 	// The last tick at which each was true.
-	lastEnd, lastStall, lastWaiting, lastEmpty int
+	lastEnd, lastStall, lastBacklog int
 }
 
 // pace adds the next tick's budget.
 func (c *Controller) pace() {
 	p := &c.pacing
-	if c.waiting > 0 {
-		p.lastWaiting = c.ticks
-	} else {
-		p.lastEmpty = c.ticks
+	longestWait := c.longestWait()
+	if longestWait > backlogTicks {
+		p.lastBacklog = c.ticks
 	}
 	if c.stalled() && c.ticks-p.lastEnd > stallTicks && c.seated >= c.open {
 		p.lastStall = c.ticks
 		return
 	}
 	crowded := c.woken > c.seats && c.seated > c.open+c.seats/2 && c.ticks-p.lastStall > recoveryTicks
-	p.on = p.on && c.ticks-p.lastWaiting <= lastingTicks || crowded && c.ticks-p.lastEmpty > lastingTicks
+	p.on = p.on && c.ticks-p.lastBacklog <= lastingTicks || crowded && longestWait > lastingTicks
 
 	p.usual, p.ended = p.usual+(p.ended-p.usual)/usualTicks, 0
 	p.room += (max(0, 1-float64(c.seated)/float64(c.open)) - p.room) / roomTicks

@@ -21,6 +21,8 @@ const (
 	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
 	backlogWait   = 200 * time.Millisecond
 	backlogMemory = 10 * time.Second
+	// Commits are held only while backlogged tenants' runs wait this long on average, which a few slow workers cannot cause.
+	saturatedWait = 600 * time.Millisecond
 
 	owedPart = 0.9
 	// Arrears, in commits of the tenant's usual cost.
@@ -82,11 +84,10 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	}
 	a.weight = float64(max(weight, 1))
 	// Long waits are clipped, so that one slow worker makes no backlog, and a few prompt starts end one.
-	waited = min(waited, 3*backlogWait)
 	if a.backlogged(now) {
-		l.wait += (waited - l.wait) / 16
+		l.wait += (min(waited, 2*saturatedWait) - l.wait) / 16
 	}
-	if a.wait += (waited - a.wait) / 4; a.wait < backlogWait {
+	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
 		return
 	}
 	a.until = now + backlogMemory
@@ -113,7 +114,7 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 	return true
 }
 
-func (l *Leveller[T]) saturated() bool { return l.wait >= backlogWait/2 }
+func (l *Leveller[T]) saturated() bool { return l.wait >= saturatedWait }
 
 func (l *Leveller[T]) blocked(now time.Duration) bool {
 	return slices.ContainsFunc(l.active, func(a *account[T]) bool {

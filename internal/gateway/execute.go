@@ -152,8 +152,8 @@ func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 			return nil, unavailable("no worker is up")
 		}
 	}
-	defer g.placer.release(target, tenant)
 	executed, err := workerapi.Execute.Call(ctx, target.client, &e.request)
+	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
 	if _, remote := errors.AsType[wire.RemoteError](err); remote || errors.Is(err, wire.ErrUnreachable) {
 		executed, err = &pb.Executed{Status: pb.Response_FENCED}, nil
 	}

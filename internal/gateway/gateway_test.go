@@ -92,6 +92,14 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	if now = now.Add(workerRest); len(place("fifth")) != 2 {
 		t.Error("the worker did not come back")
 	}
+	behind := p.place(now, "sixth")
+	p.release(now, behind, "sixth", true)
+	if got := place("sixth"); got[behind.name] > 0 {
+		t.Errorf("with %s behind, runs went to %v", behind.name, got)
+	}
+	if now = now.Add(behindFor); len(place("seventh")) != 2 {
+		t.Error("a worker that has said nothing more is still taken to be behind")
+	}
 }
 
 func TestBackwardsCoversEachVersionOnce(t *testing.T) {

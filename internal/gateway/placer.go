@@ -17,13 +17,15 @@ const (
 	// Nor does one that has just turned a run away for reasons of its own, such as stopping.
 	// It would otherwise draw all of them, by having none under way.
 	workerRest = 500 * time.Millisecond
+	// A worker's word that it is behind holds for this long, or until its next answer.
+	behindFor = time.Second
 )
 
 // A placer spreads each tenant's runs over all workers in proportion to their cores.
 //
 // Workers share themselves out among the tenants that they see, so a tenant gets its share of the cluster only
 // if it is present everywhere. Each tenant therefore goes round the workers by itself, and of the next two
-// takes the one where it has less under way, which steers runs away from a slow worker.
+// takes the one that is not behind, or else the one where it has less under way. That steers runs away from a slow worker.
 type placer struct {
 	peers *wire.Pool
 
@@ -34,11 +36,11 @@ type placer struct {
 }
 
 type worker struct {
-	name      string
-	cores     int
-	client    *wire.Client
-	underWay  map[string]int // by tenant; guarded by the placer's mutex
-	restUntil time.Time      // likewise
+	name                   string
+	cores                  int
+	client                 *wire.Client
+	underWay               map[string]int // by tenant; guarded by the placer's mutex
+	restUntil, behindUntil time.Time      // likewise
 }
 
 func newPlacer(peers *wire.Pool) *placer { return &placer{peers: peers, cursors: map[string]int{}} }
@@ -86,7 +88,11 @@ func (p *placer) place(now time.Time, tenant string) *worker {
 			best = candidate
 			continue
 		}
-		if candidate.underWay[tenant]*best.cores < best.underWay[tenant]*candidate.cores {
+		better := candidate.underWay[tenant]*best.cores < best.underWay[tenant]*candidate.cores
+		if behind := now.Before(best.behindUntil); behind != now.Before(candidate.behindUntil) {
+			better = behind
+		}
+		if better {
 			best = candidate
 		}
 		break
@@ -97,10 +103,13 @@ func (p *placer) place(now time.Time, tenant string) *worker {
 	return best
 }
 
-func (p *placer) release(w *worker, tenant string) {
+func (p *placer) release(now time.Time, w *worker, tenant string, behind bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	w.underWay[tenant]--
+	if w.behindUntil = now; behind {
+		w.behindUntil = now.Add(behindFor)
+	}
 }
 
 func (p *placer) rest(now time.Time, w *worker) {

@@ -107,7 +107,9 @@ type Executed struct {
 	// From the agent's exit to the commit's acknowledgement.
 	CommitUs uint64 `protobuf:"varint,5,opt,name=commit_us,json=commitUs,proto3" json:"commit_us,omitempty"`
 	// The whole output, if it is short.
-	Output        *Output `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
+	Output *Output `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
+	// New runs have to wait at this worker.
+	Behind        bool `protobuf:"varint,7,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *Executed) GetOutput() *Output {
 		return x.Output
 	}
 	return nil
+}
+
+func (x *Executed) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
 }
 
 // Tail waits for a live run's output from a frame onwards.
@@ -549,14 +558,15 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12\x1a\n" +
-	"\boperator\x18\x04 \x01(\bR\boperator\"\x97\x02\n" +
+	"\boperator\x18\x04 \x01(\bR\boperator\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
 	"\arefusal\x18\x03 \x01(\v2\x1b.branchyard.cluster.RefusalR\arefusal\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
 	"\tcommit_us\x18\x05 \x01(\x04R\bcommitUs\x122\n" +
-	"\x06output\x18\x06 \x01(\v2\x1a.branchyard.cluster.OutputR\x06output\"7\n" +
+	"\x06output\x18\x06 \x01(\v2\x1a.branchyard.cluster.OutputR\x06output\x12\x16\n" +
+	"\x06behind\x18\a \x01(\bR\x06behind\"7\n" +
 	"\x04Tail\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1d\n" +
 	"\n" +

@@ -49,6 +49,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		return
 	}
 	end := func(result *pb.Executed, answered bool) {
+		result.Behind = w.behind.Load()
 		w.metrics.ended(result)
 		if !answered {
 			reply(result, nil)
@@ -75,7 +76,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 				result := w.carry(request, admission, time.Since(queued.offered), func() {
 					w.queue.remove(queued)
 					if answered = request.Detach; answered {
-						reply(&pb.Executed{}, nil)
+						reply(&pb.Executed{Behind: w.behind.Load()}, nil)
 					}
 				})
 				w.queue.remove(queued)

@@ -166,6 +166,8 @@ func (w *worker) tickAdmission(ctx context.Context) {
 		select {
 		case <-ticker.C:
 			w.admission.Tick()
+			_, forSandboxes := w.sandboxes.counts()
+			w.behind.Store(forSandboxes > 0 || w.admission.Behind())
 		case <-probes.C:
 			w.probeGateways()
 		case <-ctx.Done():

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -124,6 +125,24 @@ func TestOnlyAFullQueueIsRefused(t *testing.T) {
 	if _, refusal := s.admit("flood", 0); refusal != nil {
 		t.Fatal(refusal)
 	}
+}
+
+func TestAStandingQueueIsKeptShortAmongOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSlots("sandboxes", 4, false)
+		refused := func() bool {
+			_, refusal := s.admit("flood", 0)
+			return refusal != nil
+		}
+		crowd(t.Context(), s, "flood", 4+minStandingQueue, false)
+		time.Sleep(2 * standingWait)
+		if refused() {
+			t.Fatal("a tenant that is alone was refused")
+		}
+		if crowd(t.Context(), s, "quiet", 1, false); !refused() {
+			t.Fatal("its queue went on growing beside another tenant")
+		}
+	})
 }
 
 // Two tenants of one weight share this worker, and one of them has another worker to itself.

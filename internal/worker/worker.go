@@ -52,6 +52,7 @@ type worker struct {
 
 	isolation    isolation
 	branchMemory *memory.Pool
+	behind       atomic.Bool // new runs have to wait
 	diskFull     atomic.Bool
 
 	mu       sync.Mutex
