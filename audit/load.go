@@ -17,7 +17,7 @@ import (
 const (
 	// agents is how many runs the main tenant has at once.
 	agents = 12
-	// receiptPatience is how long one run is asked for before it counts as having no receipt.
+	// receiptPatience is how long one run is asked for, since it was last refused, before it counts as having no receipt.
 	receiptPatience = 3 * time.Minute
 	// floodDelay is how long the steady tenant is alone.
 	floodDelay = 10 * time.Second
@@ -193,9 +193,9 @@ func (l *load) play(id string, j *job) {
 // run asks for a job under one id until it has a receipt or a refusal, and returns the last answer.
 func (l *load) run(id string, j *job) *event {
 	l.ids.Store(id, nil)
-	ctx, cancel := context.WithTimeout(context.Background(), receiptPatience)
-	defer cancel()
-	for unsure := false; ; unsure = true {
+	first := time.Now()
+	for unsure, since := false, first; ; unsure = true {
+		ctx, cancel := context.WithDeadline(context.Background(), since.Add(receiptPatience))
 		e := &event{Kind: kindRun, Sent: time.Now(), ID: id, Job: j}
 		var err error
 		var result *api.RunResult
@@ -214,14 +214,19 @@ func (l *load) run(id string, j *job) *event {
 				}
 			})
 		}
+		expired := ctx.Err() != nil
+		cancel()
 		e.Receipt = result.GetReceipt()
 		if refusal, refused := errors.AsType[*client.RefusedError](err); refused {
 			e.Refused, e.Quota, e.RetryAfter = true, refusal.Quota, refusal.RetryAfter
 		}
 		l.add(e, err)
 		// A refusal says nothing about an earlier request that is still on its way.
-		if err == nil || e.Refused && !unsure || ctx.Err() != nil {
+		if err == nil || expired || e.Refused && (!unsure || time.Since(first) > receiptPatience) {
 			return e
+		}
+		if e.Refused {
+			since = e.Got
 		}
 		time.Sleep(max(e.RetryAfter, 200*time.Millisecond))
 	}
