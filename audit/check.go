@@ -50,6 +50,8 @@ type run struct {
 	output   string
 	// sent is when it was first asked for, and answered when its receipt first came.
 	sent, answered time.Time
+	// earliest is the soonest that it can have committed: when the last of it and all earlier commits was sent.
+	earliest time.Time
 }
 
 // executions returns what each start of the agent printed.
@@ -153,6 +155,14 @@ func (c *checker) gatherRuns() {
 			c.fail("1 history", "%s was acknowledged as version %d, which is another run's or is gone", r.id, r.receipt.Version)
 		}
 		c.commits[r.receipt.Version] = r
+	}
+	var earliest time.Time
+	for _, version := range slices.Sorted(maps.Keys(c.commits)) {
+		r := c.commits[version]
+		if r.sent.After(earliest) {
+			earliest = r.sent
+		}
+		r.earliest = earliest
 	}
 }
 

@@ -153,6 +153,15 @@ func TestAStallExplainsAShortShareButDoesNotExcuseIt(t *testing.T) {
 	}
 }
 
+func TestALongWaitDoesNotHideThatTheLeadersClockJumpedBack(t *testing.T) {
+	s := soundStory()
+	s["b"].Sent, s["b"].Receipt.EndedUnixNs = at(0), at(1).UnixNano() // before the commit ahead of it was sent
+	c := newChecker(slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) }))
+	if c.gatherRuns(); !c.runs["b"].landed().Equal(at(4)) {
+		t.Errorf("it landed at %v, want the time of its answer", c.runs["b"].landed())
+	}
+}
+
 func TestModelAgreesWithShell(t *testing.T) {
 	dir, model := t.TempDir(), workspace{}
 	if err := os.Mkdir(filepath.Join(dir, "d"), 0o755); err != nil {

@@ -59,7 +59,7 @@ type resource struct {
 // landed returns when a run committed. That is in its receipt, unless the leader's clock had jumped.
 func (r *run) landed() time.Time {
 	ended := time.Unix(0, r.receipt.EndedUnixNs)
-	if ended.Before(r.sent) || ended.After(r.answered) || r.receipt.EndedUnixNs == r.receipt.AcceptedUnixNs {
+	if ended.Before(r.earliest) || ended.After(r.answered) || r.receipt.EndedUnixNs == r.receipt.AcceptedUnixNs {
 		return r.answered
 	}
 	return ended
