@@ -27,6 +27,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [admission](admission.md) | Where is a flood held back? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
+| [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
 | **Merging** | |

@@ -15,7 +15,7 @@ says how the system behaves across a real network.
 
 **A wrong guess.** A short scripted run costs 9.9 ms of CPU, so 400 a second should have needed four cores. But a run that
 thinks for seconds cost 25 ms in its sandbox and 11 ms in the worker. The likely cause is that thousands of live sandboxes
-must first be made, so the pool rarely has one ready; we did not profile it. The same load on another machine reached 27,600
+must first be made, so the pool rarely has one ready; [one-thread-init.md](one-thread-init.md) has the profile and the cure. The same load on another machine reached 27,600
 threads, near the kernel's 32,768.
 
 **Fair shares fail when everyone is over.** Every fairness scenario had one flooding tenant among five quiet ones. Here 40

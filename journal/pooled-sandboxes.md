@@ -1,5 +1,7 @@
 # Pooled sandboxes, not a fresh one for each run
 
+This entry describes an init that was a Go program. [one-thread-init.md](one-thread-init.md) replaced it, and has the later figures.
+
 ## The problem
 A worker may spend 10 ms of CPU on a scripted run and 3 MB on an idle agent, and nothing may pass between runs. [The research](research.md) favoured a fresh sandbox, at 16 ms with a tiny init. Ours is the whole `branchyard` binary, so that figure could only get worse.
 

@@ -32,7 +32,7 @@ Four clusters side by side, taking turns, five greps each, with a load average o
 
 Go's poller and monitor thread were 30% of the profile, so keeping the device away from them looked like a sure gain. It gave none, and was removed. The wider fetch stayed, because it makes one call to the stores for a directory of 100 files instead of four.
 
-## Where it stands
+## With placeholders
 `TestCost` in `e2e`, nine greps each, with a load average of 165 to 287 from other work:
 
 | | before | now | ratio to local disk now, median (range) | target |
@@ -41,6 +41,27 @@ Go's poller and monitor thread were 30% of the profile, so keeping the device aw
 | second | 0.22 to 0.49 s | 0.19 to 0.29 s | 1.2 (0.8 to 2.3) | 2 |
 
 The local disk's own time varied from 0.12 to 0.33 s, so the first pass is at about its target and not shown to be within it. Before placeholders, `go build` of this module, vendored and with a warm cache, took 6.0 s against 4.7 and 5.3 s; it was not measured again.
+
+## Shortening the round trip
+On a quiet machine the first pass turned out to be 16 to 18 times the local disk's. A profile on five cores gave, for each file of about 80 µs:
+
+| | µs |
+| --- | ---: |
+| `grep` itself, inodes included | 20 |
+| `grep` waking Go's poller, which had nothing to do | 9 |
+| the handler, half of it the push | 15 |
+| waking `grep` | 11, and then its CPU leaving idle |
+| waiting for the stores: three calls for each directory | 14 |
+
+| server, five warm greps each, load average 50 to 600 | first `grep -r` | against local disk, median |
+| --- | ---: | ---: |
+| before, in three series | 1.29 to 2.14 s | 12.1, 14.2 and 12.3 |
+| the poller kept away (9c939ed) | 1.18 to 1.53 s | 10.6 |
+| also scouting the next directories, and priming the next file (a14ca00) | 1.04 to 1.33 s | 7.4 |
+
+The first change is the one that was removed above. At a load average of 240 its tenth was lost in the noise, and the profile shows it plainly. Scouting and priming were measured only together. Both use what was fetched ahead, and record nothing: a primed file is compared with the branch's at its lookup. A planted bug that skips the comparison fails a test.
+
+Two ideas were rejected on paper. Serving from the program's own CPU would save the wake-up, but the kernel moves a woken program to an idle CPU unless the server has idle priority, which a thread that holds Go's locks cannot afford. Recording a whole directory once a program has read part of it would save the round trip, and would make conflicts out of files that nobody read.
 
 ## A name that go-fuse keeps
 go-fuse answers for `.go-fuse-epoll-hack` in the root by itself, so that name showed a file that no branch held, and the look was not recorded. Reading its source found it. Requests now name the root by another id.
