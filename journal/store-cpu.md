@@ -4,7 +4,7 @@
 kinds of work did. Of one store's time, putting rows in Pebble's memtable and flushing it were 20%, lookups 16%,
 looking for receipts that were not there 6%, and copying and collecting staged bodies about as much.
 
-The target was 170 µs. **It was missed: they take about 230.**
+The target was 170 µs. **It was missed: they take 225 to 270.**
 
 ## Result
 
@@ -19,6 +19,14 @@ is always slow, since its memory has never been touched.
 | the same, fed by the leader | 273, 262, 252 | 15,254, 15,898, 16,406 |
 | and with only as many threads as the load needs | 254, 237, 229 | 15,748, 16,672, 16,905 |
 | and with the stager resting 2 ms again | 242, 224, 238 | 15,815, 17,033, 16,282 |
+| 256e6e5, against 401 and 11,783 for 9ef6d48 just before | 269, 225 | 15,795, 17,393 |
+
+In those last runs the client of the stores took a worker 59 µs a commit, against 101 before. A worker's peak memory went from 0.5 to 1.1 GiB, and a
+store's from 0.6 to 0.8. The last run was quick enough for compaction to begin, which was 11% of its profile.
+
+On `tidewater` at scale 1 for 30 s, with inline agents on all 32 cores, the stores went from 1,905 to 1,388 µs a commit and from 1.5 to 1.75 GiB each. That is one run
+each, and the first had the fresh machine. Lookups fell from 23% of a store's time to 8%, because all 2M entries now fit. Listings, at 23%, are the
+largest part. Commit p99 was 29 ms before and 61 ms after, with every role's changes between the two.
 
 ## What was built
 
