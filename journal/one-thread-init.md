@@ -62,10 +62,13 @@ Six workers on 32 quiet cores, `bench tidewater --seed 4217` for 20 to 35 s, one
 | 0617375, the same | 520 | 475, keeping up | 29 ms | 9.9, 8.8 ms | passed |
 | a37cdb1, with fewer threads in the workers | 400 | 390, keeping up | 21 ms | 8.4, 7.8 ms | passed |
 | the same | 880 | 568 | 7.2 s | 9.8, 9.4 ms | failed |
+| e689d6e, none made while one is cleaned | 800 | 569 | 5.7 s | 9.8, 9.1 ms | failed |
 
-Other changes to admission and the commit path lie between those commits. The reasons of the failed checks were not kept.
+Other changes to admission and the commit path lie between those commits. The reasons of the failed checks were not kept. The workers' threads were fitted to their load only for those two runs: inline scripts share them, and fairness was not judged that way.
 
 ## What is left
-The rest is flat. Of an agent's 5.6 ms, 2 are its script's and about 3 are Go's start and exit. The worker's own cost is mostly waking threads: a run that thinks is some dozens of separate events, and on this virtual machine each wake-up takes 10 µs or more of the waker's time alone.
+One machine now stops between 520 and 800 runs a second, short of its CPU. At 800, 195 of 240 sampled waits were for one lock in the kernel's power management, taken to remove the device that each FUSE mount registers. Only reusing a mount would avoid it, and a new mount is what guarantees that the kernel's caches start empty. Counting the sandboxes being cleaned did not raise that limit.
+
+Below it, the profile is flat. Of an agent's 5.6 ms, 2 are its script's and about 3 are Go's start and exit. The worker's own cost is mostly waking threads: a run that thinks is some dozens of separate events, and on this virtual machine each wake-up takes 10 µs or more of the waker's time alone.
 
 Unmounting a command's three mounts at once saves two grace periods that interrupt every busy CPU. It made no measurable difference on five cores, and was not compared at scale. The assembly for arm64 builds, and was never run.

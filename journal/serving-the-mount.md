@@ -61,6 +61,8 @@ On a quiet machine the first pass turned out to be 16 to 18 times the local disk
 
 The first change is the one that was removed above. At a load average of 240 its tenth was lost in the noise, and the profile shows it plainly. Scouting and priming were measured only together. Both use what was fetched ahead, and record nothing: a primed file is compared with the branch's at its lookup. A planted bug that skips the comparison fails a test.
 
+On a quiet 32-core machine with Linux 6.18, `TestCost` then gave 10.6, 11.1 and 11.0 times just after an overload, and 9.6, 9.5 and 9.5 in the next run. So the first pass is at its target, with no slack. The second took 1.5 to 1.7 times. `go build` of this module, vendored, with one package to compile, took 1.30, 1.40 and 1.34 times, which misses 1.3. That was not profiled.
+
 Two ideas were rejected on paper. Serving from the program's own CPU would save the wake-up, but the kernel moves a woken program to an idle CPU unless the server has idle priority, which a thread that holds Go's locks cannot afford. Recording a whole directory once a program has read part of it would save the round trip, and would make conflicts out of files that nobody read.
 
 ## A name that go-fuse keeps
