@@ -11,13 +11,12 @@ import (
 )
 
 const (
-	// A tenant may have this many times its share waiting, and at least minQueue runs.
+	// A tenant may have this many times its share waiting for a slot, and at least minQueue runs. Accepted runs
+	// cannot go elsewhere, so a longer queue would have the whole worker to itself when that is drained.
 	queueShares = 2
-	minQueue    = 256
-	// Among other tenants, one whose queue has stood for standingWait gets less room for bursts, until it empties.
-	// Accepted runs cannot go elsewhere, so a long queue would take the whole worker when that is drained.
-	minStandingQueue = 16
-	standingWait     = time.Second
+	minQueue    = 32
+	// At least this many may be pending, which includes those that the sequencer has yet to accept.
+	minPending = 256
 	// specBytes bounds the commands and standard input of one tenant's live runs.
 	specBytes = 512 << 20
 	// briefAttempt is how long a slot is taken to be held, when nothing better is known.
@@ -52,14 +51,13 @@ type slots struct {
 }
 
 type slotUser struct {
-	name     string
-	weight   int
-	users    int // tickets, waiters and running attempts
-	running  int
-	regular  int // of those, how many started within the capacity
-	pending  int // admitted or waiting, and not running
-	bytes    int
-	standing bool // its queue
+	name    string
+	weight  int
+	users   int // tickets, waiters and running attempts
+	running int
+	regular int // of those, how many started within the capacity
+	pending int // admitted or waiting, and not running
+	bytes   int
 }
 
 type waiter struct {
@@ -121,15 +119,9 @@ func (s *slots) admit(tenant string, bytes int) (*ticket, *pb.Refusal) {
 	defer s.mu.Unlock()
 	user := s.join(tenant)
 	share := s.share(user)
-	first, waits := s.queue.First(tenant)
-	user.standing = waits && (user.standing || time.Since(first.since) > standingWait)
-	least := minQueue
-	if user.standing && len(s.active) > 1 && !s.fifo {
-		least = minStandingQueue
-	}
 	var refusal *pb.Refusal
-	switch limit := max(least, queueShares*share); {
-	case user.pending >= limit:
+	switch limit := max(minQueue, queueShares*share); {
+	case s.queue.Waiting(tenant) >= limit || user.pending >= max(limit, minPending):
 		refusal = &pb.Refusal{Quota: s.quota, RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
 			"tenant %s has %d runs going and %d waiting on one worker, where its share is %d", tenant, user.running, user.pending, share)}
 	case user.bytes+bytes > specBytes:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -109,7 +108,7 @@ func TestAHeldQueueStartsOnlyUrgentAttemptsUntilItIsLetGo(t *testing.T) {
 func TestOnlyAFullQueueIsRefused(t *testing.T) {
 	s := newSlots("sandboxes", 4, false)
 	var last *ticket
-	for range minQueue {
+	for range minPending {
 		var refusal *pb.Refusal
 		if last, refusal = s.admit("flood", 0); refusal != nil {
 			t.Fatal(refusal)
@@ -127,20 +126,16 @@ func TestOnlyAFullQueueIsRefused(t *testing.T) {
 	}
 }
 
-func TestAStandingQueueIsKeptShortAmongOthers(t *testing.T) {
+func TestFewAcceptedRunsWaitForASlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSlots("sandboxes", 4, false)
-		refused := func() bool {
-			_, refusal := s.admit("flood", 0)
-			return refusal != nil
+		crowd(t.Context(), s, "flood", 4+minQueue-1, false)
+		if _, refusal := s.admit("flood", 0); refusal != nil {
+			t.Fatal(refusal)
 		}
-		crowd(t.Context(), s, "flood", 4+minStandingQueue, false)
-		time.Sleep(2 * standingWait)
-		if refused() {
-			t.Fatal("a tenant that is alone was refused")
-		}
-		if crowd(t.Context(), s, "quiet", 1, false); !refused() {
-			t.Fatal("its queue went on growing beside another tenant")
+		crowd(t.Context(), s, "flood", 1, false)
+		if _, refusal := s.admit("flood", 0); refusal == nil {
+			t.Fatal("a full queue took another run")
 		}
 	})
 }
