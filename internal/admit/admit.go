@@ -46,9 +46,12 @@ const (
 	// What a tenant's first runs are taken to cost.
 	inlineGuess, sandboxGuess = time.Millisecond, 10 * time.Millisecond
 
-	// A tenant is refused when this much waits, or when a run has waited this long while others started.
-	waitingPerCore = 512
-	maxWaitTicks   = 200
+	// A tenant is refused when this much waits, or when a run has waited this long while others started and its
+	// backlog is not shrinking. A burst that is being worked off, as after an outage, may wait much longer.
+	waitingPerCore              = 512
+	maxWaitTicks, maxBurstTicks = 200, 1200
+	// Whether a backlog shrinks is judged over about this long.
+	trendTicks = 40
 	// A tenant is over its share for this long after it has had a backlog, which spans the lulls in which
 	// gateways turn its flood away.
 	overShareMemory = 400
@@ -105,11 +108,12 @@ type line struct {
 	weight         float64
 	lastStart      int // in ticks
 	offers         []*Offer
-	size           int // of the offers
-	slack          int // added to the limit by a stall
-	busy           int // seats, also those given up
-	limit          int // on busy
-	overShareUntil int // in ticks
+	size           int     // of the offers
+	trend          float64 // runs offered less runs started, lately
+	slack          int     // added to the limit by a stall
+	busy           int     // seats, also those given up
+	limit          int     // on busy
+	overShareUntil int     // in ticks
 	hasTurn        bool
 	// What its runs have lately cost, with and without a sandbox.
 	inlineCost, sandboxCost time.Duration
@@ -148,6 +152,7 @@ func (c *Controller) Offer(offer *Offer) {
 		c.lastStart = c.ticks
 	}
 	offer.arrived = c.progress
+	l.trend++
 	l.offers, l.size, c.waiting = append(l.offers, offer), l.size+offer.size(), c.waiting+1
 	c.dispatch(l)
 }
@@ -205,6 +210,7 @@ func (c *Controller) dispatch(changed *line) {
 		}
 		// The usual cost is paid in advance, so that runs which end late do not start for nothing.
 		offer := c.take(l)
+		l.trend--
 		cost := *l.usualCost(offer.Sandbox)
 		c.turns.Charge(l.tenant, uint64(cost))
 		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, paid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
@@ -264,7 +270,8 @@ func (c *Controller) Tick() {
 		if c.waited(l) > backlogTicks {
 			l.overShareUntil = c.ticks + overShareMemory
 		}
-		for c.waited(l) > maxWaitTicks {
+		l.trend -= l.trend / trendTicks
+		for c.waited(l) > maxBurstTicks || c.waited(l) > maxWaitTicks && l.trend > 0 {
 			c.take(l).Refuse(l.refusal)
 		}
 	}

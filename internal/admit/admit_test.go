@@ -113,6 +113,21 @@ func TestAStallGetsNobodyRefused(t *testing.T) {
 	}
 }
 
+// The worker does two of these runs in a tick, so the burst takes 15 s to clear.
+func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
+	for perTick, refused := range map[int]bool{1: false, 3: true} {
+		m := newModel(false)
+		m.offer("late", 600, 50*time.Millisecond)
+		for range 3 * maxWaitTicks {
+			m.offer("late", perTick, 50*time.Millisecond)
+			m.step()
+		}
+		if m.refused["late"] > 0 != refused || m.longestWait["late"] <= maxWaitTicks {
+			t.Errorf("with %d more in each tick, %d were refused, and one waited %d ticks", perTick, m.refused["late"], m.longestWait["late"])
+		}
+	}
+}
+
 func TestSleepingRunsHoldNoSeat(t *testing.T) {
 	m := newModel(false)
 	m.offer("sleepy", 1000, 0)
