@@ -27,6 +27,8 @@ const (
 	fetchWindow, readingWindow = 64, 256
 	// fetchAfter is how many of a directory's files are looked up before any are fetched ahead.
 	fetchAfter = 2
+	// Each directory in which that many were looked up earns this many others a fetch at their first lookup.
+	earnedFetches, maxEarnedFetches = 2, 8
 	// One READ earns minPushes pushes, and twice as many each time that a READ follows the last of them.
 	minPushes, maxPushes = 32, 512
 )
@@ -51,10 +53,19 @@ func (t *tree) following(dir *node, name string, after, window int) []string {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := dir.children[name]
-	if n == nil || n.fetched || n.seen {
+	if n == nil || n.seen {
 		return nil
 	}
-	if dir.lookups++; dir.lookups <= after {
+	if dir.lookups++; dir.lookups == fetchAfter+1 {
+		t.earned = min(t.earned+earnedFetches, maxEarnedFetches)
+	}
+	switch {
+	case n.fetched:
+		return nil
+	case dir.lookups > after:
+	case t.earned > 0:
+		t.earned--
+	default:
 		return nil
 	}
 	var names []string

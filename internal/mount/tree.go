@@ -58,6 +58,8 @@ type tree struct {
 	root   *node
 	byID   map[uint64]*node
 	lastID uint64
+	// earned counts the directories that may be fetched ahead at their first lookup.
+	earned int
 }
 
 func newTree() *tree {
