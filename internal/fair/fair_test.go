@@ -113,15 +113,31 @@ func TestRemoveKeepsTheOrderOfTheRest(t *testing.T) {
 	}
 }
 
+func (g *Gate) waiters() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.queue.Len()
+}
+
+// takeFree takes a slot without waiting for one.
+func takeFree(t *testing.T, g *Gate, tenant string) {
+	t.Helper()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if g.Acquire(ended, tenant, 1) != nil {
+		t.Fatal("no slot is free")
+	}
+}
+
 func awaitWaiters(g *Gate, count int) {
-	for g.Len() != count {
+	for g.waiters() != count {
 		runtime.Gosched()
 	}
 }
 
 func TestGateHandsSlotsOverFairly(t *testing.T) {
 	g, order := NewGate(1, Options{}), make(chan string)
-	g.TryAcquire("noisy", 1)
+	takeFree(t, g, "noisy")
 	for i, tenant := range []string{"noisy", "noisy", "quiet"} {
 		go func() {
 			if g.Acquire(t.Context(), tenant, 1) == nil {
@@ -141,9 +157,7 @@ func TestGateHandsSlotsOverFairly(t *testing.T) {
 func TestGivingUpLosesNoSlot(t *testing.T) {
 	g := NewGate(1, Options{})
 	for range 1000 {
-		if !g.TryAcquire("holder", 1) {
-			t.Fatal("the slot was lost")
-		}
+		takeFree(t, g, "holder")
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
 		go func() { result <- g.Acquire(ctx, "waiter", 1) }()

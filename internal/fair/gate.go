@@ -29,7 +29,9 @@ func (g *Gate) SetWeight(tenant string, weight uint32) {
 // Acquire waits for a slot, which the caller must Release. It fails with ErrFull or the context's error.
 func (g *Gate) Acquire(ctx context.Context, tenant string, cost uint64) error {
 	g.mutex.Lock()
-	if g.take(tenant, cost) {
+	if g.used < g.slots {
+		g.used++
+		g.queue.serve(g.queue.flow(tenant), float64(cost))
 		g.mutex.Unlock()
 		return nil
 	}
@@ -53,22 +55,6 @@ func (g *Gate) Acquire(ctx context.Context, tenant string, cost uint64) error {
 	return ctx.Err()
 }
 
-// TryAcquire takes a slot if one is free, for callers that must not block.
-func (g *Gate) TryAcquire(tenant string, cost uint64) bool {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.take(tenant, cost)
-}
-
-func (g *Gate) take(tenant string, cost uint64) bool {
-	if g.used >= g.slots {
-		return false
-	}
-	g.used++
-	g.queue.serve(g.queue.flow(tenant), float64(cost))
-	return true
-}
-
 // Release hands a slot to whoever is next.
 func (g *Gate) Release() {
 	g.mutex.Lock()
@@ -78,18 +64,4 @@ func (g *Gate) Release() {
 		return
 	}
 	g.used--
-}
-
-// Charge adds cost that was not known at Acquire.
-func (g *Gate) Charge(tenant string, cost uint64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.queue.Charge(tenant, cost)
-}
-
-// Len returns how many callers wait.
-func (g *Gate) Len() int {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.queue.Len()
 }

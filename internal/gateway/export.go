@@ -6,15 +6,11 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
-
-// walkParallelism is how many directories one walk reads at once.
-const walkParallelism = 16
 
 func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream *connect.ServerStream[api.FileBatch]) error {
 	v, err := g.viewAt(ctx, request.At)
@@ -45,21 +41,6 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 		return err
 	}
 	return e.flush()
-}
-
-// walkDirs visits root and each directory that a visit passes to descend, from several goroutines at once.
-func walkDirs(ctx context.Context, root string, visit func(ctx context.Context, dir string, descend func(string) error) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(walkParallelism)
-	var descend func(dir string) error
-	descend = func(dir string) error {
-		if group.TryGo(func() error { return visit(ctx, dir, descend) }) {
-			return nil
-		}
-		return visit(ctx, dir, descend)
-	}
-	group.Go(func() error { return visit(ctx, root, descend) })
-	return group.Wait()
 }
 
 // An export packs files into a stream's messages.

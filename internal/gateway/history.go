@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
@@ -20,9 +19,7 @@ const (
 	// scanLimit is how many versions a listing of runs looks through, and scanPatience for how long a page of a log does.
 	scanLimit    = 64 * keys.HistoryBlock
 	scanPatience = readPatience * 2 / 3
-	// maxChanges is how many changes are listed with one commit.
-	maxChanges  = 5000
-	maxLogLimit = 10_000
+	maxLogLimit  = 10_000
 )
 
 // backwards yields ranges that cover up to count versions from newest down, small ones first.
@@ -146,88 +143,4 @@ func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commi
 		}
 	}
 	return nil
-}
-
-// commits visits, in order, the commits from first to last that changed anything within path.
-func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, path string, visit func(*api.Commit) error) error {
-	for end, err := range g.stores.At(who.tenant, last).History(ctx, first, false) {
-		if err != nil {
-			return err
-		}
-		commit, err := g.describe(ctx, who, end, path)
-		if err == nil && (path == "" || len(commit.Changes) > 0) {
-			err = visit(commit)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// describe lists what the caller may see of a commit's changes: those within path, or with no path all of them.
-func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (*api.Commit, error) {
-	var changes []*api.Change
-	if end.Commit.Policy != nil && path == "" {
-		changes = append(changes, &api.Change{Kind: "policy"})
-	}
-	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
-		if err != nil {
-			return nil, err
-		}
-		kind := changeKind(who, end.Receipt.Tenant, m)
-		if kind == "" || path != "" && (m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, path)) {
-			continue
-		}
-		if changes = append(changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount}); len(changes) > maxChanges {
-			break
-		}
-	}
-	if path != "" {
-		slices.SortFunc(changes, byKey)
-	}
-	return publicCommit(who, end, changes), nil
-}
-
-func byKey(a, b *api.Change) int { return cmp.Compare(a.Key, b.Key) }
-
-func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
-	receipt := end.Receipt
-	commit := &api.Commit{
-		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
-		Changes: changes[:min(len(changes), maxChanges)], ChangesOmitted: len(changes) > maxChanges,
-	}
-	if who.owns(receipt.Tenant) || len(changes) > 0 {
-		commit.Message = receipt.Message
-	}
-	return commit
-}
-
-// changeKind names a mutation, or returns "" if the caller is not to be told of it.
-func changeKind(who *caller, author string, m *pb.Mutation) string {
-	visible, kind := true, ""
-	switch m.Op {
-	case pb.Mutation_PUT_FILE:
-		if visible, kind = who.rules.CanRead(m.Key), "modify"; m.Creates {
-			kind = "add"
-		}
-	case pb.Mutation_EDIT_FILE:
-		visible, kind = who.rules.CanRead(m.Key), "merge"
-	case pb.Mutation_DELETE_FILE:
-		visible, kind = who.rules.CanRead(m.Key), "delete"
-	case pb.Mutation_PUT_CONTEXT:
-		visible, kind = who.rules.CanUseContext(m.Key), "context_put"
-	case pb.Mutation_DELETE_CONTEXT:
-		visible, kind = who.rules.CanUseContext(m.Key), "context_delete"
-	case pb.Mutation_ADD_COUNTER:
-		kind = "counter_add"
-	case pb.Mutation_SEND:
-		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key) || who.owns(author), "send"
-	case pb.Mutation_RECEIVE:
-		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key), "receive"
-	}
-	if !visible {
-		return ""
-	}
-	return kind
 }

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -125,4 +127,22 @@ func publicEntry(path string, entry *pb.Entry) *api.Entry {
 		public.Sha256 = entry.Body.GetSha256()
 	}
 	return public
+}
+
+// walkParallelism is how many directories one walk reads at once.
+const walkParallelism = 16
+
+// walkDirs visits root and each directory that a visit passes to descend, from several goroutines at once.
+func walkDirs(ctx context.Context, root string, visit func(ctx context.Context, dir string, descend func(string) error) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(walkParallelism)
+	var descend func(dir string) error
+	descend = func(dir string) error {
+		if group.TryGo(func() error { return visit(ctx, dir, descend) }) {
+			return nil
+		}
+		return visit(ctx, dir, descend)
+	}
+	group.Go(func() error { return visit(ctx, root, descend) })
+	return group.Wait()
 }

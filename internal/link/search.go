@@ -82,7 +82,7 @@ func (l *Link) find() *route {
 			ask(route{Client: l.node.Peers.To(address.(string))})
 		}
 		if time.Since(start) >= detourAfter {
-			for _, address := range l.sequencers() {
+			for _, address := range l.node.Sequencers(l.Config()) {
 				ask(route{Client: l.node.Peers.To(address), detour: true})
 			}
 		}
@@ -96,24 +96,11 @@ func (l *Link) find() *route {
 	}
 }
 
-// sequencers returns the addresses of those in the node's settings, and of any that have joined since.
-func (l *Link) sequencers() (addresses []string) {
-	for _, member := range l.node.Settings.Sequencers {
-		addresses = append(addresses, member.Address)
-	}
-	for _, known := range l.Config().Nodes {
-		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
-			addresses = append(addresses, known.Address)
-		}
-	}
-	return addresses
-}
-
 // candidates returns who might reach the leader. A relayed worker asks one gateway at a time, chosen at
 // random so that workers spread evenly, and goes to the sequencers only while it knows no live gateway.
 // Any other worker asks a gateway too, once it has searched for a while.
 func (l *Link) candidates(searched time.Duration) []string {
-	sequencers := l.sequencers()
+	sequencers := l.node.Sequencers(l.Config())
 	var gateways []string
 	for _, known := range l.Config().Nodes {
 		if known.Role == folder.Gateway && !known.Lost {

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/tune"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -79,6 +81,19 @@ func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error)
 	n.SetHealth(false, "starting")
 	n.mountEndpoints()
 	return n, nil
+}
+
+// Sequencers returns the addresses of those in the node's settings, and of any that have joined since.
+func (n *Node) Sequencers(config *pb.Config) (addresses []string) {
+	for _, member := range n.Settings.Sequencers {
+		addresses = append(addresses, member.Address)
+	}
+	for _, known := range config.Nodes {
+		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	return addresses
 }
 
 // NewIncarnation returns a random number that is not zero.

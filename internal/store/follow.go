@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/sleep"
@@ -60,7 +59,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			}
 			continue
 		}
-		sequencers := f.sequencers()
+		sequencers := f.node.Sequencers(f.config())
 		reply, err := f.pull(ctx, sequencers[f.turn%len(sequencers)], request, assigned)
 		if err != nil {
 			f.fail(ctx, r, request, err, len(sequencers))
@@ -117,18 +116,6 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 		}
 	}
 	return request
-}
-
-func (f *follower) sequencers() (addresses []string) {
-	for _, member := range f.node.Settings.Sequencers {
-		addresses = append(addresses, member.Address)
-	}
-	for _, known := range f.config().Nodes {
-		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
-			addresses = append(addresses, known.Address)
-		}
-	}
-	return addresses
 }
 
 // pull waits for the next stretch of the log. It returns nothing if the shards change meanwhile.

@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/admit"
@@ -20,9 +19,6 @@ const (
 	sandboxCost = 3 * time.Millisecond
 	bytesPerUs  = 500
 )
-
-// A sandbox is first looked at after firstLook, and then ever less often.
-const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 
 // metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
 func metered(host lifecycle.Host, admission *admit.Ticket, backlog time.Duration) *lifecycle.Host {
@@ -114,64 +110,4 @@ func settle(admission *admit.Ticket, result *pb.Executed) {
 		admission.Committed(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
 	}
 	admission.Done()
-}
-
-// A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends.
-type napWatch struct {
-	admission *admit.Ticket
-
-	mutex       sync.Mutex
-	timer       *time.Timer
-	idle, ended bool
-}
-
-func (n *napWatch) start(runnable func() bool) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	wait := firstLook
-	n.timer = time.AfterFunc(wait, func() {
-		asleep := !runnable()
-		n.mutex.Lock()
-		defer n.mutex.Unlock()
-		switch {
-		case n.ended:
-		case asleep:
-			n.idle = true
-			n.admission.Idle()
-		default:
-			wait = min(wait+wait/2, rarestLook)
-			n.timer.Reset(wait)
-		}
-	})
-}
-
-func (n *napWatch) end() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.ended = true; n.timer != nil {
-		n.timer.Stop()
-	}
-	if n.idle {
-		n.admission.Busy()
-	}
-}
-
-// tickAdmission gives admission its time. A ticker drops the ticks of a pause, so no run is refused for waiting through one.
-func (w *worker) tickAdmission(ctx context.Context) {
-	ticker := time.NewTicker(admit.TickInterval)
-	defer ticker.Stop()
-	probes := time.NewTicker(probeEvery)
-	defer probes.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			w.admission.Tick()
-			_, forSandboxes := w.sandboxes.counts()
-			w.behind.Store(forSandboxes > 0 || w.admission.Behind())
-		case <-probes.C:
-			w.probeGateways()
-		case <-ctx.Done():
-			return
-		}
-	}
 }

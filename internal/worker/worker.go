@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -127,5 +128,25 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	defer w.mu.Unlock()
 	if beat.Ready = !w.stopping; w.stopping {
 		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
+	}
+}
+
+// tickAdmission gives admission its time. A ticker drops the ticks of a pause, so no run is refused for waiting through one.
+func (w *worker) tickAdmission(ctx context.Context) {
+	ticker := time.NewTicker(admit.TickInterval)
+	defer ticker.Stop()
+	probes := time.NewTicker(probeEvery)
+	defer probes.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			w.admission.Tick()
+			_, forSandboxes := w.sandboxes.counts()
+			w.behind.Store(forSandboxes > 0 || w.admission.Behind())
+		case <-probes.C:
+			w.probeGateways()
+		case <-ctx.Done():
+			return
+		}
 	}
 }

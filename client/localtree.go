@@ -1,0 +1,254 @@
+package client
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/limits"
+)
+
+const (
+	// diskParallelism is how many directories are listed or written at once.
+	diskParallelism = 8
+	// An import reads groupsAhead groups of files before their turn, which fills several messages while one is sent.
+	// A group has up to groupFiles. Those that would take it past groupBytes are read only as they are sent.
+	groupsAhead, groupFiles, groupBytes = 64, 32, 4 << 20
+)
+
+// A tree is a local folder, and what the workspace holds in its place.
+type tree struct {
+	root      *os.Root
+	options   ImportOptions
+	present   map[string]fingerprint
+	unchanged atomic.Uint64
+
+	mutex   sync.Mutex
+	groups  []fileGroup
+	total   int
+	skipped []Skipped
+}
+
+type fingerprint struct {
+	mode uint32
+	hash [sha256.Size]byte
+}
+
+// A fileGroup is a few files of one directory, which are read together.
+type fileGroup struct {
+	dir     string
+	entries []fs.DirEntry
+}
+
+func (f *tree) remember(file *api.File) error {
+	name, err := api.UnquotePath(file.Entry.GetPath())
+	known := fingerprint{mode: file.Entry.GetMode()}
+	copy(known.hash[:], file.Entry.GetSha256())
+	f.present[name] = known
+	return err
+}
+
+func (f *tree) scan() error {
+	var group errgroup.Group
+	group.SetLimit(diskParallelism)
+	var visit func(dir string) error
+	visit = func(dir string) error {
+		// A listing through the root would look up every name. Content is read only through it.
+		entries, err := os.ReadDir(f.root.Name() + "/" + dir)
+		if err != nil {
+			return err
+		}
+		for _, child := range f.sort(dir, entries) {
+			if !group.TryGo(func() error { return visit(child) }) {
+				if err := visit(child); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	group.Go(func() error { return visit(".") })
+	return group.Wait()
+}
+
+// sort notes a directory's files and what is skipped, and returns its subdirectories.
+func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(entries) == 0 && dir != "." {
+		f.skipped = append(f.skipped, Skipped{dir, "an empty directory"})
+	}
+	var files []fs.DirEntry
+	for _, entry := range entries {
+		switch name := path.Join(dir, entry.Name()); {
+		case entry.Name() == ".git":
+			f.skipped = append(f.skipped, Skipped{name, "git's own data"})
+		case entry.IsDir():
+			children = append(children, name)
+		case entry.Type().IsRegular() || entry.Type() == fs.ModeSymlink:
+			files = append(files, entry)
+		default:
+			f.skipped = append(f.skipped, Skipped{name, "a socket, pipe or device"})
+		}
+	}
+	f.total += len(files)
+	for chunk := range slices.Chunk(files, groupFiles) {
+		f.groups = append(f.groups, fileGroup{dir, chunk})
+	}
+	return children
+}
+
+// changes yields the deletions, and then the files that differ from the workspace's.
+func (f *tree) changes(yield func(File, error) bool) {
+	for _, name := range f.missing() {
+		if !yield(File{Path: name, Delete: true}, nil) {
+			return
+		}
+	}
+	f.unchanged.Store(0)
+	type loading struct {
+		files []File
+		err   error
+	}
+	ahead, stop := make(chan chan loading, groupsAhead), make(chan struct{})
+	defer func() {
+		close(stop)
+		for pending := range ahead {
+			<-pending
+		}
+	}()
+	go func() {
+		defer close(ahead)
+		for _, group := range f.groups {
+			result := make(chan loading, 1)
+			select {
+			case ahead <- result:
+			case <-stop:
+				return
+			}
+			go func() {
+				files, err := f.load(group)
+				result <- loading{files, err}
+			}()
+		}
+	}()
+	done := 0
+	for _, group := range f.groups {
+		loaded := <-<-ahead
+		if loaded.err != nil {
+			yield(File{}, fmt.Errorf("in %q: %w", path.Join(f.root.Name(), group.dir), loaded.err))
+			return
+		}
+		for _, file := range loaded.files {
+			if !yield(file, nil) {
+				return
+			}
+		}
+		if done += len(group.entries); f.options.Progress != nil {
+			f.options.Progress(done, f.total)
+		}
+	}
+}
+
+func (f *tree) missing() (names []string) {
+	if !f.options.Delete {
+		return nil
+	}
+	kept := make(map[string]bool, f.total)
+	for _, group := range f.groups {
+		for _, entry := range group.entries {
+			kept[path.Join(f.options.Prefix, group.dir, entry.Name())] = true
+		}
+	}
+	for name := range f.present {
+		if !kept[name] {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (f *tree) load(group fileGroup) (files []File, err error) {
+	dir, err := f.root.OpenRoot(group.dir)
+	if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	room := int64(groupBytes)
+	for _, entry := range group.entries {
+		local := path.Join(group.dir, entry.Name())
+		file := File{Path: path.Join(f.options.Prefix, local)}
+		if entry.Type() == fs.ModeSymlink {
+			var target string
+			target, err = dir.Readlink(entry.Name())
+			file.Mode, file.Data = syscall.S_IFLNK|0o777, []byte(target)
+		} else if err = readSmall(dir, entry.Name(), &file, room); file.Size > int64(len(file.Data)) {
+			file.Open = func() (io.ReadCloser, error) { return f.root.Open(local) }
+		}
+		if err != nil {
+			return nil, err
+		}
+		same, err := f.isPresent(file)
+		if err != nil {
+			return nil, err
+		}
+		if same {
+			f.unchanged.Add(1)
+		} else {
+			files, room = append(files, file), room-int64(len(file.Data))
+		}
+	}
+	return files, nil
+}
+
+// readSmall sets a file's mode and size, and its data if that fits in room.
+func readSmall(dir *os.Root, name string, file *File, room int64) error {
+	// Without the flag, package os would set it and clear it again, in four system calls.
+	handle, err := dir.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	defer handle.Close()
+	info, err := handle.Stat()
+	if err != nil {
+		return err
+	}
+	file.Mode, file.Size = syscall.S_IFREG|uint32(info.Mode().Perm()), info.Size()
+	if file.Size > max(room, 0) {
+		return limits.Check("the size of "+name, file.Size, limits.FileSize)
+	}
+	file.Data = make([]byte, file.Size)
+	if _, err := io.ReadFull(handle, file.Data); err != nil {
+		return fmt.Errorf("reading %q: %s", name, err.Error())
+	}
+	return nil
+}
+
+func (f *tree) isPresent(file File) (bool, error) {
+	known, ok := f.present[file.Path]
+	if !ok || known.mode != file.Mode {
+		return false, nil
+	}
+	if file.Open == nil {
+		return sha256.Sum256(file.Data) == known.hash, nil
+	}
+	content, err := file.Open()
+	if err != nil {
+		return false, err
+	}
+	defer content.Close()
+	hash := sha256.New()
+	_, err = io.Copy(hash, content)
+	return [sha256.Size]byte(hash.Sum(nil)) == known.hash, err
+}

@@ -1,0 +1,108 @@
+package cgroup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+)
+
+// Sandbox is one sandbox's group.
+type Sandbox struct {
+	tenant      *Tenant
+	folder      string
+	memoryBytes uint64
+}
+
+// NewSandbox makes a group with the given limits.
+func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
+	s := &Sandbox{tenant: t, folder: fmt.Sprintf("sandbox-%d", t.tree.sandboxes.Add(1)), memoryBytes: memoryBytes}
+	if !t.tree.Enabled() {
+		return s, nil
+	}
+	version, limit := t.tree.version, memoryBytes
+	err := errors.Join(
+		os.MkdirAll(s.path(memory, ""), 0o755),
+		os.MkdirAll(s.path(pids, ""), 0o755),
+		writeNumber(s.path(memory, version.memoryLimit), limit),
+		writeNumber(s.path(pids, pidsLimit), min(tasks, mostTasks)),
+	)
+	if version == &version2 {
+		limit = 0 // its limit is on swap alone, where version 1's is on memory and swap together
+	}
+	// The file is missing where the kernel does not account for swap.
+	if swapErr := writeNumber(s.path(memory, version.swapLimit), limit); !errors.Is(swapErr, os.ErrNotExist) {
+		err = errors.Join(err, swapErr)
+	} else if version == &version1 {
+		err = errors.Join(err, write(s.path(memory, "memory.swappiness"), "0")) // or it would swap past its limit
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Remove())
+	}
+	return s, nil
+}
+
+// JoinFiles returns the files into which a thread writes 0 to put itself, and so its children, in the group.
+func (s *Sandbox) JoinFiles() []string {
+	version := s.tenant.tree.version
+	if version == nil {
+		return nil
+	}
+	files := []string{s.path(memory, version.join), s.path(pids, version.join)}
+	for _, controller := range []string{cpu, cpuacct} {
+		if tops := s.tenant.tree.tops; tops[controller] != tops[memory] && tops[controller] != tops[pids] {
+			files = append(files, s.tenant.path(controller, version.join))
+		}
+	}
+	return slices.Compact(files)
+}
+
+// OutOfMemory reports whether the kernel has ever killed one of the group's processes for lack of memory:
+// its own limit's, or that of a group above it or the machine.
+func (s *Sandbox) OutOfMemory() (bool, error) {
+	if !s.tenant.tree.Enabled() {
+		return false, nil
+	}
+	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
+	return kills > 0, err
+}
+
+// HoldsMemory reports whether over a sixteenth of the group's limit is in use. That can be so with no program
+// left, since the kernel frees shared memory segments later, and kills a process rather than wait for that.
+func (s *Sandbox) HoldsMemory() bool {
+	if !s.tenant.tree.Enabled() {
+		return false
+	}
+	used, err := readNumber(s.path(memory, s.tenant.tree.version.memoryUsed), "")
+	return err != nil || used > s.memoryBytes/16
+}
+
+// Runnable reports whether any thread in the group is running, or waiting for a CPU or a disk.
+func (s *Sandbox) Runnable() bool {
+	if !s.tenant.tree.Enabled() {
+		return false
+	}
+	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
+	for thread := range strings.FieldsSeq(string(threads)) {
+		// The state follows the thread's name, which is in parentheses and may hold any byte.
+		stat, _ := os.ReadFile("/proc/" + thread + "/task/" + thread + "/stat")
+		if rest := stat[bytes.LastIndexByte(stat, ')')+1:]; bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D")) {
+			return true
+		}
+	}
+	return false
+}
+
+// Remove removes the group, which must hold no processes.
+func (s *Sandbox) Remove() error {
+	if !s.tenant.tree.Enabled() {
+		return nil
+	}
+	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")))
+}
+
+func (s *Sandbox) path(controller, file string) string {
+	return s.tenant.path(controller, s.folder, file)
+}

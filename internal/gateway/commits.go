@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// maxChanges is how many changes are listed with one commit.
+const maxChanges = 5000
+
+// commits visits, in order, the commits from first to last that changed anything within path.
+func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, path string, visit func(*api.Commit) error) error {
+	for end, err := range g.stores.At(who.tenant, last).History(ctx, first, false) {
+		if err != nil {
+			return err
+		}
+		commit, err := g.describe(ctx, who, end, path)
+		if err == nil && (path == "" || len(commit.Changes) > 0) {
+			err = visit(commit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// describe lists what the caller may see of a commit's changes: those within path, or with no path all of them.
+func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (*api.Commit, error) {
+	var changes []*api.Change
+	if end.Commit.Policy != nil && path == "" {
+		changes = append(changes, &api.Change{Kind: "policy"})
+	}
+	for m, err := range g.stores.Mutations(ctx, who.tenant, end) {
+		if err != nil {
+			return nil, err
+		}
+		kind := changeKind(who, end.Receipt.Tenant, m)
+		if kind == "" || path != "" && (m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, path)) {
+			continue
+		}
+		if changes = append(changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount}); len(changes) > maxChanges {
+			break
+		}
+	}
+	if path != "" {
+		slices.SortFunc(changes, byKey)
+	}
+	return publicCommit(who, end, changes), nil
+}
+
+func byKey(a, b *api.Change) int { return cmp.Compare(a.Key, b.Key) }
+
+func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
+	receipt := end.Receipt
+	commit := &api.Commit{
+		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
+		Changes: changes[:min(len(changes), maxChanges)], ChangesOmitted: len(changes) > maxChanges,
+	}
+	if who.owns(receipt.Tenant) || len(changes) > 0 {
+		commit.Message = receipt.Message
+	}
+	return commit
+}
+
+// changeKind names a mutation, or returns "" if the caller is not to be told of it.
+func changeKind(who *caller, author string, m *pb.Mutation) string {
+	visible, kind := true, ""
+	switch m.Op {
+	case pb.Mutation_PUT_FILE:
+		if visible, kind = who.rules.CanRead(m.Key), "modify"; m.Creates {
+			kind = "add"
+		}
+	case pb.Mutation_EDIT_FILE:
+		visible, kind = who.rules.CanRead(m.Key), "merge"
+	case pb.Mutation_DELETE_FILE:
+		visible, kind = who.rules.CanRead(m.Key), "delete"
+	case pb.Mutation_PUT_CONTEXT:
+		visible, kind = who.rules.CanUseContext(m.Key), "context_put"
+	case pb.Mutation_DELETE_CONTEXT:
+		visible, kind = who.rules.CanUseContext(m.Key), "context_delete"
+	case pb.Mutation_ADD_COUNTER:
+		kind = "counter_add"
+	case pb.Mutation_SEND:
+		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key) || who.owns(author), "send"
+	case pb.Mutation_RECEIVE:
+		visible, kind = who.seesKey(pb.Space_MAILBOXES, m.Key), "receive"
+	}
+	if !visible {
+		return ""
+	}
+	return kind
+}
+
+// A changedFile is the little that is kept of a mutation, since an import has millions.
+type changedFile struct {
+	path    string
+	deleted bool
+	edit    *pb.Edit
+}
+
+// changedFiles returns those of a commit's files that the caller may read, sorted by path.
+func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End) (files []changedFile, err error) {
+	mutations := func(ctx context.Context) iter.Seq2[*pb.Mutation, error] {
+		return g.stores.Mutations(ctx, who.tenant, end)
+	}
+	err = patientlyEach(ctx, mutations, func(m *pb.Mutation) error {
+		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
+			files = append(files, changedFile{m.Key, m.Op == pb.Mutation_DELETE_FILE, m.Edit})
+		}
+		return nil
+	})
+	slices.SortFunc(files, func(a, b changedFile) int { return cmp.Compare(a.path, b.path) })
+	return files, err
+}

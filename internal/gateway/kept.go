@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/edit"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/rope"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// diffKept compares the changes that a run kept with the snapshot that it made them on.
+func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream *connect.ServerStream[api.FileDiff]) error {
+	if end.KeptChanges == nil {
+		return notFound("run %q did not commit, and kept no changes", end.Receipt.Id)
+	}
+	data, err := patiently(ctx, func(ctx context.Context) ([]byte, error) {
+		return g.stores.RunBody(ctx, who.tenant, end.Receipt.Id, end.KeptChanges)
+	})
+	var kept pb.Kept
+	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
+		return err
+	}
+	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool { return m.Op > pb.Mutation_DELETE_FILE })
+	slices.SortFunc(changes, func(a, b *pb.Mutation) int { return cmp.Compare(a.Key, b.Key) })
+	fork := g.stores.At(who.tenant, kept.Fork)
+	for group := range slices.Chunk(changes, diffGroup) {
+		paths := make([]string, len(group))
+		for i, m := range group {
+			paths[i] = m.Key
+		}
+		old, err := lookup(ctx, fork, paths, true)
+		for i := 0; i < len(group) && err == nil; i++ {
+			var diff *api.FileDiff
+			if diff, err = diffMutation(ctx, fork, old[i], group[i]); err == nil {
+				err = stream.Send(diff)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func diffMutation(ctx context.Context, fork snapshot.Snapshot, old *pb.Entry, m *pb.Mutation) (diff *api.FileDiff, err error) {
+	diff = &api.FileDiff{Path: api.QuotePath(m.Key), DataOmitted: max(old.Size, m.Body.GetSize()) > maxDiffSide}
+	if diff.Before, err = diffSide(ctx, fork, m.Key, old, diff.DataOmitted); err != nil || m.Op == pb.Mutation_DELETE_FILE {
+		return diff, err
+	}
+	diff.After = &api.File{Entry: &api.Entry{Path: diff.Path, Mode: cmp.Or(m.Mode, old.Mode), Size: m.Body.GetSize(), Sha256: m.Body.GetSha256()}}
+	if m.Op == pb.Mutation_EDIT_FILE {
+		diff.After.Entry.Size = edit.Size(m.Edit)
+	}
+	switch {
+	case diff.DataOmitted:
+	case m.Op == pb.Mutation_EDIT_FILE:
+		var edited rope.Rope
+		edited, err = edit.Apply(rope.New(diff.Before.GetData()), m.Edit)
+		diff.After.Data = edited.Bytes()
+	default:
+		diff.After.Data = m.Body.GetInline()
+	}
+	return diff, err
+}

@@ -1,0 +1,51 @@
+package worker
+
+import (
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/admit"
+)
+
+// A sandbox is first looked at after firstLook, and then ever less often.
+const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
+
+// A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends.
+type napWatch struct {
+	admission *admit.Ticket
+
+	mutex       sync.Mutex
+	timer       *time.Timer
+	idle, ended bool
+}
+
+func (n *napWatch) start(runnable func() bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	wait := firstLook
+	n.timer = time.AfterFunc(wait, func() {
+		asleep := !runnable()
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		switch {
+		case n.ended:
+		case asleep:
+			n.idle = true
+			n.admission.Idle()
+		default:
+			wait = min(wait+wait/2, rarestLook)
+			n.timer.Reset(wait)
+		}
+	})
+}
+
+func (n *napWatch) end() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.ended = true; n.timer != nil {
+		n.timer.Stop()
+	}
+	if n.idle {
+		n.admission.Busy()
+	}
+}
