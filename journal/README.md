@@ -40,6 +40,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [contract-audit](contract-audit.md) | Does the code keep to what Raft, Pebble and the kernel promise? |
 | [full-disks](full-disks.md) | What does a node do when its disk is really full? |
 | [commit-path-speed](commit-path-speed.md) | What made the commit path faster, and what did not? |
+| [waking-threads](waking-threads.md) | Why do busy nodes give up processors, and how did the commit path reach twice PostgreSQL? |
 | [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |

@@ -1,6 +1,7 @@
 # The commit path's speed
 
-The target was twice PostgreSQL's commits a second on the same 16 cores. **It was missed: the ratio is 1.5.**
+The target was twice PostgreSQL's commits a second on the same 16 cores. **This round missed it, at 1.5.**
+[The next](waking-threads.md) met it.
 
 At d1aa4df the cores were full at about 9,700 commits/s, and no function had over 4% of the profile. About a quarter was
 the kernel and Go's scheduler, passing one or two messages at a time between eleven processes.
