@@ -61,9 +61,9 @@ On a quiet machine the first pass turned out to be 16 to 18 times the local disk
 
 The first change is the one that was removed above. At a load average of 240 its tenth was lost in the noise, and the profile shows it plainly. Scouting and priming were measured only together. Both use what was fetched ahead, and record nothing: a primed file is compared with the branch's at its lookup. A planted bug that skips the comparison fails a test.
 
-On a quiet 32-core machine with Linux 6.18, `TestCost` then gave 10.6, 11.1 and 11.0 times just after an overload, and 9.6, 9.5 and 9.5 in the next run. So the first pass is at its target, with no slack. The second took 1.5 to 1.7 times. `go build` of this module, vendored, with one package to compile, took 1.30, 1.40 and 1.34 times, which misses 1.3.
+On a quiet 32-core machine with Linux 6.18, `TestCost` then gave 10.6, 11.1 and 11.0 times just after an overload, and 9.6, 9.5 and 9.5 in the next run. Nine more at c9e1e75, on another such machine, gave 8.1 to 13.5 with a median of 10.7. So the first pass still misses its target by a little. The second took 1.5 to 1.7 times. `go build` of this module, vendored, with one package to compile, took 1.30, 1.40 and 1.34 times, which misses 1.3.
 
-Timing each request of `go build -n` showed half of the difference to be calls to the stores, four for each directory, because the first two files of each were fetched alone. Directories in which many are looked up now earn the next ones a fetch at once. That took `go build -n` from a median of 744 ms to 618, over seven alternating runs on a busy machine.
+Timing each request of `go build -n` showed half of the difference to be calls to the stores, four for each directory, because the first two files of each were fetched alone. Directories in which many are looked up now earn the next ones a fetch at once. That took `go build -n` from a median of 744 ms to 618, over seven alternating runs on a busy machine. The whole build then took 1.20, 1.34 and 1.26 times on a quiet one.
 
 Two ideas were rejected on paper. Serving from the program's own CPU would save the wake-up, but the kernel moves a woken program to an idle CPU unless the server has idle priority, which a thread that holds Go's locks cannot afford. Recording a whole directory once a program has read part of it would save the round trip, and would make conflicts out of files that nobody read.
 
