@@ -162,7 +162,8 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 				s.shards[number].forget()
 			}
 		}
-		s.configured.Store(len(config.Nodes) > 0)
+		// A new cluster's shards are placed only once all its stores have registered.
+		s.configured.Store(len(config.Shards) > 0 && len(config.Shards[0].Replicas) > 0)
 		s.assigned.fire()
 		s.readers.retry()
 		s.noteReady(r)
@@ -192,6 +193,8 @@ func (s *server) report(heartbeat *pb.Heartbeat) {
 		heartbeat.Note = "its disk is nearly full"
 	case mending:
 		heartbeat.Note = "found damaged bodies, and is checking and repairing all its data"
+	case !s.configured.Load():
+		heartbeat.Note = "waiting to be given its shards"
 	case !ready:
 		heartbeat.Note = "catching up with the log"
 	}
