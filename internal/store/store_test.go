@@ -330,3 +330,26 @@ func TestHorizon(t *testing.T) {
 	checkVersion(t, c, c.Log.Horizon)
 	checkReplicas(t, c, 12)
 }
+
+// A store that is ready beats slowly, so it would learn of its first shards late, and refuse their bodies until then.
+func TestAStoreIsNotReadyBeforeTheShardsArePlaced(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 1)
+	c.Stop(0)
+	placed := c.Config().Shards
+	c.Configure(func(config *pb.Config) {
+		for number := range config.Shards {
+			config.Shards[number] = &pb.Shard{}
+		}
+	})
+	ok(t, os.RemoveAll(c.Dir(0)))
+	c.Start(0)
+	for range 10 {
+		if beat := c.NextHeartbeat(0); beat.Ready {
+			t.Fatalf("it is ready with %d shards", len(beat.Shards))
+		}
+	}
+	c.Configure(func(config *pb.Config) { config.Shards = placed })
+	c.Grow(1)
+	c.AwaitShards(0, storetest.Shards)
+}

@@ -240,3 +240,13 @@ func (c *Cluster) AwaitShards(i, count int) {
 		c.t.Fatalf("store %d did not catch up: %v", i, err)
 	}
 }
+
+// NextHeartbeat waits for a store's next heartbeat.
+func (c *Cluster) NextHeartbeat(i int) (beat *pb.Heartbeat) {
+	c.t.Helper()
+	c.change(func() { c.beats[i] = nil })
+	if err := c.await(c.Context, func() bool { beat = c.beats[i]; return beat != nil }); err != nil {
+		c.t.Fatalf("store%d sends no heartbeat: %v", i, err)
+	}
+	return beat
+}
