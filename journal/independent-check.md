@@ -4,8 +4,59 @@
 [`audit/`](../audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
 public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run it.
 
-**The hosts were network namespaces on one machine**, a 32-core virtual one that other work overloaded until the last trial. They shared
-its kernel, clock and physical disk. No real machines could be had.
+The [last check](#the-last-check) ran on separate machines. In all the others the hosts were network namespaces on one machine, a 32-core
+virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
+
+## The last check
+
+A second model, which also wrote none of the system, ran it once on `8874bf6`: **205 faults in 12 minutes and 59,213 commits, with no
+violation.** `verify` passed for all 36 replicas.
+
+The 14 nodes below each had a virtual machine of two cores, and the client had a fifteenth. The load was `sandboxes`. Power loss, partitions,
+loss, delay and slow disks came from outside the nodes' programs; a power loss killed them without closing connections and dropped
+unsynced writes. Clocks were really set. `faults` cannot drive such machines, so a throwaway script drew rounds like its own, and waited
+for the cluster to settle after each.
+
+| count | fault |
+| ---: | --- |
+| 47 | power loss: of one node, of a minority of every role, of too many of one role, five times of every node at once, once of those with slow disks |
+| 34 | partitions: 8 whole, 18 one-way, 8 from half of the peers |
+| 31, 24 | pauses of up to 17 s; kills |
+| 11, 7, 7, 6 | disks that were full, empty, damaged, or an old copy |
+| 11, 6, 3 | loss of 5 to 40%; delay of 20 to 173 ms; slow disks |
+| 15 | clock jumps of a minute to a day |
+| 3 | a store, the leader and a worker lost for good, in turn. The store's shards were copied elsewhere in 37 s with no operator |
+
+Up to five ran at once, and 43 hit the leader. Another 38 short pauses of the leader, to move it to a chosen machine, are not counted.
+
+| promise | what was checked | result |
+| --- | --- | --- |
+| 1 | Receipts, the watcher, the final log and the model agree. The cluster settled within 3.4 s of each mending | held |
+| 2 | 76,542 values that agents read, and 12,926 snapshots | held |
+| 3 | 64,988 runs each had one receipt. Each of 2,353 lost runs was on a worker with a fault. The worker that never returned had its 77 receipts within 9.7 s | held |
+| 4 | Both busy tenants' commits, in 14,157 windows | held, **with nothing to spare**: the flood's worst was 80%, and the steady tenant's 83% |
+| 5 | 247 runs lost five times, and none a sixth | held |
+| 6 | 284,249 refusals, all of the two saturating tenants; 546 runs stopped by the read quota. With a majority of every role, the longest time without a commit was 3.1 s | held |
+
+[guarantees.md](../docs/guarantees.md#results) has the five trials on one machine for the same commit. **Promise 4 does not hold under every
+fault and load:**
+
+- With `cpu`, the steady tenant got no CPU in some windows inside a 14 s loss of three sequencers. Its agents had finished and could not commit, while the flood's went on. Six more
+  runs of windows were short under other faults; the flood's worst was 43%.
+- With `commits`, the steady tenant asks for less than its part. It gets all of that until a stall, and the window that ends in the stall is short. A stall of 2.5 s is enough.
+- With delay on every node and two power losses, the flood got 79% of a share of under 30 commits.
+
+These trials came just before, and each ran once. None had a wrong answer, and `verify` passed after each.
+
+| commit | where | load and faults | commits | result |
+| --- | --- | --- | ---: | --- |
+| `0617375` | one machine | `commits`; 17 `changes` | 218,692 | held, by the lenient rule for shares; one window was short when taken whole |
+| `a37cdb1` | one machine | `sandboxes`; 203 `rough` | 36,158 | **73 of 8,676 windows short, the worst 73%**, once the audit's dating was mended, and one false alarm about a receipt; see [below](#changes-to-tests-reviewed) |
+| `fca3e89` | one machine | `basic`; full disks on workers and gateways, and pauses of 17 s | 15,640 | held |
+| `fca3e89` | one machine | `cpu`; `-faults 60` | 6,646 | **A tenant within its share was refused four times**, while its backlog from an outage drained; `1218c66` mends that. 239 of 2,931 windows short |
+| `6623912` | one machine | the same | 6,079 | no such refusal; **179 of 3,273 windows short** |
+| `c9e1e75` | separate machines | `sandboxes`; 24 faults | 8,309 | held |
+| `6a9c5a4` | separate machines | `commits`; 49 faults | 242,879 | **199 of 3,935 windows short, the worst 34%**, all ending in a stall. A worker's disk stayed full for the last two rounds: power loss undid the script's unsynced deletion of its filler |
 
 ## What was done to the cluster
 
@@ -35,7 +86,7 @@ The faults were 55 power losses, 34 pauses, 29 kills, 96 partitions, 25 of packe
 | 5. Five aborts | 300 runs lost five times, and none a sixth | held |
 | 6. Backpressure and partitions | 133,477 refusals each named a quota and a time, went to a tenant over its share, and left no run. With a majority of every role, the longest time without a commit was 3.0 s | held |
 
-**Promise 4 is open.** In two episodes both gateways were down. No new run could arrive, the steady tenant's short queue ran
+**Promise 4.** In two episodes both gateways were down. No new run could arrive, the steady tenant's short queue ran
 out, and the flood's long one went on committing. The third came after a blackout, when a window held only the first wave of
 commits. On `2cd52b9` a share also fell to 70% with no outage, while a gateway was cut off from a worker that still had the
 flood's backlog. The rule was left as it is.
@@ -148,8 +199,16 @@ A second model, which wrote neither the system nor these changes, judged each ag
 | --- | --- |
 | Shares in steps of 100 ms, for the new loads | **Right only for the flood's first windows**, where idle time earns no credit. Elsewhere it was looser than the promise, which takes a window whole: it forgave every window that ends in a stall. The whole window is judged again, and `check` counts the short ones that steps would forgive |
 | The trespasser writes `limited` in place of `0` | Right, and stricter. The manual says that a rewrite with the same bytes is a read, so the old job sometimes did nothing forbidden |
-| `TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly` looks after 40 ticks in place of 200 | Right for the new design, which gives up on restraint after 135 ticks if no commit gets faster. Stricter about how soon it starts, but no longer showed that restraint which helps goes on. In a model where it halves latency, it went on for all 4,000 ticks |
-| The queue in `TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival` is bounded by `open` in place of `seats` | **Looser.** The controller sets `open` itself, and a build that always doubles it passed. Only the FIFO case needs the double bound |
+| `TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly` looks after 40 ticks in place of 200 | Right for the new design, which gives up on restraint after 135 ticks if no commit gets faster. Stricter about how soon it starts, but no longer showed that restraint which helps goes on. `TestRestraintThatHelpsLasts` now does |
+| The queue in `TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival` is bounded by `open` in place of `seats` | **Looser.** The controller sets `open` itself, and a build that always doubles it passed. Since `bb16f49` the bound is the seats again, and double only for FIFO |
+| `storetest`'s `Start` waits until the store listens | Right, and as strict. It waits for the port and not for readiness, so a store that answers too early is still caught |
+
+It made two changes of its own to the audit, and the model that led the work found both right and as strict:
+
+- **The three minutes for a receipt run from the last refusal** (`b5831e4`). A request had been refused for 132 s, and was given up 48 s after its acceptance; it then committed.
+  On the separate machines 49 of the busy tenants' runs took over three minutes from their first request, and none took over 65 s from its last refusal.
+- **A commit is dated no earlier than those before it were sent** (`fca3e89`). A leader's clock that was a minute slow had moved the commits of runs that waited longer than
+  that, which showed as a share of 38%.
 
 ## What is promised, and what covers it
 
@@ -169,12 +228,12 @@ A second model, which wrote neither the system nor these changes, judged each ag
 
 ## Not covered
 
-- Real machines, real power loss, sectors torn by a device, and full disks on workers and gateways.
+- Physical machines, a real cut of power, and sectors torn by a device. On separate machines: shares of CPU, failed syncs and adding nodes.
 - Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
 - Reservations that hold up another tenant, kills for fairness, the quotas of live runs and bytes, memory limits, and tenants' isolation.
 - Reads of metadata and context ranges, the `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
 - That a receipt lists every excused read, that waiting is reported and spares the time limit, `--max-attempts`, that runs waiting for a hot file hold no sandbox, and kills of queued runs.
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
 - That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
-- A store that stays away until the cluster copies its shards by itself, and a trimmed log.
+- A trimmed log.
 - Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.
