@@ -1,8 +1,8 @@
 # Running at full size
 
-**The aim** was `tidewater` at scale 1 with sandboxed processes on 250 machines. No machines could be had: eight requests
-over 80 minutes, for 9 to 24 of them, were all turned down. So everything below is one 32-core machine, and nothing here
-says how the system behaves across a real network.
+**The aim** was `tidewater` at scale 1 with sandboxed processes on 250 machines. The most that could be had was 49, with 114 cores.
+
+## One machine
 
 | commit | agents, scale, arrivals | landed/s | commit p99 | added wait p50 | outcome |
 | --- | --- | ---: | ---: | ---: | --- |
@@ -18,8 +18,35 @@ thinks for seconds cost 25 ms in its sandbox and 11 ms in the worker. The likely
 must first be made, so the pool rarely has one ready; [one-thread-init.md](one-thread-init.md) has the profile and the cure. The same load on another machine reached 27,600
 threads, near the kernel's 32,768.
 
-**Fair shares fail when everyone is over.** Every fairness scenario had one flooding tenant among five quiet ones. Here 40
-tenants all asked for more than the machine could start. While sampled, workers had free slots and nothing waiting for
-admission, so the queue may have formed after admission, where tenants are not told apart. A small tenant's share is also
-only about seven runs on each worker in a window, and no worker knows what the others gave it. Neither cause is confirmed,
-and the miss is open. It is the first thing to fix, with this trace as the test.
+The cause was the making of sandboxes, and [one-thread-init](one-thread-init.md) removed most of it. The missed shares are in [levelling](levelling.md).
+
+| commit | agents, scale, arrivals | landed/s | commit p99 | added wait p50 | outcome |
+| --- | --- | ---: | ---: | ---: | --- |
+| 8874bf6 | process, 0.1, 45 s, the same trace | 397 | 24 ms | 40 ms | No violation, and all landed |
+| 8874bf6 | the same on 4 cores | 170 | 4.9 s | 18 s | Overloaded. No violation; the worst share was 87% |
+| 8874bf6 | process, 0.2, 45 s | 534 | 4.5 s | 12 s | Overloaded. Nine short windows, the worst 71%; the eight that we saw began in the first 12 s |
+| 8874bf6 | inline, 1, 300 s | 3,962 | 75 ms | 30 ms | No violation, and all landed |
+
+## Separate machines
+
+All with processes, one run each. The first two had 26 workers with 32 cores, and the rest 43 with 66.
+
+| commit | scale, arrivals | landed/s | parked | commit p99 | what it showed |
+| --- | --- | ---: | ---: | ---: | --- |
+| 777b6e0 | 0.15, 45 s | 584 | 1.7% | 721 ms | It worked at the first try. Workers had 124 slots for about 115 live runs each |
+| 0617375 | 0.25, 150 s | 978 | 39% | 2.8 s | The cluster kept up, and yet commits were being levelled |
+| with steering | 0.45, 90 s | 1,765 | 0.2% | 41 ms | |
+| the same | 0.4, 240 s | 1,581 | 1.5% | 642 ms | Live runs rose from 8,900 to 10,000 in the last minute |
+| 1218c66 | 0.3, 70 s, a flood, ten workers and a store killed | 1,995 | 19% | 52 ms for ordinary runs | Six short windows, the worst 55% |
+
+**Equal machines had hidden a flaw.** These differ in speed, so we took it that a few workers had a backlog while the rest had room, and that the leader
+mistook it for saturation. Gateways now avoid a worker that says it is behind, pacing needs a real wait, and levelling needs a mean wait of 0.6 s.
+The three went in together, so we do not know which did most.
+
+**Not explained.** The ledger's model parks 0.3% of commits at scale 0.4, and the 240 s run parked 1.5%. A few seconds of levelling during a slow spell
+would do that, but we kept no history of the run. Waiting for 1.2 s of backlog before levelling gave the model 38 short windows at mild overload instead of 10, so
+we left it: the promise comes before the figure.
+
+**Wide commits miss their shares.** The five worst tenants in the last run all had weight 1, and were short by 127 to 135, which is about one wide commit.
+Such a run waits up to a minute to reserve its 800 files, and the checker counts it as demand throughout. We did not loosen the checker.
+The leader was meant to die in that run too, but the script failed to find it.

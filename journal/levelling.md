@@ -72,6 +72,9 @@ The audit explained its own short windows. A worker cut off from the gateways we
 and the steady tenant 4 s: 19% of a share. Keeping the backlog unaccepted would also cure that, but `run --detach` would then wait for a
 free sandbox. So a worker that hears no gateway starts none of its backlog, for up to a minute. The same faults then gave 93%.
 
+A worker that is drained has the same effect, with its gateways in reach: 72%. A tenant could have 256 accepted runs waiting there. Shortening only a queue that had
+stood for a second failed, since the burst after a blackout filled it sooner. A limit of 32, or twice the tenant's share, gave 89%.
+
 The audit also found a cluster that stayed at half its rate for 50 s after 6 s of delay. Commits were slow for reasons of their own, and
 the worker went on restraining the flood for it. A latency that full restraint does not improve now counts as usual.
 
