@@ -102,6 +102,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"trespasser commits":    {"3 ending", func(s story) { s["b"].Job.Tenant = limited.Name }},
 		"late read quota":       {"6 read quota", func(s story) { s.overread(wideFiles, `"sh" read too much`) }},
 		"unnamed reader":        {"6 read quota", func(s story) { s.overread(5, "it read too much") }},
+		"late receipt":          {"3 one receipt", func(s story) { s["lost"].Got = at(190) }},
 		"lost commit":           {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
 		"commit applied twice":  {"1 history", func(s story) { s["log b"].ID = "a" }},
 		"rewritten history":     {"1 watch", func(s story) { s["watch a"].Hash = nil }},

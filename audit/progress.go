@@ -25,9 +25,21 @@ var endings = map[string][]string{
 	"trespass": {api.ReasonForbidden},
 }
 
-// checkEnding checks that a run ended for a reason that it or a fault gave, and within five aborts.
+// accepted returns when a run was accepted. A refusal does not date that, since an earlier request may have got
+// through. If the leader's clock had jumped, the first request is taken instead.
+func (r *run) accepted() time.Time {
+	if stamp := time.Unix(0, r.receipt.AcceptedUnixNs); stamp.After(r.sent) && stamp.Before(r.answered) {
+		return stamp
+	}
+	return r.sent
+}
+
+// checkEnding checks that a run ended in time, for a reason that it or a fault gave, and within five aborts.
 func (c *checker) checkEnding(r *run) {
 	receipt := r.receipt
+	if waited := r.answered.Sub(r.accepted()); waited > receiptPatience {
+		c.fail("3 one receipt", "%s: %s (%s) got its receipt %v after it was accepted", clock(r.answered), r.id, r.job.Label, waited)
+	}
 	c.counts[strings.TrimSpace("runs: "+receipt.Outcome+" "+receipt.Reason)]++
 	c.counts[fmt.Sprint("runs with conflict aborts: ", receipt.ConflictAborts)]++
 	c.counts["repairs"] += int(receipt.Repairs)

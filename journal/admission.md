@@ -37,5 +37,18 @@ attempts are delayed instead.
    Wide runs reserve after their first abort, which came before the one second of backlog that marked a flood.
 4. Marking a flood after 200 ms of backlog: 83 ms.
 
-**Not settled.** Eight times the seats gave a lone tenant no more within this machine's noise (docs/tenants.md), so 12 for each
-core was kept. On quiet hardware, or with a slow network, a larger window may batch better.
+**How many seats.** On a busy machine, eight times the seats first seemed to give a lone tenant nothing. On a quiet one, 12 for each core left 17% of the
+cores idle, and 24 took `commit-path` from 13,000-14,200 to 14,000-16,200 commits/s. Few seats are there to keep modest tenants quick, so they
+double when no such tenant is present. More does not help. On 8 quiet cores, three alternating runs each:
+
+| seats a core | inline commits/s | commit p99 | process runs/s |
+| ---: | --- | --- | --- |
+| 24, kept | 7,472, 9,560, 10,950 | 30 to 50 ms | 434, 473, 477 |
+| 48 | 9,169, 9,879, 10,315 | 72 to 75 ms | 401, 406, 478 |
+| 192 | 7,430, 8,588, 9,754 | 83 to 117 ms | 432, 436, 438 |
+
+Beside other work, 192 gave inline runs 17% and 23% more, so a slow disk or network may still want a larger window.
+
+**Refusing by age refused the wrong tenant.** A run was refused after waiting 10 s while others started. The audit cut off three sequencers for 14 s,
+and a tenant that sent only 20 runs a second was refused four times: its 280 delayed runs arrived after the stall, so they did not count as part of it.
+A run is now refused for its age only while its tenant's backlog is not shrinking, or after a minute (1218c66). Two more such trials refused none.

@@ -35,8 +35,8 @@ All with processes, one run each. The first two had 26 workers with 32 cores, an
 | --- | --- | ---: | ---: | ---: | --- |
 | 777b6e0 | 0.15, 45 s | 584 | 1.7% | 721 ms | It worked at the first try. Workers had 124 slots for about 115 live runs each |
 | 0617375 | 0.25, 150 s | 978 | 39% | 2.8 s | The cluster kept up, and yet commits were being levelled |
-| with steering | 0.45, 90 s | 1,765 | 0.2% | 41 ms | |
-| the same | 0.4, 240 s | 1,581 | 1.5% | 642 ms | Live runs rose from 8,900 to 10,000 in the last minute |
+| just before bb16f49 | 0.45, 90 s | 1,765 | 0.2% | 41 ms | |
+| bb16f49 | 0.4, 240 s | 1,581 | 1.5% | 642 ms | Live runs rose from 8,900 to 10,000 in the last minute |
 | 1218c66 | 0.3, 70 s, a flood, ten workers and a store killed | 1,995 | 19% | 52 ms for ordinary runs | Six short windows, the worst 55% |
 
 **Equal machines had hidden a flaw.** These differ in speed, so we took it that a few workers had a backlog while the rest had room, and that the leader

@@ -203,10 +203,12 @@ A second model, which wrote neither the system nor these changes, judged each ag
 | The queue in `TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival` is bounded by `open` in place of `seats` | **Looser.** The controller sets `open` itself, and a build that always doubles it passed. Since `bb16f49` the bound is the seats again, and double only for FIFO |
 | `storetest`'s `Start` waits until the store listens | Right, and as strict. It waits for the port and not for readiness, so a store that answers too early is still caught |
 
-It made two changes of its own to the audit, and the model that led the work found both right and as strict:
+It made two changes of its own to the audit, and the model that led the work found both right and as strict, which was wrong for the first:
 
 - **The three minutes for a receipt run from the last refusal** (`b5831e4`). A request had been refused for 132 s, and was given up 48 s after its acceptance; it then committed.
   On the separate machines 49 of the busy tenants' runs took over three minutes from their first request, and none took over 65 s from its last refusal.
+  A later review found this looser: a gateway can refuse the resend of a run that was already accepted, as it did about 200 times in that record.
+  `check` now also fails a receipt that comes over three minutes after acceptance. The saved record of the separate machines passes that, with no new trial.
 - **A commit is dated no earlier than those before it were sent** (`fca3e89`). A leader's clock that was a minute slow had moved the commits of runs that waited longer than
   that, which showed as a share of 38%.
 

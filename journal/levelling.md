@@ -15,7 +15,7 @@ It reproduced the miss in seconds, and each idea ran there on 6 to 24 seeds befo
 
 A run's cost was settled when it ended, so a retry took CPU in one window and cost its tenant starts in the next. Charging as the
 run goes took the model's worst CPU window from 71% to 82%. A small burst allowance in the start queue then cut short CPU windows
-from 37 to 13 in 216 trials.
+from 35 to 13 in 216 trials.
 
 ## Holding commits
 

@@ -13,7 +13,7 @@ import (
 // commits pay its arrears off. While anybody is two commits behind, the others' commits wait. So over any span
 // a backlogged tenant lands nine tenths of its share, less two commits.
 //
-// Only a tenant whose new runs are waiting anyway is ever held. A held commit goes stale, so it waits no longer
+// Only a tenant whose runs have lately had to wait is ever held. A held commit goes stale, so it waits no longer
 // than its tenant's runs usually last. That cannot make up for a tenant whose runs cost more, or fail, and once
 // such a tenant has fallen well behind, nobody waits for it until it catches up.
 
@@ -83,7 +83,7 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 		l.accounts[tenant] = a
 	}
 	a.weight = float64(max(weight, 1))
-	// Long waits are clipped, so that one slow worker makes no backlog, and a few prompt starts end one.
+	// Long waits are clipped, so that one slow start makes no backlog, and a few prompt ones stop renewing it.
 	if a.backlogged(now) {
 		l.wait += (min(waited, 2*saturatedWait) - l.wait) / 16
 	}
