@@ -509,8 +509,10 @@ type Receipt struct {
 	// CPU time of all attempts.
 	CpuUs uint64 `protobuf:"varint,24,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// The size of the commit, in the unit of fair shares.
-	Cost          uint32 `protobuf:"varint,25,opt,name=cost,proto3" json:"cost,omitempty"`
-	ChangesKept   bool   `protobuf:"varint,26,opt,name=changes_kept,json=changesKept,proto3" json:"changes_kept,omitempty"`
+	Cost        uint32 `protobuf:"varint,25,opt,name=cost,proto3" json:"cost,omitempty"`
+	ChangesKept bool   `protobuf:"varint,26,opt,name=changes_kept,json=changesKept,proto3" json:"changes_kept,omitempty"`
+	// The part of parked_us that was spent waiting for other tenants' shares. The rest was for reservations or a pause.
+	LevelledUs    uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +727,13 @@ func (x *Receipt) GetChangesKept() bool {
 		return x.ChangesKept
 	}
 	return false
+}
+
+func (x *Receipt) GetLevelledUs() uint64 {
+	if x != nil {
+		return x.LevelledUs
+	}
+	return 0
 }
 
 // Conflict names what an attempt lost, and to whom.
@@ -1065,7 +1074,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xed\x05\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x8e\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1093,7 +1102,9 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\tparked_us\x18\x17 \x01(\x04R\bparkedUs\x12\x15\n" +
 	"\x06cpu_us\x18\x18 \x01(\x04R\x05cpuUs\x12\x12\n" +
 	"\x04cost\x18\x19 \x01(\rR\x04cost\x12!\n" +
-	"\fchanges_kept\x18\x1a \x01(\bR\vchangesKept\"d\n" +
+	"\fchanges_kept\x18\x1a \x01(\bR\vchangesKept\x12\x1f\n" +
+	"\vlevelled_us\x18\x1b \x01(\x04R\n" +
+	"levelledUs\"d\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +

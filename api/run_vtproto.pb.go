@@ -181,6 +181,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.CpuUs = m.CpuUs
 	r.Cost = m.Cost
 	r.ChangesKept = m.ChangesKept
+	r.LevelledUs = m.LevelledUs
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -600,6 +601,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if this.ChangesKept != that.ChangesKept {
+		return false
+	}
+	if this.LevelledUs != that.LevelledUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1134,6 +1138,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LevelledUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LevelledUs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ChangesKept {
 		i--
@@ -1839,6 +1850,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.ChangesKept {
 		n += 3
+	}
+	if m.LevelledUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LevelledUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3628,6 +3642,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChangesKept = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelledUs", wireType)
+			}
+			m.LevelledUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelledUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6148,6 +6181,25 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ChangesKept = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LevelledUs", wireType)
+			}
+			m.LevelledUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LevelledUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,8 +60,10 @@ type Group struct {
 	// ConflictShare is the share of attempts that lost to a conflict.
 	ConflictShare     float64 `json:"conflict_share"`
 	MaxConflictAborts uint32  `json:"max_conflict_aborts"`
-	// ParkedShare is the share of commits that waited for another run's reservation.
+	// ParkedShare is the share of commits that waited, for another run's reservation or for other tenants' shares.
 	ParkedShare float64 `json:"parked_share"`
+	// LevelledShare is the share of commits that waited for other tenants' shares.
+	LevelledShare float64 `json:"levelled_share"`
 	// CommitLatency is from the agent's exit to the acknowledgement.
 	CommitLatency Quantiles `json:"commit_latency_ms"`
 	// AddedWait is from the planned arrival to the receipt, less one pass of the script's own time.
@@ -72,7 +74,7 @@ type Group struct {
 
 func summarize(records []*checker.Record, durationUs int64) Group {
 	g := Group{Offered: len(records)}
-	var inTime, attempts, conflicts, parked int
+	var inTime, attempts, conflicts, parked, levelled int
 	var latencies, waits []Milliseconds
 	outcomes := map[string]*int{api.Committed: &g.Committed, api.Aborted: &g.Aborted, api.Killed: &g.Killed, checker.Refused: &g.Refused}
 	for _, r := range records {
@@ -93,6 +95,9 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 			if r.ParkedUs > 0 {
 				parked++
 			}
+			if r.LevelledUs > 0 {
+				levelled++
+			}
 		}
 		if r.ArrivalUs >= 0 {
 			if waits = append(waits, wait); r.Outcome == api.Committed && r.CommitUs > 0 {
@@ -102,6 +107,7 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 	}
 	g.CommitsPerS = 1e6 * ratio(inTime, int(durationUs))
 	g.AttemptsPerCommit, g.ConflictShare, g.ParkedShare = ratio(attempts, g.Committed), ratio(conflicts, attempts), ratio(parked, g.Committed)
+	g.LevelledShare = ratio(levelled, g.Committed)
 	g.CommitLatency, g.AddedWait = QuantilesOf(latencies), QuantilesOf(waits)
 	return g
 }

@@ -71,7 +71,7 @@ func complete(record *checker.Record, result *api.RunResult) {
 	}
 	record.Attempts, record.ConflictAborts, record.Cost = receipt.Attempts, receipt.ConflictAborts, receipt.Cost
 	record.Fork, record.Version, record.ReceiptHash = receipt.Fork, receipt.Version, receiptHash(receipt)
-	record.CommitUs, record.ParkedUs = int64(result.CommitUs), int64(receipt.ParkedUs)
+	record.CommitUs, record.ParkedUs, record.LevelledUs = int64(result.CommitUs), int64(receipt.ParkedUs), int64(receipt.LevelledUs)
 	record.WaitedUs, record.CPUUs = int64(receipt.WaitedUs), int64(receipt.CpuUs)
 	record.LostTo = make([]uint64, receipt.ConflictAborts)
 	for _, conflict := range receipt.Conflicts {

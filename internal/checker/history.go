@@ -62,8 +62,10 @@ type Record struct {
 	// CommitUs is 0 if the receipt had to be looked up.
 	CommitUs int64 `json:"commit_us,omitempty"`
 	ParkedUs int64 `json:"parked_us,omitempty"`
-	WaitedUs int64 `json:"waited_us,omitempty"`
-	CPUUs    int64 `json:"cpu_us,omitempty"`
+	// LevelledUs is the part of ParkedUs that was for other tenants' shares.
+	LevelledUs int64 `json:"levelled_us,omitempty"`
+	WaitedUs   int64 `json:"waited_us,omitempty"`
+	CPUUs      int64 `json:"cpu_us,omitempty"`
 	// Witness is the last that the agent printed, if Witnessed.
 	Witness   uint64 `json:"witness,omitempty"`
 	Witnessed bool   `json:"witnessed,omitempty"`

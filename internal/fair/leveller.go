@@ -43,6 +43,8 @@ type Leveller[T any] struct {
 	active []*account[T]
 	// wait is the usual wait of backlogged tenants' runs. Nothing is held once it is short again.
 	wait time.Duration
+	// until is when the last backlog ends.
+	until time.Duration
 }
 
 type account[T any] struct {
@@ -71,6 +73,9 @@ func (a *account[T]) yields(now time.Duration) bool {
 
 // Started says that a tenant's run has started, after waiting for its turn.
 func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, waited time.Duration) {
+	if l.until > 0 && now >= l.until {
+		l.forget()
+	}
 	a := l.accounts[tenant]
 	if a == nil {
 		if waited < backlogWait {
@@ -90,9 +95,17 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
 		return
 	}
-	a.until = now + backlogMemory
+	a.until, l.until = now+backlogMemory, now+backlogMemory
 	if !a.active {
 		a.active, a.arrears, l.active = true, 0, append(l.active, a)
+	}
+}
+
+// forget drops the waits of an overload that is over, which no prompt starts may have followed.
+func (l *Leveller[T]) forget() {
+	l.wait, l.until = 0, 0
+	for _, a := range l.accounts {
+		a.wait = 0
 	}
 }
 

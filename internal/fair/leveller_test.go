@@ -147,3 +147,25 @@ func TestHeldCommitsDoNotLandAllAtOnceWhenATenantIsGivenUp(t *testing.T) {
 		t.Errorf("%d commits came in each second, and these landed: %v", perSecond, landed)
 	}
 }
+
+func TestAnOverloadThatEndedAbruptlyIsForgotten(t *testing.T) {
+	var l Leveller[struct{}]
+	held := func(now, waited time.Duration, starts int) bool {
+		for range starts {
+			l.Started(now, "ahead", 1, waited)
+			l.Started(now, "behind", 1, waited)
+		}
+		for range 6 {
+			l.Landed(now, "ahead", 1)
+		}
+		return l.Hold(now, "ahead", time.Second, struct{}{})
+	}
+	if !held(0, 5*time.Second, 100) {
+		t.Fatal("an overload was not levelled")
+	}
+	l.Next(time.Minute)
+	l.Landed(time.Minute, "ahead", 1)
+	if held(time.Hour, 2*backlogWait, 5) {
+		t.Error("a short backlog was levelled for an overload of an hour before")
+	}
+}

@@ -187,7 +187,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 		receipt.Cost += chunkCost(chunk)
 	}
 	if r.wait.parked() {
-		receipt.ParkedUs = uint64((l.clock - r.wait.since).Microseconds())
+		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.levelled.Microseconds())
 	}
 	l.leveller.Landed(l.clock, r.Tenant, receipt.Cost)
 	l.fillReceipt(r, receipt)

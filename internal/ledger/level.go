@@ -37,6 +37,7 @@ func (l *Leader) nextCall() (*call, bool) {
 	for held, ok := l.leveller.Next(l.clock); ok; held, ok = l.leveller.Next(l.clock) {
 		if r := held.run; r.levelled == held.attempt {
 			if r.yielding = false; r.wait.parked() {
+				r.wait.levelled = l.clock - r.wait.since
 				return r.wait.call, true
 			}
 		}

@@ -48,7 +48,9 @@ func TestACommitWaitsForATenantThatIsBehindAndIsValidatedAgain(t *testing.T) {
 	current.waits()
 	behind[0].submit(nil).commits()
 	stale.is(pb.Response_CONFLICT)
-	same(t, current.commits().ParkedUs, 300_000)
+	receipt := current.commits()
+	same(t, receipt.ParkedUs, 300_000)
+	same(t, receipt.LevelledUs, 300_000)
 }
 
 func TestACommitIsHeldNoLongerThanItsTenantsRunsLast(t *testing.T) {

@@ -23,8 +23,9 @@ const (
 type wait struct {
 	call      *call
 	since     time.Duration
-	place     int  // in Leader.waiting
-	suspended bool // it waits for its tenant, not for a reservation
+	levelled  time.Duration // how long the leveller held its commit
+	place     int           // in Leader.waiting
+	suspended bool          // it waits for its tenant, not for a reservation
 }
 
 func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
