@@ -59,6 +59,7 @@ Scenarios, with their default scale and duration:
 	flags.BoolVar(&f.scenario.HotOnly, "hot-only", false, "hot-files: every run edits the hot file, and nothing else")
 	flags.Float64Var(&f.scenario.Flood, "flood", 0, "noisy-tenant: how many times its share the flood is (default 10)")
 	flags.IntVar(&f.bench.Concurrency, "concurrency", defaultConcurrency, "commit-path: the number of agents")
+	flags.IntVar(&f.scenario.Tenants, "tenants", 0, "commit-path: the number of tenants that share the runs (default 1)")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "save the scenario's trace to this `file`, and run nothing")
 	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default), or inline (commit-path's default), which needs a cluster started with --allow-inline")
 	flags.BoolVar(&f.bench.SocketOnly, "socket-only", false, "process agents get no mount, for machines without /dev/fuse")
@@ -74,7 +75,7 @@ Scenarios, with their default scale and duration:
 	command.MarkFlagsMutuallyExclusive("write-trace", "load-only", "part", "check")
 	command.MarkFlagsMutuallyExclusive("repair", "plain-retry")
 	command.MarkFlagsRequiredTogether("part", "start-at")
-	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "write-trace"} {
+	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "tenants", "write-trace"} {
 		command.MarkFlagsMutuallyExclusive("trace", shaping)
 	}
 	return command

@@ -30,6 +30,9 @@ func pickPeerFiles(random *rand.Rand, popular *zipf) []int64 {
 func commitPath(o Options) *Generator {
 	header := o.header(time.Minute)
 	header.Tenants = []Tenant{{ID: "agents", Weight: 1}}
+	for number := 2; number <= o.Tenants; number++ {
+		header.Tenants = append(header.Tenants, Tenant{ID: fmt.Sprintf("agents-%d", number), Weight: 1})
+	}
 	random := newRandom(o.Seed, -2)
 	text := newProse(random)
 	header.Files = make([]File, o.scaled(peerFiles, 100))
@@ -38,7 +41,7 @@ func commitPath(o Options) *Generator {
 	}
 	popular := newZipf(random, int64(len(header.Files)), 0.9)
 	return &Generator{header: header, build: func(random *rand.Rand, _ int64, run *Run) {
-		run.Tenant, run.Steps = header.Tenants[0].ID, make([]script.Step, 0, peerReads+2*peerWrites)
+		run.Steps = make([]script.Step, 0, peerReads+2*peerWrites)
 		files := pickPeerFiles(random, popular)
 		for _, file := range files {
 			run.do(script.Step{Op: script.Read, Path: header.Files[file].Path})
@@ -46,6 +49,7 @@ func commitPath(o Options) *Generator {
 		for _, file := range files[:peerWrites] {
 			run.do(script.Step{Op: script.Write, Path: header.Files[file].Path, Text: text.page(random)})
 		}
+		run.Tenant = header.Tenants[random.IntN(len(header.Tenants))].ID
 	}}
 }
 

@@ -24,6 +24,8 @@ type Options struct {
 	HotOnly bool `json:"hot_only,omitempty"`
 	// Flood is how many times its share the noisy tenant offers.
 	Flood float64 `json:"flood,omitempty"`
+	// Tenants is how many equal tenants share commit-path's runs.
+	Tenants int `json:"tenants,omitempty"`
 }
 
 // Scenario is a named family of traces.
@@ -49,9 +51,10 @@ var Scenarios = []Scenario{
 }
 
 const (
-	maxScale = 20
-	maxRate  = 1e6
-	maxFlood = 1000
+	maxScale   = 20
+	maxRate    = 1e6
+	maxFlood   = 1000
+	maxTenants = 1000
 )
 
 // Generate fills in the options' defaults and returns their trace.
@@ -98,6 +101,8 @@ func (o *Options) check(scenario Scenario) error {
 		return errors.New("only hot-files can keep to its hot file")
 	case o.Flood != 0 && o.Scenario != "noisy-tenant":
 		return errors.New("only noisy-tenant has a flood")
+	case o.Tenants != 0 && o.Scenario != "commit-path", o.Tenants < 0, o.Tenants > maxTenants:
+		return fmt.Errorf("only commit-path takes a number of tenants, from 1 to %d", maxTenants)
 	}
 	return nil
 }

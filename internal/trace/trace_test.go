@@ -143,6 +143,19 @@ func TestTidewaterHasItsProportions(t *testing.T) {
 	}
 }
 
+func TestCommitPathSpreadsRunsOverItsTenants(t *testing.T) {
+	generator, runs := generate(t, Options{Scenario: "commit-path", Scale: 0.001, Tenants: 5}), map[string]int{}
+	for ref := range int64(1000) {
+		run, _ := generator.Fetch(ref)
+		runs[run.Tenant]++
+	}
+	for _, tenant := range generator.Header().Tenants {
+		if got := runs[tenant.ID]; len(runs) != 5 || got < 150 {
+			t.Errorf("%s has %d of 1000 runs, among %d tenants", tenant.ID, got, len(runs))
+		}
+	}
+}
+
 func TestCommitPathRewritesThreeOfItsReads(t *testing.T) {
 	run, _ := generate(t, Options{Scenario: "commit-path", Scale: 0.001}).Fetch(5)
 	read := map[string]bool{}
