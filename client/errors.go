@@ -18,7 +18,7 @@ var (
 	ErrUnavailable = errors.New("the cluster is unavailable")
 )
 
-// A RefusedError says that the cluster did not accept a request, and when to try again.
+// A RefusedError says that the cluster has accepted no run with a request's id, and when to try again.
 type RefusedError struct {
 	Quota      string
 	RetryAfter time.Duration

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -52,6 +53,8 @@ type caller struct {
 	roster *roster
 	// At or after everything acknowledged before the call. Nil for calls that need no leader.
 	position *pb.Response
+	// The call is over its tenant's quota, and may only ask again for a run that was accepted before.
+	refusal error
 }
 
 type callerKey struct{}
@@ -64,8 +67,9 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		who, err := g.authenticate(r)
 		if err == nil {
-			if err = g.quotas.of(who.tenant).calls.enter(); err == nil {
-				defer g.quotas.of(who.tenant).calls.leave()
+			var calls *counted
+			if calls, err = g.count(who, r.URL.Path); err == nil {
+				defer calls.leave()
 			}
 		}
 		if err != nil {
@@ -76,6 +80,24 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 	})
+}
+
+// namingARun lists the calls whose request has the id of a run to start. RunMany's client takes a refused stream for a broken one.
+var namingARun = []string{
+	apiconnect.BranchyardRunProcedure, apiconnect.BranchyardRunAttachedProcedure,
+	apiconnect.BranchyardImportProcedure, apiconnect.BranchyardSetPolicyProcedure,
+}
+
+// count enters a call in one of its tenant's quotas, which it returns.
+func (g *gateway) count(who *caller, procedure string) (*counted, error) {
+	quotas := g.quotas.of(who.tenant)
+	if who.refusal = quotas.calls.enter(); who.refusal == nil || !slices.Contains(namingARun, procedure) {
+		return &quotas.calls, who.refusal
+	}
+	if quotas.excessCalls.enter() != nil {
+		return nil, unavailable("%v", who.refusal)
+	}
+	return &quotas.excessCalls, nil
 }
 
 func (g *gateway) authenticate(r *http.Request) (*caller, error) {

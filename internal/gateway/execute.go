@@ -32,13 +32,15 @@ type execution struct {
 	caller  *caller
 	request pb.Execute
 	quotas  *tenantQuotas
+	// Set if the gateway refused the request itself.
+	doubt *doubt
 	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
 	uncertain bool
 	// The result has all of the run's output.
 	wholeOutput bool
 }
 
-// admit checks a request and counts it against its tenant. The caller must then call run.
+// admit checks a request and counts it against its tenant. The caller must then call run. It waits if the tenant has too many refusals in doubt.
 func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error) {
 	spec := request.Spec
 	if spec == nil {
@@ -55,9 +57,13 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		return nil, err
 	}
 	quotas := g.quotas.of(tenant.Name)
-	if err := quotas.runs.enter(time.Now()); err != nil {
-		g.metrics.runs.WithLabelValues(tenant.Name, "refused").Inc()
-		return nil, err
+	refusal := who.refusal
+	if refusal == nil {
+		refusal = quotas.runs.enter(time.Now())
+	}
+	if refusal != nil {
+		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
+		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), request: pb.Execute{Spec: named, Detach: request.Detach}}, nil
 	}
 	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
 	operator := who.operator && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
@@ -68,9 +74,8 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	metrics := e.gateway.metrics
 	metrics.waiting.Inc()
-	result, err := e.resolve(ctx)
+	result, err := e.answer(ctx)
 	metrics.waiting.Dec()
-	e.quotas.runs.leave()
 
 	label := "detached"
 	switch _, isRefusal := errors.AsType[refused](err); {
@@ -88,6 +93,26 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 	}
 	metrics.runs.WithLabelValues(e.request.Spec.Tenant, label).Inc()
 	return result, err
+}
+
+func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
+	spec := e.request.Spec
+	if e.doubt == nil {
+		result, err := e.resolve(ctx)
+		e.quotas.runs.leave()
+		if _, isRefusal := errors.AsType[refused](err); !isRefusal {
+			return result, err
+		}
+		e.doubt = e.gateway.doubt(spec.Tenant, spec.Id, err)
+	}
+	end, err := e.gateway.settle(ctx, e.caller, e.doubt, !e.request.Detach)
+	switch {
+	case err != nil:
+		return nil, err
+	case end == nil:
+		return &api.RunResult{Id: spec.Id}, nil
+	}
+	return e.resultOfEnd(ctx, end)
 }
 
 func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {

@@ -5,13 +5,16 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/limits"
@@ -163,5 +166,45 @@ func TestATenantCannotBeAllowedALongerAttemptThanWorkersGive(t *testing.T) {
 	}
 	if err := checkTenant(&api.Tenant{MaxTimeoutMs: longest + 1}); connect.CodeOf(err) != connect.CodeInvalidArgument {
 		t.Errorf("a longer one gives %v", err)
+	}
+}
+
+func TestRefusalsAreLookedForTogetherAndOnlySoManyWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tenant doubts
+		var sizes []int
+		look := func(ids []string) ([]string, error) {
+			sizes = append(sizes, len(ids))
+			return ids[len(ids)-1:], nil
+		}
+		<-tenant.add("alone", look).done
+		began := time.Now()
+		for range 2 * maxDoubts {
+			tenant.add("flood", look)
+		}
+		last := tenant.add("last", look)
+		if waited := time.Since(began); waited != 2*doubtGap {
+			t.Errorf("the flood's requests waited %v", waited)
+		}
+		if <-last.done; !slices.Equal(sizes, []int{1, maxDoubts, maxDoubts, 1}) || !last.known["last"] {
+			t.Errorf("the searches had %v ids, and the last found %v", sizes, last.known)
+		}
+		time.Sleep(2 * doubtGap)
+	})
+}
+
+func TestACallOverItsQuotaIsReadOnlyIfItNamesARun(t *testing.T) {
+	g, who := &gateway{}, &caller{tenant: "red"}
+	g.quotas.of("red").calls.used.Store(maxCalls)
+	if _, err := g.count(who, apiconnect.BranchyardReadProcedure); public(err).Code() != connect.CodeResourceExhausted {
+		t.Errorf("a read got %v", err)
+	}
+	for range maxExcessCalls {
+		if _, err := g.count(who, apiconnect.BranchyardRunProcedure); err != nil || who.refusal == nil {
+			t.Fatalf("a run got %v, with the refusal %v", err, who.refusal)
+		}
+	}
+	if _, err := g.count(who, apiconnect.BranchyardRunProcedure); public(err).Code() != connect.CodeUnavailable {
+		t.Errorf("one run too many got %v", err)
 	}
 }

@@ -75,13 +75,14 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return nil, err
 	}
 	transfers := &g.quotas.of(tenant.Name).transfers
-	if err := transfers.enter(); err != nil {
-		return nil, err
+	if refusal := transfers.enter(); refusal != nil {
+		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
+		return &api.ImportResult{Receipt: receipt}, err
 	}
 	defer transfers.leave()
 
 	result := &api.ImportResult{}
-	result.Receipt, err = g.execute(who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
+	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
 		i := &importer{
 			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result,
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},

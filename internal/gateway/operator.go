@@ -26,7 +26,7 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return g.execute(who, who.tenant, id, "policy set", "Set the merge policy", func(run *ownRun) error {
+	return g.execute(ctx, who, who.tenant, id, "policy set", "Set the merge policy", func(run *ownRun) error {
 		response, err := run.submit(&pb.Commit{Policy: &request.Text}, nil)
 		if err != nil {
 			return err

@@ -41,8 +41,11 @@ func (conflicted) Error() string { return "the run lost to another commit" }
 
 // execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
 // Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
-func (g *gateway) execute(who *caller, tenant, id, summary, message string, work func(*ownRun) error) (*api.Receipt, error) {
+func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, work func(*ownRun) error) (*api.Receipt, error) {
 	run, receipt, err := g.accept(who, tenant, id, summary)
+	if _, isRefusal := errors.AsType[refused](err); isRefusal {
+		return g.receiptDespite(ctx, err, who, tenant, id)
+	}
 	if run == nil {
 		return receipt, err
 	}
@@ -69,6 +72,12 @@ func (g *gateway) execute(who *caller, tenant, id, summary, message string, work
 	return over.receipt, nil
 }
 
+// receiptDespite returns the receipt of an earlier run with the id, or else the refusal.
+func (g *gateway) receiptDespite(ctx context.Context, refusal error, who *caller, tenant, id string) (*api.Receipt, error) {
+	end, err := g.settle(ctx, who, g.doubt(tenant, id, refusal), true)
+	return end.GetReceipt(), err
+}
+
 // explain blames either the request, or else the circumstances, in which case a client may try again.
 func explain(verdict *api.Receipt, err error) {
 	answer := public(err)
@@ -85,6 +94,9 @@ func explain(verdict *api.Receipt, err error) {
 
 // accept returns a new run, or the receipt of an earlier one. It outlasts its client, so that no accepted run is left unattended.
 func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api.Receipt, error) {
+	if who.refusal != nil {
+		return nil, nil, who.refusal
+	}
 	incarnation, lease, err := g.link.Lease(g.contact.soon())
 	if err != nil {
 		return nil, nil, unavailable("%s has no lease", g.node.Name)

@@ -13,6 +13,9 @@ const (
 	maxCalls     = 20_000
 	maxRuns      = 200_000
 	maxTransfers = 32 // imports, exports of directories, diffs and replays
+	// Each of these two is on top of the limits above, and past it the answer is `unavailable`, since a refusal might be untrue.
+	maxExcessCalls = 2_000  // calls that are over the quota, and have to be read for the id of their run
+	maxResends     = 50_000 // refused requests whose runs may have been accepted before
 )
 
 // quotas bounds what each tenant can make this gateway hold.
@@ -21,8 +24,10 @@ type quotas struct {
 }
 
 type tenantQuotas struct {
-	calls, transfers counted
-	runs             throttle
+	calls, transfers     counted
+	excessCalls, resends counted
+	runs                 throttle
+	doubts               doubts
 }
 
 func (q *quotas) of(tenant string) *tenantQuotas {
@@ -30,6 +35,7 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 	if !found {
 		known, _ = q.tenants.LoadOrStore(tenant, &tenantQuotas{
 			calls: counted{name: "calls", limit: maxCalls}, transfers: counted{name: "transfers", limit: maxTransfers},
+			excessCalls: counted{limit: maxExcessCalls}, resends: counted{limit: maxResends},
 		})
 	}
 	return known.(*tenantQuotas)

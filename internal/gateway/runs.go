@@ -19,14 +19,20 @@ func (g *gateway) findRun(ctx context.Context, who *caller, id string) (end *pb.
 	if err := checkRunID(id); err != nil {
 		return nil, nil, err
 	}
-	live, index, err := g.liveRun(ctx, who.tenant, id, false)
-	if err == nil && live == nil {
-		end, _, err = g.storedEnd(who.tenant, id, index)
-	}
-	if owner := cmp.Or(live.GetTenant(), end.GetReceipt().GetTenant()); err == nil && (owner == "" || !who.owns(owner)) {
+	end, live, owner, err := g.anyRun(ctx, who.tenant, id)
+	if err == nil && (owner == "" || !who.owns(owner)) {
 		return nil, nil, notFound("there is no run %q", id)
 	}
 	return end, live, err
+}
+
+// anyRun is findRun for a run of any tenant. The owner is empty if there is none.
+func (g *gateway) anyRun(ctx context.Context, charged, id string) (end *pb.End, live *api.LiveRun, owner string, err error) {
+	live, index, err := g.liveRun(ctx, charged, id, false)
+	if err == nil && live == nil {
+		end, _, err = g.storedEnd(charged, id, index)
+	}
+	return end, live, cmp.Or(live.GetTenant(), end.GetReceipt().GetTenant()), err
 }
 
 func (g *gateway) awaitEnd(ctx context.Context, live *api.LiveRun) (*pb.End, error) {

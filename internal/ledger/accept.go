@@ -30,7 +30,7 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if accept.Run == "" || len(accept.Run) > limits.NameLength || len(accept.Summary) > summaryLength {
 		return invalid(fmt.Errorf("a run's id must have 1 to %d bytes, and its summary at most %d", limits.NameLength, summaryLength))
 	}
-	if accept.AbsentAtIndex < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(accept.Run), accept.AbsentAtIndex) != 0 {
+	if s.mayHaveEnded(accept.Run, accept.AbsentAtIndex) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
 	if node := s.nodes[accept.Node]; node == nil || node.Incarnation != accept.Incarnation || node.Lost {
@@ -51,6 +51,21 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	}
 	l.noteBacklog(t, accept)
 	return started(s.runs.newest)
+}
+
+func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
+	return absentAt < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(id), absentAt) != 0
+}
+
+// recall picks out the ids for which a refusal might be untrue.
+func (l *Leader) recall(recall *pb.Recall) *pb.Response {
+	response := &pb.Response{}
+	for _, id := range recall.GetRuns() {
+		if l.state.runs.byID[id] != nil || l.state.mayHaveEnded(id, recall.AbsentAtIndex) {
+			response.Known = append(response.Known, id)
+		}
+	}
+	return response
 }
 
 // admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.

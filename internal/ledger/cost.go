@@ -51,6 +51,8 @@ func work(request *pb.Request) uint64 {
 		return callWork + uint64(footprintSize(call.Reserve.GetWanted())+len(call.Reserve.GetServed()))
 	case *pb.Request_Retry:
 		return callWork + uint64(footprintSize(call.Retry.GetFootprint()))
+	case *pb.Request_Recall:
+		return callWork + uint64(len(call.Recall.GetRuns()))
 	case *pb.Request_Inspect:
 		return unitWork + uint64(min(call.Inspect.GetRuns(), listedRuns))
 	}

@@ -209,6 +209,8 @@ func (l *Leader) decide(c *call) {
 		l.answer(c, &pb.Response{})
 	case *pb.Request_GetRun:
 		l.getRun(c, kind.GetRun)
+	case *pb.Request_Recall:
+		l.answer(c, l.recall(kind.Recall))
 	case *pb.Request_Kill:
 		l.answer(c, l.kill(kind.Kill))
 	case *pb.Request_Inspect:

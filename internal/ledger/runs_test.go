@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +33,21 @@ func TestAnIDIsAcceptedOnce(t *testing.T) {
 	c.pass(time.Minute)
 	same(t, len(c.follower.ended.sorted()), 0)
 	c.send(request).is(pb.Response_LOOK_AGAIN)
+}
+
+func TestRecallNamesEveryIDThatTheStoresMayHaveMissed(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.start("stored").submit(nil, create("x")).commits()
+	recall := &pb.Recall{Runs: []string{"stored", "ended", "new", "live"}, AbsentAtIndex: c.index}
+	known := func() string {
+		return strings.Join(c.send(&pb.Request{Call: &pb.Request_Recall{Recall: recall}}).ok().Known, " ")
+	}
+	c.start("ended").submit(nil, create("y")).commits()
+	c.start("live")
+	c.failOver()
+	same(t, known(), "ended live")
+	c.pass(time.Minute)
+	same(t, known(), "stored ended new live")
 }
 
 func TestARunThatWasKilledInTheQueueEndsAsItIsAccepted(t *testing.T) {

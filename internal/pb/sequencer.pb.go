@@ -148,6 +148,7 @@ type Request struct {
 	//	*Request_Kill
 	//	*Request_Inspect
 	//	*Request_Configure
+	//	*Request_Recall
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -321,6 +322,15 @@ func (x *Request) GetConfigure() *Configure {
 	return nil
 }
 
+func (x *Request) GetRecall() *Recall {
+	if x != nil {
+		if x, ok := x.Call.(*Request_Recall); ok {
+			return x.Recall
+		}
+	}
+	return nil
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -377,6 +387,10 @@ type Request_Configure struct {
 	Configure *Configure `protobuf:"bytes,15,opt,name=configure,proto3,oneof"`
 }
 
+type Request_Recall struct {
+	Recall *Recall `protobuf:"bytes,16,opt,name=recall,proto3,oneof"`
+}
+
 func (*Request_Accept) isRequest_Call() {}
 
 func (*Request_Check) isRequest_Call() {}
@@ -402,6 +416,8 @@ func (*Request_Kill) isRequest_Call() {}
 func (*Request_Inspect) isRequest_Call() {}
 
 func (*Request_Configure) isRequest_Call() {}
+
+func (*Request_Recall) isRequest_Call() {}
 
 // Attempt fences a call: only the logged attempt on the logged incarnation is heard.
 type Attempt struct {
@@ -495,7 +511,9 @@ type Response struct {
 	// Inspect: each node's last heartbeat.
 	Heartbeats []*Heartbeat `protobuf:"bytes,14,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	// Heartbeat and inspect.
-	Use           []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
+	Use []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
+	// Recall: the ids that may have been accepted.
+	Known         []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +649,13 @@ func (x *Response) GetHeartbeats() []*Heartbeat {
 func (x *Response) GetUse() []*TenantUse {
 	if x != nil {
 		return x.Use
+	}
+	return nil
+}
+
+func (x *Response) GetKnown() []string {
+	if x != nil {
+		return x.Known
 	}
 	return nil
 }
@@ -1882,6 +1907,59 @@ func (x *GetRun) GetWait() bool {
 	return false
 }
 
+// Recall asks which of some ids are live, or may have got a receipt after an index at which the stores had none.
+type Recall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Runs          []string               `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	AbsentAtIndex uint64                 `protobuf:"varint,2,opt,name=absent_at_index,json=absentAtIndex,proto3" json:"absent_at_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Recall) GetRuns() []string {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Recall) GetAbsentAtIndex() uint64 {
+	if x != nil {
+		return x.AbsentAtIndex
+	}
+	return 0
+}
+
 // Kill ends one run and answers ENDED, or ends every run of a tenant and answers OK with those runs.
 type Kill struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1893,7 +1971,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1983,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1996,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Kill) GetRun() string {
@@ -1948,7 +2026,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2038,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2051,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2019,7 +2097,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2109,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2122,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2086,7 +2164,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xb6\x06\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xec\x06\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x124\n" +
@@ -2103,13 +2181,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aget_run\x18\f \x01(\v2\x1a.branchyard.cluster.GetRunH\x00R\x06getRun\x12.\n" +
 	"\x04kill\x18\r \x01(\v2\x18.branchyard.cluster.KillH\x00R\x04kill\x127\n" +
 	"\ainspect\x18\x0e \x01(\v2\x1b.branchyard.cluster.InspectH\x00R\ainspect\x12=\n" +
-	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigureB\x06\n" +
+	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigure\x124\n" +
+	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recallB\x06\n" +
 	"\x04call\"m\n" +
 	"\aAttempt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xcb\x06\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xe1\x06\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2128,7 +2207,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"heartbeats\x18\x0e \x03(\v2\x1d.branchyard.cluster.HeartbeatR\n" +
 	"heartbeats\x12/\n" +
-	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\"\x9c\x01\n" +
+	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
+	"\x05known\x18\x10 \x03(\tR\x05known\"\x9c\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2241,7 +2321,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aGetHead\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"0\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"D\n" +
+	"\x06Recall\x12\x12\n" +
+	"\x04runs\x18\x01 \x03(\tR\x04runs\x12&\n" +
+	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\"0\n" +
 	"\x04Kill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"o\n" +
@@ -2274,7 +2357,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -2297,20 +2380,21 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*TenantUse)(nil),       // 18: branchyard.cluster.TenantUse
 	(*GetHead)(nil),         // 19: branchyard.cluster.GetHead
 	(*GetRun)(nil),          // 20: branchyard.cluster.GetRun
-	(*Kill)(nil),            // 21: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 22: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 23: branchyard.cluster.Configure
-	(*api.Receipt)(nil),     // 24: branchyard.v1.Receipt
-	(*Config)(nil),          // 25: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 26: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 27: branchyard.v1.Reservation
-	(*Entry)(nil),           // 28: branchyard.cluster.Entry
-	(*Commit)(nil),          // 29: branchyard.cluster.Commit
-	(*Body)(nil),            // 30: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 31: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 32: branchyard.cluster.Mutation
-	(*Node)(nil),            // 33: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 34: branchyard.v1.Tenant
+	(*Recall)(nil),          // 21: branchyard.cluster.Recall
+	(*Kill)(nil),            // 22: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 23: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 24: branchyard.cluster.Configure
+	(*api.Receipt)(nil),     // 25: branchyard.v1.Receipt
+	(*Config)(nil),          // 26: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 27: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 28: branchyard.v1.Reservation
+	(*Entry)(nil),           // 29: branchyard.cluster.Entry
+	(*Commit)(nil),          // 30: branchyard.cluster.Commit
+	(*Body)(nil),            // 31: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 32: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 33: branchyard.cluster.Mutation
+	(*Node)(nil),            // 34: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 35: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2324,43 +2408,44 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	16, // 8: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
 	19, // 9: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
 	20, // 10: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	21, // 11: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	22, // 12: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	23, // 13: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	0,  // 14: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	4,  // 15: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	5,  // 16: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	24, // 17: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	6,  // 18: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	25, // 19: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	26, // 20: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	27, // 21: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	16, // 22: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	18, // 23: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	28, // 24: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	8,  // 25: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	29, // 26: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	24, // 27: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	30, // 28: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	11, // 29: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	31, // 30: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	8,  // 31: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	24, // 32: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	30, // 33: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	30, // 34: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	11, // 35: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	32, // 36: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	11, // 37: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	33, // 38: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	17, // 39: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	18, // 40: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	34, // 41: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	34, // 42: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	22, // 11: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	23, // 12: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	24, // 13: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	21, // 14: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	0,  // 15: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	4,  // 16: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	5,  // 17: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	25, // 18: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	6,  // 19: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	26, // 20: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	27, // 21: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	28, // 22: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	16, // 23: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	18, // 24: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	29, // 25: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	8,  // 26: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	30, // 27: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	25, // 28: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	31, // 29: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	11, // 30: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	32, // 31: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	8,  // 32: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	25, // 33: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	31, // 34: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	31, // 35: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	11, // 36: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	33, // 37: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	11, // 38: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	34, // 39: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	17, // 40: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	18, // 41: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	35, // 42: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	35, // 43: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2385,15 +2470,16 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Kill)(nil),
 		(*Request_Inspect)(nil),
 		(*Request_Configure)(nil),
+		(*Request_Recall)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[22].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

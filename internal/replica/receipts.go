@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
 	"sync/atomic"
 
@@ -165,4 +166,19 @@ func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) 
 		end = nil
 	}
 	return &pb.ReceiptReply{End: end, Index: at.index}, err
+}
+
+// Ended answers an EndedRequest.
+func (r *Replica) Ended(request *pb.EndedRequest) (*pb.EndedReply, error) {
+	ended := &pb.EndedReply{Index: math.MaxUint64}
+	for _, run := range request.Runs {
+		reply, err := r.Receipt(&pb.ReceiptRequest{Run: run})
+		if err != nil {
+			return nil, err
+		}
+		if ended.Index = min(ended.Index, reply.Index); reply.End != nil {
+			ended.Runs = append(ended.Runs, run)
+		}
+	}
+	return ended, nil
 }

@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"math"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -104,4 +108,31 @@ func (c *Client) Receipt(ctx context.Context, tenant, run string, index uint64) 
 	request := &pb.ReceiptRequest{Tenant: tenant, Run: run, Index: index}
 	reply, err := ask(ctx, c, storeapi.Receipt, keys.ShardOfName(run, len(r.groups)), request, nil)
 	return reply.GetEnd(), reply.GetIndex(), err
+}
+
+// Ended returns those of some runs that have a receipt, and an index at which the others had none. It makes one call for each shard.
+func (c *Client) Ended(ctx context.Context, tenant string, runs []string) (ended []string, at uint64, err error) {
+	r, err := c.placed(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	byShard := map[int][]string{}
+	for _, run := range runs {
+		shard := keys.ShardOfName(run, len(r.groups))
+		byShard[shard] = append(byShard[shard], run)
+	}
+	var shards errgroup.Group
+	var mutex sync.Mutex
+	at = math.MaxUint64
+	for shard, runs := range byShard {
+		shards.Go(func() error {
+			reply, err := ask(ctx, c, storeapi.Ended, shard, &pb.EndedRequest{Tenant: tenant, Runs: runs}, nil)
+			mutex.Lock()
+			defer mutex.Unlock()
+			ended, at = append(ended, reply.GetRuns()...), min(at, reply.GetIndex())
+			return err
+		})
+	}
+	err = shards.Wait()
+	return ended, at, err
 }

@@ -22,6 +22,7 @@ func (s *server) handle() {
 	serve(s, storeapi.Read, (*replica.Replica).Read)
 	serve(s, storeapi.Versions, (*replica.Replica).Versions)
 	serve(s, storeapi.Messages, (*replica.Replica).Messages)
+	serve(s, storeapi.Ended, (*replica.Replica).Ended)
 	serve(s, storeapi.History, (*replica.Replica).History)
 	serve(s, storeapi.Chunk, (*replica.Replica).Chunk)
 	serve(s, storeapi.Audit, (*replica.Replica).Audit)

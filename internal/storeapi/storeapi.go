@@ -38,6 +38,7 @@ var (
 	Copy     = wire.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: stores}
 	Audit    = wire.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
 	State    = wire.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
+	Ended    = wire.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
 )
 
 // Errors that no other replica would answer differently.

@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+func refusedBy(err error, quota string) bool {
+	refusal, is := errors.AsType[*client.RefusedError](err)
+	return is && refusal.Quota == quota
+}
+
+func TestARunThatWasAcceptedIsNeverRefused(t *testing.T) {
+	c := up(t, "--workers", "1", "--gateways", "1", "--slots", "1")
+	ctx, cluster := t.Context(), c.client(func(options *client.Options) { options.NoRetryOnRefusal = true })
+	t.Cleanup(func() { c.try("kill", "--tenant", api.DefaultTenant) })
+	sleeper := func(id string) *api.RunSpec { return &api.RunSpec{Id: id, Command: []string{"sleep", "600"}} }
+	first := succeeds(cluster.Run(ctx, &api.RunSpec{Id: "ended", Command: []string{"echo", "hello"}}))(t)
+
+	// Runs that stay attached fill the worker's queue, and then the gateway's throttle.
+	pipeline := succeeds(cluster.NewPipeline(ctx))(t)
+	defer pipeline.Close()
+	succeeds(cluster.Start(ctx, sleeper("live")))(t)
+	count, refusals := 0, make(chan error, 1000)
+	eventually(t, "new runs are refused", func() bool {
+		count++
+		pipeline.Go(sleeper(fmt.Sprint("queued-", count)), func(_ *api.RunResult, err error) { refusals <- err })
+		return len(refusals) > 0 && refusedBy(<-refusals, api.QuotaSandboxes)
+	})
+
+	for i := range 10 {
+		if _, err := cluster.Start(ctx, sleeper(fmt.Sprint("new-", i))); !refusedBy(err, api.QuotaSandboxes) {
+			t.Fatalf("a new run got %v", err)
+		}
+		succeeds(cluster.Start(ctx, sleeper("live")))(t)
+		again := succeeds(pipeline.Run(sleeper("ended")))(t)
+		if !again.Receipt.EqualVT(first.Receipt) || string(again.Output[0].Data) != "hello\n" {
+			t.Fatalf("the receipt was %v, and then came %v", first, again)
+		}
+	}
+	watched := make(chan *api.RunResult, 1)
+	pipeline.Go(sleeper("live"), func(result *api.RunResult, _ error) { watched <- result })
+	killed := succeeds(cluster.Kill(ctx, "live"))(t)
+	if got := (<-watched).GetReceipt(); !got.EqualVT(killed) {
+		t.Fatalf("the kill gave %v, and the repeated run %v", killed, got)
+	}
+}
+
+func TestAnImportThatWasAcceptedIsNeverRefused(t *testing.T) {
+	c := up(t, "--gateways", "1")
+	cluster := c.client(func(options *client.Options) { options.NoRetryOnRefusal = true })
+	files := filesOf(client.File{Path: "a"})
+	first := succeeds(cluster.Import(t.Context(), &api.ImportHeader{Id: "first"}, files))(t)
+
+	var stalled sync.WaitGroup
+	defer stalled.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	const transfers = 32
+	for range transfers {
+		stalled.Go(func() {
+			_, _ = cluster.Import(ctx, nil, func(yield func(client.File, error) bool) {
+				yield(client.File{Path: "large", Data: make([]byte, 2<<20)}, nil)
+				<-ctx.Done()
+			})
+		})
+	}
+	eventually(t, "the imports are under way", func() bool {
+		return len(succeeds(cluster.Runs(ctx, &api.ListRunsRequest{LiveOnly: true}))(t).Live) == transfers
+	})
+	if _, err := cluster.Import(ctx, &api.ImportHeader{Id: "second"}, files); !refusedBy(err, "gateway_transfers") {
+		t.Fatalf("a new import got %v", err)
+	}
+	if again := succeeds(cluster.Import(ctx, &api.ImportHeader{Id: "first"}, files))(t); !again.Receipt.EqualVT(first.Receipt) {
+		t.Fatalf("the receipt was %v, and then %v", first.Receipt, again.Receipt)
+	}
+}
