@@ -80,6 +80,12 @@ func TestGitExportOfMergedFilesAndWideDirectories(t *testing.T) {
 		}
 		return files
 	}
+	under := func(name string, dirs []client.File) []client.File {
+		for i := range dirs {
+			dirs[i].Path += name
+		}
+		return dirs
+	}
 	importFiles := func(files ...[]client.File) {
 		ended(t, succeeds(operator.Import(t.Context(), nil, filesOf(slices.Concat(files...)...)))(t).Receipt, api.Committed, "")
 	}
@@ -87,13 +93,16 @@ func TestGitExportOfMergedFilesAndWideDirectories(t *testing.T) {
 	c.sh("seq 2000 > list; seq 2000 > NEWS; chmod +x NEWS; echo > :w; head -c 9M /dev/zero > large")
 	c.sh("echo more >> NEWS; sed -i -e 5d -e s/^1900$/x/ list")
 	c.sh("echo again >> NEWS; sed -i -e 1d -e s/^900$/y/ list; rm large")
-	importFiles([]client.File{{Path: ":w", Delete: true}, {Path: ":w/kept/a"}, {Path: ":w/gone/a"}}, wide(":w/", 0, false), wide(":w/in/", 0, false))
+	importFiles([]client.File{{Path: ":w", Delete: true}, {Path: ":w/kept/a"}, {Path: ":w/gone/a"}}, wide(":w/", 0, false), wide(":w/in/", 0, false),
+		under("/a", wide("sub/", 0, false)), under("/b", wide("sub/7/deep/", 0, false)), []client.File{{Path: "sub/4250"}})
 	c.sh("rm NEWS; seq 3000 > NEWS; ln -s kept :w/link")
 	c.sh("echo last >> NEWS")
 	repo := filepath.Join(t.TempDir(), "repo")
 	c.ok("export", "--git", repo)
 	importFiles(wide(":w/in/", 0, true), []client.File{{Path: ":w/gone/a", Delete: true}, {Path: ":w/in"}}, wide(":w/", 100, false))
-	importFiles(wide("", 0, false))
+	// Subdirectories are added, changed and removed, and one file becomes a directory and one directory a file.
+	importFiles(wide("", 0, false), []client.File{{Path: "sub/4250", Delete: true}, {Path: "sub/1/a", Delete: true}, {Path: "sub/2/a", Delete: true}, {Path: "sub/2"}},
+		under("/c", wide("sub/", 100, false)), under("/b", wide("sub/7/deep/", 0, true)))
 	c.ok("export", "--git", repo)
 	c.ok("export", "--git", "--squash", "--branch", "squashed", repo)
 	shell(t, repo, "git fsck --strict; git diff --exit-code branchyard squashed")

@@ -46,8 +46,16 @@ for each edit. Exporting version 1 alone took 50 s: fast-import finds a name by 
 | all, with the checkout | 79 s | 20 s | both gave the same commit id |
 
 Writing packs ourselves would avoid fast-import altogether, but git would still hash every version whole, and it means a second
-implementation of its trees and both of its hashes. It was not built. A directory that gains 100,000 subdirectories in one commit
-is still filled in quadratic time.
+implementation of its trees and both of its hashes. It was not built.
+
+That left a directory that gains many subdirectories, since only its own files were counted. `git mktree` for each subdirectory would
+write 100,000 loose objects. So fast-import now builds each changed entry of a wide directory alone, in a commit that is thrown away, and
+`ls` gives its id. Files go the same way, which removed a special case. Into a bare repository, three alternating runs on four cores:
+
+| subdirectories | before | after |
+| ---: | ---: | ---: |
+| 25,000 | 3.1, 3.7 and 3.7 s | 1.2, 1.2 and 1.3 s |
+| 100,000 | 51, 76 and 83 s | 3.6, 3.8 and 4.3 s |
 
 ## Import
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -207,10 +206,7 @@ func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) err
 	if fresh {
 		fmt.Fprintln(&s.commits, "deleteall")
 	}
-	slices.SortFunc(changes, inOrder)
-	for _, change := range changes {
-		fmt.Fprintln(&s.commits, change)
-	}
+	writeChanges(&s.commits, changes)
 	if fmt.Fprintln(&s.commits); s.commits.Len() < heldCommitBytes && s.merged.bytes <= mergedBytes {
 		return nil
 	}

@@ -3,6 +3,7 @@ package gitbridge
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -13,123 +14,128 @@ import (
 // Wide directories
 //
 // fast-import finds a name by looking through its directory, so a commit that changes 100,000 names in one takes half
-// a minute. Where a commit changes wideChanges or more in one directory, git mktree builds that directory instead,
-// from its last listing and the changes, and the commit takes the finished tree.
+// a minute. Where a commit changes something at or under wideChanges names of one directory, fast-import works out
+// each of those entries alone, git mktree joins them with the others, and the commit takes the finished tree.
 const wideChanges = 4096
 
-const treeMode = 0o40000
+// The entries are worked out one after the other at benchPath, in a commit to benchRef that is thrown away.
+const benchRef, benchPath = "refs/branchyard/bench", "entry"
 
-// A treeChange puts a blob or a tree at a path, or with no mode removes the path.
-type treeChange struct {
-	path string
-	mode int
-	// A blob is named by its mark, and a tree by its id.
-	mark int
-	id   string
-}
-
-func (c treeChange) String() string {
-	switch c.mode {
-	case 0:
-		return "D " + quote(c.path)
-	case treeMode:
-		return fmt.Sprintf("M %o %s %s", c.mode, c.id, quote(c.path))
-	}
-	return fmt.Sprintf("M %o :%d %s", c.mode, c.mark, quote(c.path))
-}
-
-// inOrder puts blobs last, so that each comes after the removal of what was in its way. Before them, a path comes
-// before those under it, so that a tree neither brings back what was removed nor is removed with the file that it replaces.
-func inOrder(a, b treeChange) int {
-	return cmp.Or(cmp.Compare(min(a.mark, 1), min(b.mark, 1)), strings.Compare(a.path, b.path), cmp.Compare(a.mode, b.mode))
-}
-
-// buildWideDirs replaces the changes to each wide directory with its tree. With fresh set, the commit starts from nothing.
-func (s *stream) buildWideDirs(changes []treeChange, fresh bool) ([]treeChange, error) {
-	if len(changes) < wideChanges {
+// buildWideDirs replaces the changes under each wide directory with its tree. With fresh set, the commit starts from nothing.
+func (s *stream) buildWideDirs(changes []treeChange, fresh bool) (left []treeChange, err error) {
+	wide := wideDirs(changes)
+	if len(wide) == 0 {
 		return changes, nil
 	}
-	byDir := map[string][]treeChange{}
-	for _, change := range changes {
-		dir := keys.Parent(change.path)
-		byDir[dir] = append(byDir[dir], change)
+	if err := s.checkpoint(); err != nil {
+		return nil, err
 	}
-	changes = changes[:0]
-	for dir, within := range byDir {
-		if len(within) >= wideChanges {
-			var err error
-			if within, err = s.buildDir(dir, within, fresh); err != nil {
+	// A change goes to the nearest wide directory above it.
+	assign := func(change treeChange) {
+		for at := change.path; at != ""; at = keys.Parent(at) {
+			if byName := wide[keys.Parent(at)]; byName != nil {
+				name := path.Base(at)
+				change.path = benchPath + change.path[len(at):]
+				byName[name] = append(byName[name], change)
+				return
+			}
+		}
+		left = append(left, change)
+	}
+	for _, change := range changes {
+		assign(change)
+	}
+	for _, dir := range slices.Backward(slices.Sorted(maps.Keys(wide))) { // each before those above it
+		entries := map[string]string{}
+		if previous := s.previous(); previous != "" && !fresh {
+			if entries, err = s.repo.listTree(previous, dir); err != nil {
 				return nil, err
 			}
 		}
-		changes = append(changes, within...)
-	}
-	return changes, nil
-}
-
-// buildDir returns a change that puts a directory's tree, and those of its changes that the tree leaves out.
-func (s *stream) buildDir(dir string, changes []treeChange, fresh bool) (left []treeChange, err error) {
-	var marks []int
-	for _, change := range changes {
-		if change.mark > 0 {
-			marks = append(marks, change.mark)
-		}
-	}
-	ids, err := s.checkpoint(marks)
-	if err != nil {
-		return nil, err
-	}
-	var listing string
-	if previous := s.previous(); previous != "" && !fresh {
-		if listing, err = s.repo.run("ls-tree", "-z", "--full-tree", previous, "--", ":(literal)"+cmp.Or(dir, ".")+"/"); err != nil {
+		if err := s.changeEntries(entries, wide[dir]); err != nil {
 			return nil, err
 		}
+		id, err := s.repo.makeTree(entries)
+		if err != nil {
+			return nil, err
+		}
+		assign(treeChange{path: dir, mode: treeMode, id: id})
 	}
+	return left, nil
+}
+
+// wideDirs returns an empty table of changes by name for each wide directory.
+func wideDirs(changes []treeChange) map[string]map[string][]treeChange {
+	if len(changes) < wideChanges {
+		return nil
+	}
+	wide, counted, names := map[string]map[string][]treeChange{}, map[string]bool{"": true}, map[string]int{}
+	for _, change := range changes {
+		for at := change.path; !counted[at]; at = keys.Parent(at) {
+			dir := keys.Parent(at)
+			counted[at] = true
+			if names[dir]++; names[dir] == wideChanges {
+				wide[dir] = map[string][]treeChange{}
+			}
+		}
+	}
+	return wide
+}
+
+// changeEntries applies to a directory's entries the changes of each name, whose paths start with benchPath.
+func (s *stream) changeEntries(entries map[string]string, byName map[string][]treeChange) error {
+	fmt.Fprintf(s.out, "commit %s\ncommitter <> 0 +0000\ndata 0\n", benchRef)
+	// Few enough at a time that their answers fit in the pipe.
+	for names := range slices.Chunk(slices.Sorted(maps.Keys(byName)), 32) {
+		for _, name := range names {
+			if old := strings.Fields(entries[name]); len(old) > 0 {
+				fmt.Fprintln(s.out, "M", old[0], old[2], benchPath)
+			}
+			writeChanges(s.out, byName[name])
+			fmt.Fprintf(s.out, "ls %q\ndeleteall\n", benchPath)
+		}
+		for _, name := range names {
+			answer, err := s.answer()
+			if err != nil {
+				return err
+			}
+			var exists bool
+			if entries[name], _, exists = strings.Cut(answer, "\t"); !exists {
+				delete(entries, name)
+			}
+		}
+	}
+	fmt.Fprintf(s.out, "\nreset %s\n\n", benchRef)
+	return nil
+}
+
+// checkpoint makes everything so far visible to other git commands.
+func (s *stream) checkpoint() error {
+	if err := s.writeHeld(); err != nil {
+		return err
+	}
+	fmt.Fprintln(s.out, "checkpoint\nprogress done")
+	_, err := s.answer()
+	return err
+}
+
+// listTree returns the mode, type and id of each name in a commit's directory.
+func (r repository) listTree(commit, dir string) (map[string]string, error) {
+	listing, err := r.run("ls-tree", "-z", "--full-tree", commit, "--", ":(literal)"+cmp.Or(dir, ".")+"/")
 	entries := map[string]string{}
 	for line := range strings.SplitSeq(listing, "\x00") {
 		if object, name, found := strings.Cut(line, "\t"); found {
 			entries[path.Base(name)] = object
 		}
 	}
-	for _, change := range changes {
-		switch name := path.Base(change.path); {
-		case change.mark == 0:
-			delete(entries, name)
-		case strings.Contains(entries[name], " tree "):
-			left = append(left, change) // It must come after that tree's own changes.
-		default:
-			entries[name] = fmt.Sprintf("%o blob %s", change.mode, ids[change.mark])
-		}
-	}
+	return entries, err
+}
+
+// makeTree stores a directory with such entries, and returns its id.
+func (r repository) makeTree(entries map[string]string) (string, error) {
 	var input strings.Builder
 	for name, object := range entries {
 		input.WriteString(object + "\t" + name + "\x00")
 	}
-	id, err := s.repo.feed(input.String(), "mktree", "-z", "--missing")
-	return append(left, treeChange{path: dir, mode: treeMode, id: id}), err
-}
-
-// checkpoint makes everything so far visible to other git commands, and returns the id of each mark.
-func (s *stream) checkpoint(marks []int) (map[int]string, error) {
-	if err := s.writeHeld(); err != nil {
-		return nil, err
-	}
-	fmt.Fprintln(s.out, "checkpoint\nprogress done")
-	ids := map[int]string{}
-	if _, err := s.answer(); err != nil {
-		return nil, err
-	}
-	// Few enough at a time that their answers fit in the pipe.
-	for group := range slices.Chunk(marks, 32) {
-		for _, mark := range group {
-			fmt.Fprintf(s.out, "get-mark :%d\n", mark)
-		}
-		for _, mark := range group {
-			var err error
-			if ids[mark], err = s.answer(); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return ids, nil
+	return r.feed(input.String(), "mktree", "-z", "--missing")
 }
