@@ -41,3 +41,27 @@ func TestEachShardGetsOnlyItsPart(t *testing.T) {
 		t.Error("a shard that does not exist was accepted")
 	}
 }
+
+func TestAnEndGoesOnlyWhereItChangesSomething(t *testing.T) {
+	const shards = 12
+	mutation, output := &pb.Mutation{Op: pb.Mutation_ADD_COUNTER, Key: "a/counter"}, &pb.Body{Inline: []byte("output")}
+	end := &pb.End{Serial: 7, Head: 1, Receipt: &api.Receipt{Id: "run"}, Output: output, Commit: &pb.Commit{Version: 1, Mutations: []*pb.Mutation{mutation}}}
+	encoded, _ := (&pb.Batch{Head: 1, Records: []*pb.Record{{Kind: &pb.Record_End{End: end}}}}).MarshalVT()
+	history, receipt := keys.ShardOfVersion(1, shards), keys.ShardOfName("run", shards)
+	for shard := range shards {
+		set, _ := slice.NewSet(shards, []uint32{uint32(shard)})
+		cut, err := set.Cut(encoded)
+		var batch pb.Batch
+		if err != nil || batch.UnmarshalVT(cut) != nil || batch.Head != 1 {
+			t.Fatalf("shard %d gets %v, and the error %v", shard, &batch, err)
+		}
+		if needed := shard == history || shard == receipt || shard == keys.ShardOf(mutation, shards); needed != (len(batch.Records) == 1) {
+			t.Errorf("shard %d gets %v", shard, &batch)
+		} else if needed && output.EqualVT(batch.Records[0].GetEnd().Output) != (shard == history || shard == receipt) {
+			t.Errorf("shard %d gets the output %v", shard, batch.Records[0].GetEnd().Output)
+		}
+		if _, err := set.Cut(encoded[:len(encoded)/2]); err == nil {
+			t.Error("half a batch was accepted")
+		}
+	}
+}
