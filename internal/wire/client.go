@@ -33,7 +33,21 @@ func NewPool(config *tls.Config, routes map[string]string) *Pool {
 	config = config.Clone()
 	config.NextProtos = []string{Protocol}
 	config.DynamicRecordSizingDisabled = true
-	return &Pool{tls: config, routes: routes}
+	p := &Pool{tls: config, routes: routes}
+	go p.watch()
+	return p
+}
+
+// watch serves all clients with one ticker, since each ticker would wake a thread.
+func (p *Pool) watch() {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for !p.closed.Load() {
+		<-ticker.C
+		for _, client := range p.clients.Range {
+			client.(*Client).probe()
+		}
+	}
 }
 
 // To returns the client for an address. It connects on first use, and again after a failure.
@@ -131,7 +145,6 @@ func (c *Client) begin(done func([]byte, error)) (*session, uint64, error) {
 		ctx, hangUp := context.WithCancel(context.Background())
 		c.session = &session{out: newOutbox(), calls: map[uint64]func([]byte, error){}, hangUp: hangUp}
 		go c.connect(ctx, c.session)
-		go c.watch(c.session)
 	}
 	if done == nil {
 		return c.session, 0, nil
@@ -167,7 +180,11 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	c.mutex.Unlock()
 	s.silent.Store(0)
 	go func() { c.fail(s, s.out.writeTo(conn)) }()
-	c.fail(s, readFrames(progressReader{conn, func(int) { s.silent.Store(0) }}, func(h header, payload []byte) {
+	heard := func(int) {
+		s.out.sent.Store(false)
+		s.silent.Store(0)
+	}
+	c.fail(s, readFrames(progressReader{conn, heard}, func(h header, payload []byte) {
 		if h.kind == kindPong {
 			return
 		}
@@ -181,28 +198,21 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	}))
 }
 
-func (c *Client) watch(s *session) {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-		case <-s.out.closed:
-			return
-		}
-		c.mutex.Lock()
-		waiting := len(s.calls) > 0
-		c.mutex.Unlock()
-		// Calls that gave up leave the count running, so that short deadlines still expose a dead peer.
-		if sent := s.out.sent.Swap(false); !waiting && !sent && s.silent.Load() == 0 {
-			continue
-		}
-		switch s.silent.Add(1) {
-		case 1:
-			s.out.signal(kindPing, 0)
-		case silentTicks:
-			c.fail(s, errors.New("no answer"))
-		}
+// probe is called at each tick. A connection whose calls have all been answered costs nothing.
+func (c *Client) probe() {
+	c.mutex.Lock()
+	s := c.session
+	waiting := s != nil && len(s.calls) > 0
+	c.mutex.Unlock()
+	// Calls that gave up leave the count running, so that short deadlines still expose a dead peer.
+	if s == nil || !s.out.sent.Swap(false) && !waiting && s.silent.Load() == 0 {
+		return
+	}
+	switch s.silent.Add(1) {
+	case 1:
+		s.out.signal(kindPing, 0)
+	case silentTicks:
+		c.fail(s, errors.New("no answer"))
 	}
 }
 

@@ -29,7 +29,7 @@ type outbox struct {
 	drained chan struct{} // set while the backlog is over its limit, and closed when it is taken
 	wake    chan struct{}
 	closed  chan struct{}
-	sent    atomic.Bool // a request has been put since the client's watcher last looked
+	sent    atomic.Bool // a request has been put since the client last probed, or heard from the peer
 }
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), closed: make(chan struct{})} }
