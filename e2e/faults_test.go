@@ -177,14 +177,19 @@ func (g gate) open(t *testing.T) {
 }
 
 // stagedBytes returns how much a store has staged since it started.
-func (c *cluster) stagedBytes(node nodeStatus) (value float64) {
+func (c *cluster) stagedBytes(node nodeStatus) float64 {
+	c.t.Helper()
+	return c.metric(node, "branchyard_store_staged_bytes_total")
+}
+
+func (c *cluster) metric(node nodeStatus, name string) (value float64) {
 	c.t.Helper()
 	response, err := http.Get("http://" + node.HTTPAddress + "/metrics")
 	c.must(err)
 	defer response.Body.Close()
 	page, err := io.ReadAll(response.Body)
 	c.must(err)
-	_, rest, _ := strings.Cut(string(page), "\nbranchyard_store_staged_bytes_total ")
+	_, rest, _ := strings.Cut(string(page), "\n"+name+" ")
 	_, err = fmt.Sscan(rest, &value)
 	c.must(err)
 	return value

@@ -49,7 +49,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 	g.roster.Store(newRoster(g.link.Config()))
 	g.contact = keepContact(ctx, g.link)
 
-	link.Sequence.HandleAsync(n.Server, g.link.Relay)
+	link.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
+		g.metrics.relayed.Inc()
+		g.link.Relay(request, reply)
+	})
 	prefix, handler := apiconnect.NewBranchyardHandler(g,
 		connect.WithCodec(codec.Binary{}), connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
 		connect.WithInterceptors(outcomes{g.metrics}))

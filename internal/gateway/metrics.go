@@ -11,6 +11,7 @@ type metrics struct {
 	waiting       prometheus.Gauge
 	commitSeconds prometheus.Histogram
 	importedFiles prometheus.Counter
+	relayed       prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -25,5 +26,6 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "commit_seconds", Help: "From an agent's exit to its commit's acknowledgement.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
 		}),
 		importedFiles: with.NewCounter(prometheus.CounterOpts{Name: "imported_files_total", Help: "Paths changed by imports that committed."}),
+		relayed:       with.NewCounter(prometheus.CounterOpts{Name: "relayed_total", Help: "Workers' calls that were passed on to the leader."}),
 	}
 }

@@ -18,13 +18,14 @@ type tenant struct {
 	commits, cost, bytes uint64
 
 	// Only a leader sets the rest.
-	refused     uint64
-	cpuUs       uint64
-	pace        pace
-	barredUntil time.Duration // it may start no reserving attempt before this
-	pacedUntil  time.Duration // until then it is paced, whenever it is over its share
-	nextPaced   time.Duration // when it may next reserve, if it is paced
-	debt        float64       // commits that others must land before then
+	refused       uint64
+	cpuUs         uint64
+	cpuShownUntil time.Duration
+	pace          pace
+	barredUntil   time.Duration // it may start no reserving attempt before this
+	pacedUntil    time.Duration // until then it is paced, whenever it is over its share
+	nextPaced     time.Duration // when it may next reserve, if it is paced
+	debt          float64       // commits that others must land before then
 }
 
 // nextConfig returns a copy of the configuration that shares its parts.

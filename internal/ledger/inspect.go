@@ -11,7 +11,7 @@ const listedRuns = 100_000
 func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	s := l.state
 	l.use = nil
-	response := &pb.Response{Config: s.config, Use: l.recentUse()}
+	response := &pb.Response{Config: s.config, Use: l.recentUse().all}
 	if inspect.Nodes {
 		for _, node := range s.config.Nodes {
 			if beat := l.members[node.Name].heartbeat; beat != nil {
@@ -38,15 +38,22 @@ func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	return response
 }
 
-// recentUse returns every tenant's totals, as of the last second.
-func (l *Leader) recentUse() []*pb.TenantUse {
+// tenantUse has every tenant's totals, and the little of them that each of a thousand workers needs.
+type tenantUse struct{ all, cpu []*pb.TenantUse }
+
+// recentUse is as of the last second.
+func (l *Leader) recentUse() *tenantUse {
 	if l.use == nil {
+		l.use = &tenantUse{}
 		for _, settings := range l.state.config.Tenants {
 			t := l.state.tenants[settings.Name]
-			l.use = append(l.use, &pb.TenantUse{
+			l.use.all = append(l.use.all, &pb.TenantUse{
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.bytes,
 				LiveRuns: uint32(t.live), Refused: t.refused,
 			})
+			if l.clock < t.cpuShownUntil {
+				l.use.cpu = append(l.use.cpu, &pb.TenantUse{Tenant: t.Name, CpuUs: t.cpuUs})
+			}
 		}
 	}
 	return l.use

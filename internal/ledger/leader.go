@@ -81,7 +81,7 @@ type Leader struct {
 	diskLow     string // why new runs are refused
 	moves       map[int]move
 	past        []moment
-	use         []*pb.TenantUse
+	use         *tenantUse
 	shortConfig *pb.Config
 
 	scratch []keys.Key

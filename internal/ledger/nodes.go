@@ -27,6 +27,8 @@ const (
 	otherLease = 5 * time.Second
 	// gatewaySilence is how long all gateways may be silent before workers, who speak through them, are excused.
 	gatewaySilence = 3 * time.Second
+	// cpuShownFor is how long workers hear of a tenant after it last used CPU.
+	cpuShownFor = time.Minute
 
 	maxNodes = 4096
 )
@@ -34,7 +36,9 @@ const (
 // A member is what the leader has heard from a node.
 type member struct {
 	heard     time.Duration
-	heartbeat *pb.Heartbeat // nil until the first of this term
+	heartbeat *pb.Heartbeat     // nil until the first of this term
+	cpuUs     map[string]uint64 // a worker's totals, by tenant
+	knowsUse  bool              // none is missing from those
 }
 
 func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
@@ -69,11 +73,14 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		}
 	}
 	m := l.members[node.Name]
-	l.countCPU(m.heartbeat, beat)
+	l.countCPU(m, beat)
 	m.heard, m.heartbeat = l.clock, beat
-	response := &pb.Response{}
-	if node.Role == roleWorker || node.Role == roleGateway {
-		response.Use = l.recentUse()
+	response := &pb.Response{KnowsUse: m.knowsUse}
+	switch node.Role {
+	case roleWorker:
+		response.Use = l.recentUse().cpu
+	case roleGateway:
+		response.Use = l.recentUse().all
 	}
 	if beat.ConfigEpoch < s.config.Epoch {
 		response.Config = l.configFor(node.Role)
@@ -93,7 +100,12 @@ func (l *Leader) configFor(role string) *pb.Config {
 	}
 	if l.shortConfig.GetEpoch() != config.Epoch {
 		l.shortConfig = shallowCopy(config)
-		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool { return n.Role == roleWorker })
+		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
+			if n.Role == roleWorker && !n.Lost {
+				l.shortConfig.OmittedWorkers++
+			}
+			return n.Role == roleWorker
+		})
 	}
 	return l.shortConfig
 }
@@ -139,17 +151,13 @@ func (l *Leader) killRunsOf(node *pb.Node, what string) {
 }
 
 // countCPU adds what a worker has used since its last heartbeat, or since it started.
-func (l *Leader) countCPU(previous, beat *pb.Heartbeat) {
-	if len(beat.Use) == 0 {
-		return
-	}
-	before := make(map[string]uint64, len(previous.GetUse()))
-	for _, use := range previous.GetUse() {
-		before[use.GetTenant()] = use.GetCpuUs()
+func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
+	if m.knowsUse = m.knowsUse || beat.WholeUse; m.cpuUs == nil {
+		m.cpuUs = map[string]uint64{}
 	}
 	for _, use := range beat.Use {
-		if t := l.state.tenants[use.GetTenant()]; t != nil && use.CpuUs > before[use.Tenant] {
-			t.cpuUs += use.CpuUs - before[use.Tenant]
+		if t, before := l.state.tenants[use.GetTenant()], m.cpuUs[use.GetTenant()]; t != nil && use.GetCpuUs() > before {
+			t.cpuUs, t.cpuShownUntil, m.cpuUs[t.Name] = t.cpuUs+use.CpuUs-before, l.clock+cpuShownFor, use.CpuUs
 		}
 	}
 }

@@ -115,6 +115,8 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		beat.First = true
 	}
 	l.report(beat)
+	beat.WholeUse = l.told == nil
+	beat.Use = slices.DeleteFunc(beat.Use, func(use *pb.TenantUse) bool { return use.CpuUs == l.told[use.Tenant] })
 
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
@@ -133,6 +135,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		return false
 	}
 	l.use.Store(&response.Use)
+	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {
 		l.adopt(response.Config)
 	}
@@ -141,6 +144,20 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	}
 	l.node.SetHealth(beat.Ready, beat.Note)
 	return beat.Ready
+}
+
+// noteTold remembers which totals the leader has. A new leader says that it lacks some, and is then sent all.
+func (l *Link) noteTold(beat *pb.Heartbeat, response *pb.Response) {
+	if !response.KnowsUse {
+		l.told = nil
+		return
+	}
+	if l.told == nil {
+		l.told = map[string]uint64{}
+	}
+	for _, use := range beat.Use {
+		l.told[use.Tenant] = use.CpuUs
+	}
 }
 
 func (l *Link) renew(lost *lease) {

@@ -41,6 +41,7 @@ type Link struct {
 	target atomic.Pointer[route]
 	view   atomic.Pointer[view]
 	use    atomic.Pointer[[]*pb.TenantUse]
+	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
 
 	mutex  sync.Mutex
 	search chan struct{} // closed when the search under way finds a target

@@ -122,13 +122,7 @@ func (l *Link) candidates(searched time.Duration) []string {
 
 // relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
 func (l *Link) relayed() bool {
-	workers := 0
-	for _, known := range l.Config().Nodes {
-		if known.Role == folder.Worker && !known.Lost {
-			workers++
-		}
-	}
-	return l.node.Role == folder.Worker && workers > directWorkers
+	return l.node.Role == folder.Worker && l.Config().OmittedWorkers > directWorkers
 }
 
 // watch looks for another target when this one falls silent, long before its connection is given up,

@@ -36,9 +36,11 @@ type Config struct {
 	Policy        string `protobuf:"bytes,5,opt,name=policy,proto3" json:"policy,omitempty"`
 	PolicyVersion uint64 `protobuf:"varint,6,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
-	KeepVersions  uint64 `protobuf:"varint,7,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeepVersions uint64 `protobuf:"varint,7,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
+	// How many live workers were left out of nodes. It is never stored.
+	OmittedWorkers uint32 `protobuf:"varint,8,opt,name=omitted_workers,json=omittedWorkers,proto3" json:"omitted_workers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -116,6 +118,13 @@ func (x *Config) GetPolicyVersion() uint64 {
 func (x *Config) GetKeepVersions() uint64 {
 	if x != nil {
 		return x.KeepVersions
+	}
+	return 0
+}
+
+func (x *Config) GetOmittedWorkers() uint32 {
+	if x != nil {
+		return x.OmittedWorkers
 	}
 	return 0
 }
@@ -303,7 +312,7 @@ var File_branchyard_cluster_config_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x1abranchyard/v1/tenant.proto\"\x96\x02\n" +
+	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x1abranchyard/v1/tenant.proto\"\xbf\x02\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.branchyard.cluster.NodeR\x05nodes\x121\n" +
@@ -311,7 +320,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\atenants\x18\x04 \x03(\v2\x15.branchyard.v1.TenantR\atenants\x12\x16\n" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
-	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\"\xe9\x01\n" +
+	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
+	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\xe9\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +

@@ -31,6 +31,7 @@ func (m *Config) CloneVT() *Config {
 	r.Policy = m.Policy
 	r.PolicyVersion = m.PolicyVersion
 	r.KeepVersions = m.KeepVersions
+	r.OmittedWorkers = m.OmittedWorkers
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -196,6 +197,9 @@ func (this *Config) EqualVT(that *Config) bool {
 	if this.KeepVersions != that.KeepVersions {
 		return false
 	}
+	if this.OmittedWorkers != that.OmittedWorkers {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -321,6 +325,11 @@ func (m *Config) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmittedWorkers != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedWorkers))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.KeepVersions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepVersions))
@@ -594,6 +603,9 @@ func (m *Config) SizeVT() (n int) {
 	}
 	if m.KeepVersions != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeepVersions))
+	}
+	if m.OmittedWorkers != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OmittedWorkers))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -892,6 +904,25 @@ func (m *Config) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeepVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedWorkers", wireType)
+			}
+			m.OmittedWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedWorkers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1560,6 +1591,25 @@ func (m *Config) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeepVersions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedWorkers", wireType)
+			}
+			m.OmittedWorkers = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedWorkers |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -510,10 +510,12 @@ type Response struct {
 	Reservations []*api.Reservation `protobuf:"bytes,13,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Inspect: each node's last heartbeat.
 	Heartbeats []*Heartbeat `protobuf:"bytes,14,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// Heartbeat and inspect.
+	// Heartbeat and inspect. A worker gets only cpu_us, of the tenants that have lately used some.
 	Use []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
 	// Recall: the ids that may have been accepted.
-	Known         []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
+	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
+	// Heartbeat: this leader has had one with whole_use from the caller.
+	KnowsUse      bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -658,6 +660,13 @@ func (x *Response) GetKnown() []string {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *Response) GetKnowsUse() bool {
+	if x != nil {
+		return x.KnowsUse
+	}
+	return false
 }
 
 type Start struct {
@@ -1544,11 +1553,13 @@ type Heartbeat struct {
 	Shards  []*ShardProgress `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
 	DiskLow bool             `protobuf:"varint,6,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
 	// A worker's cpu_us for each tenant, as totals since the process started.
+	// Unless whole_use is set, it leaves out those that have not changed since its last heartbeat was answered.
 	Use []*TenantUse `protobuf:"bytes,7,rep,name=use,proto3" json:"use,omitempty"`
 	// CPU time of the process so far.
 	CpuUs uint64 `protobuf:"varint,8,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
 	// Set until the incarnation's first reply. Only such a heartbeat may displace another incarnation.
 	First         bool `protobuf:"varint,9,opt,name=first,proto3" json:"first,omitempty"`
+	WholeUse      bool `protobuf:"varint,10,opt,name=whole_use,json=wholeUse,proto3" json:"whole_use,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1642,6 +1653,13 @@ func (x *Heartbeat) GetCpuUs() uint64 {
 func (x *Heartbeat) GetFirst() bool {
 	if x != nil {
 		return x.First
+	}
+	return false
+}
+
+func (x *Heartbeat) GetWholeUse() bool {
+	if x != nil {
+		return x.WholeUse
 	}
 	return false
 }
@@ -2188,7 +2206,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xe1\x06\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xfe\x06\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2208,7 +2226,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"heartbeats\x18\x0e \x03(\v2\x1d.branchyard.cluster.HeartbeatR\n" +
 	"heartbeats\x12/\n" +
 	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
-	"\x05known\x18\x10 \x03(\tR\x05known\"\x9c\x01\n" +
+	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
+	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\"\x9c\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2292,7 +2311,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xba\x02\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xd7\x02\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2302,7 +2321,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\bdisk_low\x18\x06 \x01(\bR\adiskLow\x12/\n" +
 	"\x03use\x18\a \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x15\n" +
 	"\x06cpu_us\x18\b \x01(\x04R\x05cpuUs\x12\x14\n" +
-	"\x05first\x18\t \x01(\bR\x05first\"\xbb\x01\n" +
+	"\x05first\x18\t \x01(\bR\x05first\x12\x1b\n" +
+	"\twhole_use\x18\n" +
+	" \x01(\bR\bwholeUse\"\xbb\x01\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +

@@ -142,7 +142,10 @@ func (c *cutter) find(message []byte, number protowire.Number) field {
 // fields stops at a malformed field, and sets c.err.
 func (c *cutter) fields(message []byte) iter.Seq[field] {
 	return func(yield func(field) bool) {
-		for f := (field{}); c.next(&message, &f) && yield(f); {
+		for f := (field{}); c.next(&message, &f); {
+			if !yield(f) {
+				return
+			}
 		}
 	}
 }
