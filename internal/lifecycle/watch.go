@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/script"
 )
@@ -14,6 +16,8 @@ import (
 const (
 	minPollInterval = time.Second
 	maxPollInterval = 4 * time.Second
+	// A worker's polls fall on a common beat, and so share their wake-ups and packets, which are most of their cost.
+	pollBeat = 125 * time.Millisecond
 )
 
 // A watch enforces an attempt's time limit, and polls the sequencer while the agent works.
@@ -38,9 +42,15 @@ func (w *watch) start(s *session) {
 
 // arm schedules the next tick. While the watch is paused, that may be too soon, which does no harm.
 func (w *watch) arm() {
-	used := w.elapsedLocked()
-	interval := min(max(used/8, minPollInterval), maxPollInterval)
-	w.stop = w.session.host.Clock.AfterFunc(min(interval, max(w.session.timeLimit()-used, 10*time.Millisecond)), w.tick)
+	host, used := w.session.host, w.elapsedLocked()
+	interval := onBeat(host.Name, host.Clock.Now(), min(max(used/8, minPollInterval), maxPollInterval))
+	w.stop = host.Clock.AfterFunc(min(interval, max(w.session.timeLimit()-used, 10*time.Millisecond)), w.tick)
+}
+
+// onBeat shortens a wait so that it ends on a worker's beat. Workers are out of step, or the leader would get all polls at once.
+func onBeat(worker string, now time.Time, wait time.Duration) time.Duration {
+	phase := xxhash.Sum64String(worker) % uint64(pollBeat)
+	return wait - time.Duration((uint64(now.Add(wait).UnixNano())+phase)%uint64(pollBeat))
 }
 
 func (w *watch) end() {
