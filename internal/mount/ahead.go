@@ -107,21 +107,24 @@ func (a *appetite) take() bool {
 // Its size is that of the largest push. A push past the end would grow the file, and the kernel would
 // then take the lookup's attributes for stale and ask again.
 func (m *Mount) offerPlaceholder(dir *node, entry fuse.DirEntry, out *fuse.EntryOut) {
-	if entry.Mode == agent.ModeFile && m.appetite.reading() && m.nodes.referenceUnseen(dir, entry) {
-		*out = fuse.EntryOut{NodeId: entry.Ino, Attr: fuse.Attr{Ino: entry.Ino, Mode: agent.ModeFile, Nlink: 1, Size: transferBytes}}
+	if entry.Mode != agent.ModeFile || !m.appetite.reading() {
+		return
+	}
+	if n := m.nodes.referenceUnseen(dir, entry); n != nil {
+		*out = fuse.EntryOut{NodeId: n.kernelID(), Attr: fuse.Attr{Ino: entry.Ino, Mode: agent.ModeFile, Nlink: 1, Size: transferBytes}}
 	}
 }
 
 // referenceUnseen counts a reference to a listed name, unless it has gone or the kernel has had its node.
-func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) bool {
+func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := dir.children[entry.Name]
 	if n == nil || n.id != entry.Ino || n.seen || n.references > 0 {
-		return false
+		return nil
 	}
-	n.references, n.placeholder, t.byID[n.id] = 1, true, n
-	return true
+	n.references, n.placeholder, t.byID[n.kernelID()] = 1, true, n
+	return n
 }
 
 // planPush is called for a file that has been looked up. It pushes the content now or plans to, or neither.

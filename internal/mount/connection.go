@@ -24,6 +24,8 @@ const (
 	linger = 100 * time.Microsecond
 	// maxRest is the most requests for which it gives up lingering.
 	maxRest = 64
+	// startingRequests is how many come before a program runs, or after it has ended, with no other close behind.
+	startingRequests = 4
 )
 
 // buffers are held only while a mount is busy.
@@ -45,6 +47,8 @@ type connection struct {
 	charge   func(time.Duration)
 	done     chan struct{}
 
+	// answering is held while requests are answered, and guards the rest.
+	answering sync.Mutex
 	// resting counts the replies after which the server will not linger, and rest is its next value.
 	resting, rest int
 	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
@@ -67,7 +71,7 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
 	}
-	c.resting = 4 // every command makes a few requests to start
+	c.resting = startingRequests
 	return c, nil
 }
 
@@ -75,11 +79,24 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 func (c *connection) serve() {
 	defer close(c.done)
 	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
-	c.bell.listen(func() bool { return c.answerAll(c.bell.device) })
-	// A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
-	// next one through during each reply, so an empty queue means that all have arrived.
+	c.bell.listen(func() bool {
+		c.answering.Lock()
+		defer c.answering.Unlock()
+		return c.answerAll(c.bell.device)
+	})
+}
+
+// between answers the requests that are queued, and makes a change before any other is read.
+//
+// A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
+// next one through during each reply, so an empty queue means that all have arrived.
+func (c *connection) between(change func()) {
+	c.answering.Lock()
+	defer c.answering.Unlock()
 	c.resting = math.MaxInt
-	c.answerAll(c.bell.device)
+	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device)) }) // an ended connection has no requests
+	c.resting, c.rest = startingRequests, 0
+	change()
 }
 
 // answerAll answers requests until there are none, and reports whether the connection has ended.
@@ -116,9 +133,6 @@ func (c *connection) answerAll(device int) bool {
 }
 
 func (c *connection) answer(device int, b *buffers, size int) {
-	if node := b.request[nodeOffset:]; binary.NativeEndian.Uint64(node) == fuse.FUSE_ROOT_ID {
-		binary.NativeEndian.PutUint64(node, rootAlias)
-	}
 	size, status := c.protocol.HandleRequest([][]byte{b.request[:size]}, [][]byte{b.reply[:]})
 	if !status.Ok() {
 		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(b.request[8:])}
@@ -140,41 +154,34 @@ func (c *connection) answer(device int, b *buffers, size int) {
 	}
 }
 
-// close answers the requests that are queued, and ends the connection.
+// close ends the connection.
 func (c *connection) close() {
 	c.bell.Close()
 	<-c.done
 }
 
-const (
-	outHeaderBytes = 16
-	// nodeOffset is where a request names its node.
-	nodeOffset = 16
-	// rootAlias stands for the root in requests. In the root that it knows, go-fuse itself answers for
-	// the name .go-fuse-epoll-hack, with a file that is not the branch's and a look that is not recorded.
-	rootAlias = 2
-)
+const outHeaderBytes = 16
 
 // dropEntry makes the kernel forget a name.
 func (c *connection) dropEntry(dir *node, name string) {
-	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir.id, NameLen: uint32(len(name))}, []byte(name+"\x00"))
+	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir.kernelID(), NameLen: uint32(len(name))}, []byte(name+"\x00"))
 }
 
 // dropContent makes the kernel forget a node's attributes and pages.
 func (c *connection) dropContent(n *node) {
-	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.id}, nil)
+	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID()}, nil)
 }
 
 // dropFirst is dropContent for only the pages that hold a file's first bytes.
 func (c *connection) dropFirst(n *node, bytes int64) {
 	if bytes > 0 { // to the kernel, none means all
-		c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.id, Length: bytes}, nil)
+		c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Length: bytes}, nil)
 	}
 }
 
 // storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
 func (c *connection) storeContent(n *node, offset int64, content []byte) {
-	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.id, Offset: uint64(offset), Size: uint32(len(content))}, content)
+	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(len(content))}, content)
 }
 
 // notify sends a message that has no reply. It fails only if the kernel no longer knows the subject.

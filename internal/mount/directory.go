@@ -38,7 +38,7 @@ func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
-	*out = fuse.EntryOut{NodeId: n.id, EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+	*out = fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
 	r := request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0

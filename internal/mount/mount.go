@@ -1,6 +1,6 @@
 // Package mount serves a branch as a FUSE file system.
 //
-// Each command gets a mount of its own, so the kernel's caches start empty and the first lookup of every
+// Each command gets inodes of its own, so the kernel's caches start empty and the first lookup of every
 // name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
@@ -10,11 +10,6 @@
 package mount
 
 import (
-	"fmt"
-	"io"
-	"log"
-	"log/slog"
-	"runtime/debug"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -28,14 +23,14 @@ import (
 const (
 	// forever is how long the kernel may cache, in seconds.
 	forever = 1 << 30
-	// backgroundRequests is how many reads ahead and mapped pages the kernel may queue.
-	backgroundRequests = 16
 	// requestCost is about what one request costs the worker in CPU.
 	requestCost = 20 * time.Microsecond
 )
 
 // Options describes the sandbox that a mount serves.
 type Options struct {
+	// Name is the branch's in the device's top folder.
+	Name string
 	// Owner is the user and group id of every file.
 	Owner uint32
 	// Program names a process, given its id in the sandbox.
@@ -48,6 +43,7 @@ type Options struct {
 type Mount struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
 
+	device  *Device
 	branch  *branch.Branch
 	options Options
 	kernel  *connection
@@ -60,29 +56,11 @@ type Mount struct {
 	changes atomic.Uint64
 }
 
-// Serve answers the kernel on a mounted FUSE device, which it takes over.
-func Serve(device int, b *branch.Branch, options Options) (*Mount, error) {
-	m := &Mount{RawFileSystem: fuse.NewDefaultRawFileSystem(), branch: b, options: options, nodes: newTree(), scouts: newScouts()}
-	protocol := fuse.NewProtocolServer(m, &fuse.MountOptions{
-		Name:                     "branchyard",
-		MaxWrite:                 transferBytes,
-		MaxBackground:            backgroundRequests,
-		DisableXAttrs:            true,
-		EnableSymlinkCaching:     true,
-		ExplicitDataCacheControl: true,
-		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests
-		PanicHandler: func(cause any) fuse.Status {
-			slog.Error("a request to the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
-			return fuse.EIO
-		},
-	})
-	var err error
-	if m.kernel, err = newConnection(device, protocol, options.Charge); err != nil {
-		return nil, fmt.Errorf("serve the workspace: %w", err)
+func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
+	return &Mount{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, branch: b, options: d.options, kernel: d.kernel,
+		nodes: newTree(generation), scouts: newScouts(),
 	}
-	b.OnChange(m.invalidate)
-	go m.kernel.serve()
-	return m, nil
 }
 
 // Close takes the last writes, and then never touches the branch again. Call it once the processes are gone,
@@ -95,7 +73,7 @@ func (m *Mount) Close() {
 	for _, n := range m.nodes.files() {
 		m.kernel.dropContent(n)
 	}
-	m.kernel.close()
+	m.device.vacate()
 	m.scouts.stop()
 	m.nodes.closeHandles()
 }

@@ -14,10 +14,11 @@ import (
 	"github.com/branchyard/branchyard/internal/branch"
 )
 
-// node is one inode. Its id and kind never change; the tree's lock guards the rest.
+// node is one inode. Its id, generation and kind never change; the tree's lock guards the rest.
 type node struct {
-	id   uint64
-	kind uint32 // agent.ModeFile, agent.ModeLink or agent.ModeDir
+	// id is the inode number that programs see, and generation tells the branch from the device's others.
+	id, generation uint64
+	kind           uint32 // agent.ModeFile, agent.ModeLink or agent.ModeDir
 
 	parent *node // nil for the root and once removed
 	name   string
@@ -52,20 +53,26 @@ type node struct {
 	handle *branch.Handle
 }
 
+// kernelID is the node's name in requests and notifications.
+func (n *node) kernelID() uint64 { return n.generation<<idBits | n.id }
+
+// idBits is room for more nodes than a command has time to make, and more commands than a sandbox has time to run.
+const idBits = 40
+
 // tree maps inode numbers to paths. A name keeps its number until it is removed.
 type tree struct {
 	mu     sync.Mutex
 	root   *node
-	byID   map[uint64]*node
+	byID   map[uint64]*node // by kernelID
 	lastID uint64
 	// earned counts the directories that may be fetched ahead at their first lookup.
 	earned int
 }
 
-func newTree() *tree {
-	root := &node{id: fuse.FUSE_ROOT_ID, kind: agent.ModeDir, references: 1}
+func newTree(generation uint64) *tree {
+	root := &node{id: 1, generation: generation, kind: agent.ModeDir, references: 1}
 	// Ids serve as offsets in listings too, where 1 and 2 stand for "." and "..".
-	return &tree{root: root, byID: map[uint64]*node{root.id: root, rootAlias: root}, lastID: 2}
+	return &tree{root: root, byID: map[uint64]*node{root.kernelID(): root}, lastID: 2}
 }
 
 // resolve returns a node and its path.
@@ -104,7 +111,7 @@ func (t *tree) reference(dir *node, name string, kind uint32) *node {
 	n := t.child(dir, name, kind)
 	n.references++
 	delete(dir.absent, name)
-	t.byID[n.id] = n
+	t.byID[n.kernelID()] = n
 	return n
 }
 
@@ -122,7 +129,7 @@ func (t *tree) child(dir *node, name string, kind uint32) *node {
 	n := dir.children[name]
 	if n == nil || n.kind != kind {
 		t.lastID++
-		n = &node{id: t.lastID, kind: kind}
+		n = &node{id: t.lastID, generation: dir.generation, kind: kind}
 		dir.attach(name, n)
 	}
 	return n

@@ -126,13 +126,10 @@ func (s *sandbox) serve(ctx context.Context, command *Command) (*services, error
 		}
 		running.listeners = append(running.listeners, l)
 	}
-	if !s.shape.mount {
-		return running, nil
+	if s.device != nil {
+		running.mount = s.device.Serve(command.Branch)
 	}
-	var err error
-	running.mount, err = mount.Serve(s.takeFurnishing(), command.Branch,
-		mount.Options{Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge})
-	return running, err
+	return running, nil
 }
 
 func (s *sandbox) takeFurnishing() int {

@@ -1,8 +1,8 @@
 // Package sandbox runs untrusted programs in Linux namespaces.
 //
 // A sandbox belongs to one tenant and runs one command at a time. Its namespaces, root and cgroups are made
-// once and kept in a pool. Each command gets new scratch space, a new IPC namespace, a new socket and a new
-// mount, and ends with every process dead. A sandbox whose network was used, or that ran out of memory or still
+// once and kept in a pool. Each command gets new scratch space, a new IPC namespace, a new socket and new
+// inodes for its workspace, and ends with every process dead. A sandbox whose network was used, or that ran out of memory or still
 // holds much, is thrown away. Package confine holds the half that runs inside; docs/security.md has the threat model.
 package sandbox
 
@@ -160,7 +160,7 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 func (r *Runner) release(s *sandbox, reusable bool) {
 	defer r.pool.busy.Done()
 	r.pool.giveBack(s, func() bool {
-		return reusable && !s.expired(time.Now()) && s.networkUnused() && s.makeReady() == nil && !s.group.HoldsMemory()
+		return reusable && !s.expired(time.Now()) && s.networkUnused() && s.clean() == nil && !s.group.HoldsMemory()
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/mount"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -42,6 +43,8 @@ type sandbox struct {
 	control confine.Channel
 	initPID int
 	init    *process
+	// device is nil in a sandbox that has no mount.
+	device *mount.Device
 	// furnishings are the descriptors for the next command, in the order of the Ready message.
 	furnishings []int
 	createdAt   time.Time
@@ -127,14 +130,33 @@ func (s *sandbox) setUp() (err error) {
 	if s.initPID, err = s.init.id(); err != nil {
 		return err
 	}
-	return s.makeReady()
-}
-
-func (s *sandbox) makeReady() error {
-	err := s.control.Proceed()
+	if err = s.control.Proceed(); err != nil {
+		return err
+	}
+	_, devices, err := s.control.Receive(s.setup.Devices())
+	if len(devices) > 0 {
+		s.device, err = mount.Open(devices[0],
+			mount.Options{Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge})
+	}
 	if err != nil {
 		return err
 	}
+	return s.awaitReady()
+}
+
+// clean makes a used sandbox ready again.
+func (s *sandbox) clean() error {
+	err := s.control.Proceed()
+	if err == nil {
+		err = s.awaitReady()
+	}
+	if err == nil && s.device != nil {
+		s.device.Sweep()
+	}
+	return err
+}
+
+func (s *sandbox) awaitReady() (err error) {
 	_, s.furnishings, err = s.control.Receive(s.setup.Furnishings())
 	return err
 }
@@ -167,5 +189,8 @@ func (s *sandbox) program(pid uint32) string {
 func (s *sandbox) destroy() error {
 	confine.CloseAll(s.furnishings...)
 	s.init.kill()
+	if s.device != nil {
+		s.device.Close()
+	}
 	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
 }

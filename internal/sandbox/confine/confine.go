@@ -8,14 +8,15 @@
 //	Setup, with init's socket           ->   (launcher)
 //	                                    <-   Launched, with a pidfd of init
 //	Proceed                             ->
-//	                                    <-   Ready, with the listeners and the FUSE device
+//	                                    <-   Built, with the FUSE device
+//	                                    <-   Ready, with the listeners
 //	Start, with the standard streams    ->
 //	                                    <-   Started, with a pidfd of the program
 //	                                    <-   Exited, once every process is gone
 //	Proceed, once the mount is closed   ->
 //	                                    <-   Ready again
 //
-// Init waits for that second Proceed because unmounting drops the writes of mapped pages that are still queued.
+// Init waits for that second Proceed so that the writes of mapped pages reach the branch before it is unmounted.
 //
 // Nothing outlives the worker: the launcher exits when the worker dies, and it is process 1 of a namespace
 // that holds every sandbox. Mounts exist only in those namespaces.
@@ -43,6 +44,9 @@ const (
 	ProxyAddress = "127.0.0.1:3128"
 	proxyPort    = 3128
 )
+
+// BranchName is what a command's branch is called in the top folder of its sandbox's FUSE file system.
+const BranchName = "branch"
 
 // AgentID is the user and group id of programs in a sandbox.
 const AgentID = 1000

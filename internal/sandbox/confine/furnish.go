@@ -21,8 +21,8 @@ const fuseAdvice = "load the fuse module and let the worker's user open the devi
 	"--device /dev/fuse for a container), or run the agent socket-only"
 
 // furnish makes what belongs to a single command. It opens the socket's listener as descriptor 0, then the
-// proxy's listener and the FUSE device if the sandbox has them.
-func (p *plan) furnish(features *Features, fuse int) {
+// proxy's if the sandbox has one.
+func (p *plan) furnish(features *Features) {
 	p.add("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
 	p.advise(namespaceLimits)
 	p.mountScratch(features.ScratchBytes)
@@ -31,8 +31,12 @@ func (p *plan) furnish(features *Features, fuse int) {
 	if features.Proxy {
 		p.listen(1, unix.AF_INET, []byte{proxyPort >> 8, proxyPort & 0xff, 127, 0, 0, 1, 13: 0})
 	}
+}
+
+// attach covers the FUSE file system's top folder with the branch that the worker now serves in it.
+func (p *plan) attach(features *Features) {
 	if features.Mount {
-		p.mountWorkspace(fuse, features.Furnishings()-1)
+		p.mount(mounting{Workspace + "/" + BranchName, Workspace, "", unix.MS_BIND, ""})
 	}
 }
 
@@ -40,7 +44,7 @@ func (p *plan) furnish(features *Features, fuse int) {
 // waits for them, so the mounts are moved under one and go together.
 const used = "/.branchyard/used"
 
-// clear undoes furnish. Unmounting the workspace ends the worker's FUSE connection.
+// clear undoes furnish and attach.
 func (p *plan) clear(features *Features) {
 	mounts := []string{"/tmp", scratch}
 	if features.Mount {
@@ -67,13 +71,14 @@ func (p *plan) giveToAgent(path string) {
 	p.add("chown "+path, unix.SYS_FCHOWNAT, unix.AT_FDCWD, path, AgentID, AgentID, 0)
 }
 
-// mountWorkspace opens the device anew because the kernel wants it opened in the user namespace that mounts it.
-func (p *plan) mountWorkspace(fuse, fd int) {
+// mountWorkspace opens the device as descriptor 0. The kernel wants it opened in the user namespace that mounts it.
+func (p *plan) mountWorkspace(fuse int) {
 	p.add("open /dev/fuse", unix.SYS_OPENAT, unix.AT_FDCWD, fmt.Sprint("/proc/self/fd/", fuse), unix.O_RDWR)
 	p.advise(fuseAdvice)
 	p.mount(mounting{"branch", Workspace, workspaceType, inert | unix.MS_NOATIME,
-		fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%[2]d,allow_other,default_permissions", fd, AgentID)})
+		fmt.Sprintf("fd=0,rootmode=40000,user_id=%d,group_id=%[1]d,allow_other,default_permissions", AgentID)})
 	p.advise(fuseAdvice)
+	p.closeRange(fuse, fuse)
 }
 
 // listen takes what follows the family in a struct sockaddr.

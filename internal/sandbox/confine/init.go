@@ -21,14 +21,14 @@ import (
 
 // initProcess is everything that an init knows.
 type initProcess struct {
-	socket      uintptr
-	furnishings int
+	socket               uintptr
+	devices, furnishings int
 	// start is a buffer for Start messages.
 	start []uintptr
 
-	// Init carries out detach and setUp once, and furnish and clear around each command.
+	// Init carries out detach and setUp once, and furnish, attach and clear around each command.
 	// Each program's process carries out enter.
-	detach, setUp, furnish, enter, clear plan
+	detach, setUp, furnish, attach, enter, clear plan
 
 	// The rest is here because the stack has no room for it.
 	header  messageHeader
@@ -93,13 +93,17 @@ func (n *initProcess) live() {
 	n.carryOut(&n.detach)
 	n.receive()
 	n.carryOut(&n.setUp)
+	n.rights.fds[0] = 0
+	n.send(n.devices, "")
+	closeStreams()
 	for {
 		n.carryOut(&n.furnish)
-		n.rights.fds[0], n.rights.fds[1], n.rights.fds[2] = 0, 1, 2
+		n.rights.fds[0], n.rights.fds[1] = 0, 1
 		n.send(n.furnishings, "")
 		closeStreams()
 
 		n.receive()
+		n.carryOut(&n.attach)
 		program := n.spawn()
 		n.rights.fds[0] = n.pidfd
 		n.send(1, "")

@@ -33,15 +33,20 @@ type Features struct {
 	DataBytes uint64
 }
 
+// Devices counts the descriptors in a Built message.
+func (f *Features) Devices() int {
+	if f.Mount {
+		return 1
+	}
+	return 0
+}
+
 // Furnishings counts the descriptors in a Ready message.
 func (f *Features) Furnishings() int {
-	count := 1
-	for _, wanted := range []bool{f.Proxy, f.Mount} {
-		if wanted {
-			count++
-		}
+	if f.Proxy {
+		return 2
 	}
-	return count
+	return 1
 }
 
 // Launch asks the launcher for an init, which takes over socket.

@@ -40,13 +40,17 @@ func planInit(features *Features, inherited *inheritance, start []uintptr) (*ini
 	if _, err := unix.Getrandom(unsafe.Slice((*byte)(unsafe.Pointer(&password)), 8), 0); err != nil {
 		return nil, os.NewSyscallError("getrandom", err)
 	}
-	n := &initProcess{socket: uintptr(inherited.socket), furnishings: features.Furnishings(), start: start}
-	n.furnish.password, n.clear.password = uintptr(password), uintptr(password)
+	n := &initProcess{socket: uintptr(inherited.socket), devices: features.Devices(), furnishings: features.Furnishings(), start: start}
+	n.furnish.password, n.attach.password, n.clear.password = uintptr(password), uintptr(password), uintptr(password)
 	n.detach.leaveLauncher(append(inherited.opened(), inherited.socket))
 	n.setUp.joinGroups(opened(inherited.groups[:]))
 	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(features))
+	if features.Mount {
+		n.setUp.mountWorkspace(inherited.fuse)
+	}
 	n.setUp.restrictPrograms(password)
-	n.furnish.furnish(features, inherited.fuse)
+	n.furnish.furnish(features)
+	n.attach.attach(features)
 	n.enter.becomeAgent()
 	n.clear.clear(features)
 	// The environment may have held secrets.

@@ -1,0 +1,114 @@
+package mount
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/branch"
+)
+
+// backgroundRequests is how many reads ahead and mapped pages the kernel may queue.
+const backgroundRequests = 16
+
+// Device is a sandbox's FUSE connection, which serves one branch after another.
+//
+// Making and removing a FUSE file system takes locks that the whole machine shares, so a sandbox keeps one.
+// No program can reach its top folder. That holds one name, which the kernel may never cache, and which stands for
+// the root of the branch being served. The sandbox binds it to the workspace for each command.
+//
+// The kernel keeps names, attributes, pages and locks by inode, and knows an inode by its node id. Each branch's ids,
+// its root's included, are of a new generation. So nothing that is left of one branch can be found from the next,
+// and a descriptor that has outlived its command leads to no later branch.
+type Device struct {
+	// RawFileSystem and serving are the same Mount, which is vacant between commands. The connection's lock guards them.
+	fuse.RawFileSystem
+	serving, vacant *Mount
+
+	options    Options
+	kernel     *connection
+	generation uint64
+}
+
+// top is the folder above the branch.
+var top = &node{id: fuse.FUSE_ROOT_ID}
+
+// Open answers the kernel on a mounted FUSE device, which it takes over.
+func Open(device int, options Options) (*Device, error) {
+	d := &Device{RawFileSystem: fuse.NewDefaultRawFileSystem(), options: options}
+	protocol := fuse.NewProtocolServer(d, &fuse.MountOptions{
+		Name:                     "branchyard",
+		MaxWrite:                 transferBytes,
+		MaxBackground:            backgroundRequests,
+		DisableXAttrs:            true,
+		EnableSymlinkCaching:     true,
+		ExplicitDataCacheControl: true,
+		Logger:                   log.New(io.Discard, "", 0), // an agent could fill the log with odd requests
+		PanicHandler: func(cause any) fuse.Status {
+			slog.Error("a request to the workspace's mount panicked", "cause", cause, "stack", string(debug.Stack()))
+			return fuse.EIO
+		},
+	})
+	var err error
+	if d.kernel, err = newConnection(device, protocol, options.Charge); err != nil {
+		return nil, fmt.Errorf("serve the workspace: %w", err)
+	}
+	d.vacant = &Mount{RawFileSystem: d.RawFileSystem, nodes: &tree{}} // it knows no node, so it answers ESTALE
+	d.use(d.vacant)
+	go d.kernel.serve()
+	return d, nil
+}
+
+func (d *Device) use(m *Mount) { d.RawFileSystem, d.serving = m, m }
+
+// Serve makes the top folder's name stand for a branch, until the Mount is closed.
+func (d *Device) Serve(b *branch.Branch) *Mount {
+	d.generation++
+	m := newMount(d, b, d.generation)
+	b.OnChange(m.invalidate)
+	d.kernel.between(func() { d.use(m) })
+	return m
+}
+
+func (d *Device) vacate() { d.kernel.between(func() { d.use(d.vacant) }) }
+
+// Sweep frees the kernel's memory of the last branch. That takes as long as it has files, which is charged.
+func (d *Device) Sweep() {
+	start := time.Now()
+	d.kernel.dropEntry(top, d.options.Name)
+	d.options.Charge(time.Since(start))
+}
+
+// Close ends the connection.
+func (d *Device) Close() { d.kernel.close() }
+
+// Lookup answers for the top folder, and leaves the others to the branch.
+func (d *Device) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if header.NodeId != top.id {
+		return d.serving.Lookup(cancel, header, name, out)
+	}
+	if d.serving == d.vacant || name != d.options.Name {
+		return fuse.ENOENT
+	}
+	header.NodeId = d.serving.nodes.root.kernelID()
+	var root fuse.AttrOut
+	status := d.serving.GetAttr(cancel, &fuse.GetAttrIn{InHeader: *header}, &root)
+	*out = fuse.EntryOut{NodeId: header.NodeId, AttrValid: root.AttrValid, Attr: root.Attr}
+	return status
+}
+
+// GetAttr does the same.
+func (d *Device) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	if in.NodeId != top.id {
+		return d.serving.GetAttr(cancel, in, out)
+	}
+	owner := fuse.Owner{Uid: d.options.Owner, Gid: d.options.Owner}
+	*out = fuse.AttrOut{AttrValid: forever, Attr: fuse.Attr{Ino: top.id, Mode: agent.ModeDir | 0o555, Nlink: 1, Owner: owner}}
+	return fuse.OK
+}
