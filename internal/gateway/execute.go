@@ -170,9 +170,9 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 
 // send gives the run to one worker. If that worker falls silent, the answer is FENCED.
 func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
-	g, tenant := e.gateway, e.request.Spec.Tenant
-	target := g.placer.place(time.Now(), tenant)
-	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant) {
+	g, tenant, sandbox := e.gateway, e.request.Spec.Tenant, len(e.request.Spec.Command) > 0
+	target := g.placer.place(time.Now(), tenant, sandbox)
+	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox) {
 		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}

@@ -40,7 +40,7 @@ type gateway struct {
 
 // Serve runs a gateway until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	g := &gateway{node: n, placer: newPlacer(n.Peers), metrics: newMetrics(n.Metrics)}
+	g := &gateway{node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
 	g.link = link.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
 	g.stores = snapshot.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {

@@ -71,7 +71,7 @@ func TestAThrottleHoldsARefusedTenantToWhatItHasUnderWay(t *testing.T) {
 func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	peers := wire.NewPool(&tls.Config{}, nil)
 	defer peers.Close()
-	p, now := newPlacer(peers), time.Unix(1000, 0)
+	p, now := newPlacer("gateway", peers), time.Unix(1000, 0)
 	p.update(&pb.Config{Nodes: []*pb.Node{
 		{Name: "small", Role: folder.Worker, Cores: 1}, {Name: "large", Role: folder.Worker, Cores: 3},
 		{Name: "lost", Role: folder.Worker, Lost: true}, {Name: "draining", Role: folder.Worker, Draining: true}, {Name: "store", Role: folder.Store},
@@ -79,7 +79,7 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	place := func(tenant string) map[string]int {
 		counts := map[string]int{}
 		for range 100 {
-			counts[p.place(now, tenant).name]++
+			counts[p.place(now, tenant, true).name]++
 		}
 		return counts
 	}
@@ -88,14 +88,14 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 			t.Errorf("the %s tenant's runs went to %v", tenant, got)
 		}
 	}
-	p.rest(now, p.place(now, "third"))
+	p.rest(now, p.place(now, "third", true))
 	if got := place("fourth"); len(got) != 1 {
 		t.Errorf("with one worker resting, runs went to %v", got)
 	}
 	if now = now.Add(workerRest); len(place("fifth")) != 2 {
 		t.Error("the worker did not come back")
 	}
-	behind := p.place(now, "sixth")
+	behind := p.place(now, "sixth", true)
 	p.release(now, behind, "sixth", true)
 	if got := place("sixth"); got[behind.name] > 0 {
 		t.Errorf("with %s behind, runs went to %v", behind.name, got)

@@ -27,23 +27,33 @@ const (
 // if it is present everywhere. Each tenant therefore goes round the workers by itself, and of the next two
 // takes the one that is not behind, or else the one where it has less under way. That steers runs away from a slow worker.
 type placer struct {
+	self  string
 	peers *wire.Pool
 
 	mutex   sync.Mutex
 	config  *pb.Config
 	workers []*worker
 	cursors map[string]int // by tenant
+	bundler bundler
 }
 
 type worker struct {
 	name                   string
 	cores                  int
 	client                 *wire.Client
-	underWay               map[string]int // by tenant; guarded by the placer's mutex
-	restUntil, behindUntil time.Time      // likewise
+	load                   *load     // guarded by the placer's mutex
+	restUntil, behindUntil time.Time // likewise
 }
 
-func newPlacer(peers *wire.Pool) *placer { return &placer{peers: peers, cursors: map[string]int{}} }
+// A load counts the runs that this gateway has under way at a worker.
+type load struct {
+	runs     int
+	byTenant map[string]int
+}
+
+func newPlacer(self string, peers *wire.Pool) *placer {
+	return &placer{self: self, peers: peers, cursors: map[string]int{}}
+}
 
 func (p *placer) update(config *pb.Config) {
 	p.mutex.Lock()
@@ -51,9 +61,9 @@ func (p *placer) update(config *pb.Config) {
 	if p.config == config {
 		return
 	}
-	known := map[string]map[string]int{}
+	known := map[string]*load{}
 	for _, w := range p.workers {
-		known[w.name] = w.underWay
+		known[w.name] = w.load
 	}
 	p.config, p.workers = config, nil
 	for _, n := range config.Nodes {
@@ -61,18 +71,33 @@ func (p *placer) update(config *pb.Config) {
 			continue
 		}
 		if known[n.Name] == nil {
-			known[n.Name] = map[string]int{}
+			known[n.Name] = &load{byTenant: map[string]int{}}
 		}
-		p.workers = append(p.workers, &worker{name: n.Name, cores: int(max(n.Cores, 1)), client: p.peers.To(n.Address), underWay: known[n.Name]})
+		p.workers = append(p.workers, &worker{name: n.Name, cores: int(max(n.Cores, 1)), client: p.peers.To(n.Address), load: known[n.Name]})
 	}
+	p.bundler.update(config, p.self, p.workers)
 	// Gateways go round in different orders, so that they do not arrive together.
 	rand.Shuffle(len(p.workers), func(i, j int) { p.workers[i], p.workers[j] = p.workers[j], p.workers[i] })
 }
 
 // place returns a worker, which the caller must release, or nil if none answers.
-func (p *placer) place(now time.Time, tenant string) *worker {
+func (p *placer) place(now time.Time, tenant string, sandbox bool) (w *worker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if !sandbox {
+		w = p.bundler.place(now)
+	}
+	if w == nil {
+		w = p.spread(now, tenant)
+	}
+	if w != nil {
+		w.load.runs++
+		w.load.byTenant[tenant]++
+	}
+	return w
+}
+
+func (p *placer) spread(now time.Time, tenant string) *worker {
 	cursor, found := p.cursors[tenant]
 	if !found {
 		cursor = rand.IntN(1 << 20)
@@ -88,7 +113,7 @@ func (p *placer) place(now time.Time, tenant string) *worker {
 			best = candidate
 			continue
 		}
-		better := candidate.underWay[tenant]*best.cores < best.underWay[tenant]*candidate.cores
+		better := candidate.load.byTenant[tenant]*best.cores < best.load.byTenant[tenant]*candidate.cores
 		if behind := now.Before(best.behindUntil); behind != now.Before(candidate.behindUntil) {
 			better = behind
 		}
@@ -97,16 +122,14 @@ func (p *placer) place(now time.Time, tenant string) *worker {
 		}
 		break
 	}
-	if best != nil {
-		best.underWay[tenant]++
-	}
 	return best
 }
 
 func (p *placer) release(now time.Time, w *worker, tenant string, behind bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	w.underWay[tenant]--
+	w.load.runs--
+	w.load.byTenant[tenant]--
 	if w.behindUntil = now; behind {
 		w.behindUntil = now.Add(behindFor)
 	}

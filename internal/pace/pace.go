@@ -83,6 +83,9 @@ func (p *Pacer) took(now time.Duration, items int, gap time.Duration) {
 	}
 }
 
+// Busy reports whether the loop was busy at its last batch.
+func (p *Pacer) Busy() bool { return p.next != 0 }
+
 // Left returns how long it is until the next batch is due. It is not positive if that is now.
 func (p *Pacer) Left() time.Duration { return p.next - time.Since(origin) }
 

@@ -121,6 +121,13 @@ func (c *Client) Silence() time.Duration {
 	return time.Duration(max(0, s.silent.Load()-1)) * tick
 }
 
+// Gather lets the next few calls leave together, unless the first would wait for longer than patience.
+func (c *Client) Gather(calls int, patience time.Duration) {
+	if s, _, err := c.begin(nil); err == nil {
+		s.out.expect(calls, patience)
+	}
+}
+
 // Reset drops the connection and fails the calls that wait on it.
 func (c *Client) Reset() {
 	c.mutex.Lock()

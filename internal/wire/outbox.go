@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/pace"
 )
@@ -17,6 +18,8 @@ const (
 	// A frame of this size is encoded into a buffer of its own. In the shared one it would keep other
 	// senders waiting, and a backlog of such frames would be copied each time that the buffer grew.
 	largeFrame = 256 << 10
+	// Two calls often overlap by chance, and neither should wait for the other.
+	fewestGathered = 3
 )
 
 // outbox gathers frames for one connection.
@@ -27,9 +30,12 @@ type outbox struct {
 	frames  int           // in both
 	bytes   int           // likewise
 	drained chan struct{} // set while the backlog is over its limit, and closed when it is taken
-	wake    chan struct{}
-	closed  chan struct{}
-	sent    atomic.Bool // a request has been put since the client last probed, or heard from the peer
+	// The next write waits for this many frames, for at most patience.
+	expected int
+	patience time.Duration
+	wake     chan struct{}
+	closed   chan struct{}
+	sent     atomic.Bool // a request has been put since the client last probed, or heard from the peer
 }
 
 func newOutbox() *outbox { return &outbox{wake: make(chan struct{}, 1), closed: make(chan struct{})} }
@@ -49,7 +55,7 @@ func (o *outbox) put(h header, payload Message) (err error) {
 		}
 	}
 	o.mutex.Lock()
-	first := o.frames == 0
+	first, last := o.frames == 0, o.frames+1 == o.expected
 	if large != nil {
 		end := len(o.pending)
 		o.sealed, o.pending = append(o.sealed, o.pending[:end:end], large), o.pending[end:]
@@ -65,12 +71,41 @@ func (o *outbox) put(h header, payload Message) (err error) {
 	o.mutex.Unlock()
 	if first {
 		o.sent.Store(h.kind == kindRequest)
+	}
+	if first || last {
 		select {
 		case o.wake <- struct{}{}:
 		default:
 		}
 	}
 	return err
+}
+
+// expect says that more frames will come soon, which are worth waiting for.
+func (o *outbox) expect(frames int, patience time.Duration) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.expected, o.patience = o.expected+frames, patience
+}
+
+// gather waits for the frames that are expected.
+func (o *outbox) gather() {
+	var timeout <-chan time.Time
+	for {
+		o.mutex.Lock()
+		wait, patience := o.frames > 0 && o.frames < o.expected && o.expected >= fewestGathered, o.patience
+		o.mutex.Unlock()
+		if !wait {
+			return
+		} else if timeout == nil {
+			timeout = time.After(patience)
+		}
+		select {
+		case <-o.wake:
+		case <-timeout:
+			return
+		}
+	}
 }
 
 // signal sends a frame with no payload, which cannot fail to encode.
@@ -95,10 +130,17 @@ func (o *outbox) writeTo(conn *tls.Conn) error {
 		}
 		// A woken goroutine runs next, ahead of those that are about to add frames. Let them go first.
 		runtime.Gosched()
-		pacer.Rest()
+		if pacer.Busy() {
+			pacer.Rest()
+		} else {
+			o.gather()
+		}
 		o.mutex.Lock()
 		sealed, frames, count := o.sealed, o.pending, o.frames
 		o.sealed, o.pending, o.frames, o.bytes = nil, spare[:0], 0, 0
+		if count > 0 {
+			o.expected = 0
+		}
 		if o.drained != nil {
 			close(o.drained)
 			o.drained = nil

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/pace"
 )
 
 const (
@@ -100,6 +102,9 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 				case <-room:
 				case <-broken:
 				}
+			}
+			if h.call != 0 { // calls that came together are answered together
+				c.out.expect(1, pace.Gap)
 			}
 			s.dispatch(c, roles, h, payload)
 		}
