@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 // freshFor is how long after a check a new key is served without another.
@@ -33,12 +34,15 @@ type Judge interface {
 // holder holds all that it was served, so it can always advance, and so it can never be stale.
 type Guard struct {
 	Judge Judge
-	// StopEarly fails the branch with a *Conflict as soon as it cannot commit.
+	// StopEarly fails the branch with a *Conflict as soon as it cannot commit. A large attempt
+	// goes on while it finds new keys, so that the next can reserve them all at once.
 	StopEarly bool
 	Reserving bool
 	Token     bool
 	// Held is what the attempt had reserved, for reading or for writing, when it started.
 	Held *pb.Footprint
+	// Deferred is what it reserves, all at once, when it first needs one of the writes.
+	Deferred *pb.Footprint
 	// Handed has entries, named by path, that are true at the version where the attempt starts.
 	Handed []*pb.Entry
 }
@@ -47,17 +51,37 @@ type guardState struct {
 	Guard
 	checked time.Time
 	held    map[keys.Key]bool
-	pinned  bool // something served has changed, so the snapshot can never advance
+	// deferredWrites is emptied once they are asked for.
+	deferredWrites map[keys.Key]bool
+	pinned         bool // something served has changed, so the snapshot can never advance
+	settled        int  // how many keys had been served at the last Refresh
 }
 
 func (g *guardState) holds(key keys.Key) bool {
 	if g.held == nil {
-		g.held = map[keys.Key]bool{}
-		for _, key := range slices.Concat(g.Held.GetReads(), g.Held.GetWrites()) {
-			g.held[key] = true
+		g.held, g.deferredWrites = map[keys.Key]bool{}, map[keys.Key]bool{}
+		g.noteHeld(g.Held)
+		for _, key := range g.Deferred.GetWrites() {
+			g.deferredWrites[key] = true
 		}
 	}
 	return g.held[key]
+}
+
+func (g *guardState) noteHeld(footprint *pb.Footprint) {
+	for _, key := range slices.Concat(footprint.GetReads(), footprint.GetWrites()) {
+		g.held[key] = true
+	}
+}
+
+// footprintFor returns what to reserve when keys are wanted.
+func (g *guardState) footprintFor(wanted []keys.Key, name string) *pb.Footprint {
+	if !slices.ContainsFunc(wanted, func(key keys.Key) bool { return g.deferredWrites[key] }) {
+		return &pb.Footprint{Reads: wanted, Names: []string{name}}
+	}
+	all := g.Deferred.CloneVT()
+	all.Reads, g.deferredWrites = append(all.Reads, wanted...), nil
+	return all
 }
 
 // Conflict is the error of an attempt that cannot commit, because what it read has changed.
@@ -96,14 +120,12 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 	if wanted = slices.DeleteFunc(wanted, g.holds); len(wanted) == 0 {
 		return nil
 	}
-	footprint := &pb.Footprint{Reads: wanted, Names: []string{name}}
+	footprint := g.footprintFor(wanted, name)
 	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
 	if err != nil {
 		return b.fail(err)
 	}
-	for _, key := range wanted {
-		g.held[key] = true
-	}
+	g.noteHeld(footprint)
 	if len(stale) == 0 {
 		return nil
 	}
@@ -129,7 +151,7 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 		}
 		return nil
 	}
-	if !g.StopEarly {
+	if !g.StopEarly || b.readCount >= reserve.BroadKeys && b.readCount > g.settled && !g.Reserving {
 		return nil
 	}
 	forgivable := map[keys.Key]bool{}
@@ -155,6 +177,7 @@ func (b *Branch) Refresh() {
 	defer b.leave()
 	if b.enter(nil) == nil {
 		_ = b.check() // World.Failed hears of any error
+		b.guard.settled = b.readCount
 	}
 }
 

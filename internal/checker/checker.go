@@ -89,6 +89,6 @@ func Check(source trace.Source, history *History, cluster Cluster) (*Verdict, er
 	if err := askAgain(history, cluster, verdict); err != nil {
 		return nil, fmt.Errorf("ask for receipts again: %w", err)
 	}
-	checkFairness(source.Header().Tenants, history, verdict)
+	CheckFairness(source.Header().Tenants, history, verdict)
 	return verdict, nil
 }

@@ -46,7 +46,8 @@ type WorstWindow struct {
 	Ratio float64 `json:"ratio"`
 }
 
-func checkFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
+// CheckFairness is the part of Check that judges shares and refusals.
+func CheckFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
 	all := measure(tenants, history)
 	windows := max(int(history.DurationUs/tickUs)-windowTicks+1, 0)
 	for resource, name := range resourceNames {

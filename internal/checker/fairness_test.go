@@ -39,7 +39,7 @@ func queueing(pick func(ms int64, calm, flood []*Record) (serveCalm bool)) *Hist
 
 func fairnessOf(history *History) *Verdict {
 	verdict := &Verdict{Counts: map[string]int{}}
-	checkFairness(contenders, history, verdict)
+	CheckFairness(contenders, history, verdict)
 	return verdict
 }
 

@@ -84,6 +84,6 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 }
 
 func started(r *run) *pb.Response {
-	start := &pb.Start{Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken()}
+	start := &pb.Start{Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), Defers: r.began.GetDefers()}
 	return &pb.Response{Start: start}
 }

@@ -96,16 +96,23 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	case !r.between():
 		began.Reserving = true
 	case !r.PlainRetry:
-		began.Reserving, began.Token = l.policy.Decide(reserve.Loser{
-			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Reserved: r.began.GetReserving() || r.owner.Waits(),
-			Hot: lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine),
-		})
+		loser := reserve.Loser{
+			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Writes: len(retry.Footprint.GetWrites()), Lost: len(retry.Conflicts),
+			Reserved: r.began.GetReserving() || r.owner.Waits(),
+			Hot:      lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine),
+		}
+		began.Reserving, began.Token = l.policy.Decide(loser)
+		began.Defers = !retry.Repair && !retry.OverShare && l.policy.Defers(loser)
 	}
 	if !began.Reserving {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 		return started(r)
 	}
-	request := s.missing(r, reserve.Start, retry.Footprint)
+	footprint := retry.Footprint
+	if began.Defers {
+		footprint = nil
+	}
+	request := s.missing(r, reserve.Start, footprint)
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
@@ -113,7 +120,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
-	l.hold(r, request, retry.Footprint.GetNames())
+	l.hold(r, request, footprint.GetNames())
 	r.tenant.nextPaced = l.clock + shareWindow
 	response := started(r)
 	response.Start.Files = l.handover(request.Exclusive)

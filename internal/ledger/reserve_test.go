@@ -128,6 +128,22 @@ func manyFiles(prefix string) (list []keys.Key) {
 	return list
 }
 
+func TestAWideWriterTakesItsFilesOnlyWhenItNeedsThem(t *testing.T) {
+	c := newCluster(t, Options{})
+	wide := manyFiles("f")
+	holder, a := c.start("holder").holding(files("f0"), nil), c.start("wide")
+	same(t, a.began(a.retry("f1", wide, wide)).start.Defers, true)
+	c.failOver()
+	c.start("bystander").submit(nil, create("f2")).commits()
+	turn := a.reserve(wide, wide).waits()
+	holder.submit(files("f0")).commits()
+	same(t, turn.ok().Stale[0].Key, keys.File("f2"))
+	c.start("late").submit(nil, create("f3")).waits()
+
+	rival := c.start("rival").losing(1)
+	rival.retry("path0", wide, wide).waits() // without a sandbox, since it lost the same path twice
+}
+
 func TestBroadReadersAndWritersTakeTurns(t *testing.T) {
 	c := newCluster(t, Options{})
 	popular := manyFiles("f")

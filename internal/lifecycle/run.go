@@ -56,9 +56,9 @@ type tally struct{ waited, cpu atomic.Int64 }
 // attempt is what the sequencer said when it let an attempt start.
 type attempt struct {
 	*pb.Start
-	head, index uint64
-	held        *pb.Footprint
-	handed      []*pb.Entry // true at head
+	head, index    uint64
+	held, deferred *pb.Footprint
+	handed         []*pb.Entry // true at head
 }
 
 // New returns a run that has not been accepted yet. lease ends when this incarnation is given up for lost.
@@ -133,7 +133,9 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 
 func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
 	next := &attempt{Start: response.Start, head: response.Head, index: response.Index}
-	if next.Reserving {
+	if next.Defers {
+		next.deferred = footprint
+	} else if next.Reserving {
 		next.held, next.handed = footprint, next.Files
 	}
 	r.attempt.Store(next)

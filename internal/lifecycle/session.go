@@ -135,7 +135,8 @@ func (s *session) guard() branch.Guard {
 	// Work that will be repaired or kept is worth finishing.
 	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
 	return branch.Guard{
-		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token, Held: attempt.held, Handed: attempt.handed,
+		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token,
+		Held: attempt.held, Deferred: attempt.deferred, Handed: attempt.handed,
 	}
 }
 

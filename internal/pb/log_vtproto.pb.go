@@ -213,6 +213,7 @@ func (m *Began) CloneVT() *Began {
 	r.Reserving = m.Reserving
 	r.Token = m.Token
 	r.Repair = m.Repair
+	r.Defers = m.Defers
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,6 +887,9 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
+		return false
+	}
+	if this.Defers != that.Defers {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1802,6 +1806,16 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Defers {
+		i--
+		if m.Defers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Repair {
 		i--
@@ -2760,6 +2774,9 @@ func (m *Began) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Repair {
+		n += 2
+	}
+	if m.Defers {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4137,6 +4154,26 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Defers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Defers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7161,6 +7198,26 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Defers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Defers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

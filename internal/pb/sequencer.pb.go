@@ -678,7 +678,9 @@ type Start struct {
 	// It also holds the token, and cannot lose.
 	Token bool `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// Some of the files that it holds, as they are at the head, with their paths as names.
-	Files         []*Entry `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*Entry `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// It holds nothing yet, and asks for its whole footprint when it first needs one of the writes.
+	Defers        bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *Start) GetFiles() []*Entry {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *Start) GetDefers() bool {
+	if x != nil {
+		return x.Defers
+	}
+	return false
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -2243,13 +2252,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\t\x12\v\n" +
 	"\aINVALID\x10\n" +
-	"\"\x9e\x01\n" +
+	"\"\xb6\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12/\n" +
-	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\"]\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\x12\x16\n" +
+	"\x06defers\x18\x06 \x01(\bR\x06defers\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +

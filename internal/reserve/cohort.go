@@ -30,7 +30,7 @@ type cohort struct {
 	owed     int
 }
 
-func (o *Owner) broad() bool { return len(o.shared) >= broadKeys }
+func (o *Owner) broad() bool { return len(o.shared) >= BroadKeys }
 
 // passes reports whether a waiter may ignore another's fence.
 func (t *Table) passes(w *wait, broad bool, fencer *wait) bool {

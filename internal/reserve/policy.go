@@ -7,8 +7,12 @@ import (
 )
 
 const (
-	// broadKeys is how many shared keys make a holder broad: likely to last, and to be in many writers' way.
-	broadKeys = 128
+	// BroadKeys is how many shared keys make a holder broad: likely to last, and to be in many writers' way.
+	BroadKeys = 128
+	// A wide writer reads under this many keys for each that it writes. Lookups of directories count.
+	readsPerWrite = 8
+	// A run that lost this many paths at once has rivals for the same files, and did not lose by chance.
+	rivalled = 12
 	// patience is the longest that a cohort waits, and that a waiter's fences may be passed.
 	patience = 10 * time.Minute
 )
@@ -27,18 +31,22 @@ type Policy struct {
 	LongestGap float64
 	// Backfill lets small requests pass a waiter that is behind a broad holder.
 	Backfill bool
+	// Defer lets a run that writes many keys take them only when it first needs one.
+	Defer bool
 }
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: broadKeys, HotKeys: true, Cohorts: true, LongestGap: 3, Backfill: true}
+	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 3, Backfill: true, Defer: true}
 }
 
 // A Loser describes a run that is about to try again.
 type Loser struct {
 	Aborts uint32
-	// Keys is the size of its footprint so far.
-	Keys int
+	// Keys is the size of its footprint so far, and Writes is how many of those it changes.
+	Keys, Writes int
+	// Lost is on how many paths its last attempt conflicted.
+	Lost int
 	// Reserved says that its last attempt reserved, or that it is in line already.
 	Reserved bool
 	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
@@ -51,4 +59,14 @@ func (p Policy) Decide(run Loser) (reserves, token bool) {
 	reserves = token || run.Reserved || run.Aborts >= p.ReserveAfter ||
 		p.HotKeys && run.Hot || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
 	return reserves, token
+}
+
+// Defers reports whether a run's next attempt starts at once, and takes its footprint only when it first needs a key
+// that it writes. Wide writers are in each other's way, and everyone else's, for as long as they hold their keys,
+// and an agent may think for long before it writes. But it then waits in its sandbox, so runs that have to take
+// turns at the same files do not defer.
+func (p Policy) Defers(run Loser) bool {
+	reserves, token := p.Decide(run)
+	wide := run.Writes >= BroadKeys && run.Keys < readsPerWrite*run.Writes
+	return p.Defer && reserves && !token && wide && !run.Hot && run.Lost < rivalled
 }

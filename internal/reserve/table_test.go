@@ -30,7 +30,7 @@ func newPlayer(random *rand.Rand, serial uint64) *player {
 		case 0:
 			start.Exclusive = append(start.Exclusive, TokenKey)
 		case 1:
-			for i := range broadKeys {
+			for i := range BroadKeys {
 				start.Shared = append(start.Shared, keys.Key(100+i))
 			}
 		}

@@ -75,7 +75,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	}
 	previous := o.wait.obstacle
 	t.detach(o)
-	broad := len(o.shared)+len(request.Shared) >= broadKeys
+	broad := len(o.shared)+len(request.Shared) >= BroadKeys
 	found, exclusive := t.firstObstacle(o, request, broad)
 	if broad && t.joinCohort(o, request, found) {
 		return false

@@ -10,12 +10,14 @@ import (
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 const (
 	checkPeriod = time.Second
-	// fileTime is how long it takes to read and rewrite one file.
-	fileTime = 250 * time.Microsecond
+	// fileTime is how long it takes to read and rewrite one file, and filesPerCheck take as long as a check stays fresh.
+	fileTime      = time.Millisecond
+	filesPerCheck = 250
 )
 
 // An agent is one run and its worker. Each method is a stage of an attempt, and schedules the next.
@@ -30,6 +32,8 @@ type agent struct {
 	served    []keys.Key
 	footprint pb.Footprint // of all attempts
 	held      map[keys.Key]bool
+	deferred  bool          // it has yet to ask for its footprint
+	doomed    bool          // it goes on only to show what it touches
 	thought   time.Duration // when the thinking ends
 }
 
@@ -53,18 +57,19 @@ func (a *agent) call(request *pb.Request, then func(*pb.Response)) {
 
 func (a *agent) accept() {
 	accept := &pb.Accept{Run: a.id, Node: workerName, Incarnation: incarnation, AbsentAtIndex: a.index, PlainRetry: a.plain}
+	accept.BacklogMs = uint32((a.now - a.born).Milliseconds())
 	a.call(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}, a.begin)
 }
 
 func (a *agent) repairs() bool { return a.repair > 0 && a.start.Attempt > 1 }
 
 func (a *agent) begin(response *pb.Response) {
-	a.start, a.fork, a.served, a.held = response.Start, response.Head, nil, nil
+	a.start, a.fork, a.served, a.held, a.doomed = response.Start, response.Head, nil, nil, false
 	a.attempt = &pb.Attempt{Run: a.id, Serial: a.start.Serial, Number: a.start.Attempt, Incarnation: incarnation}
 	if a.start.Reserving {
 		a.held = map[keys.Key]bool{}
-		for _, key := range a.footprint.Reads {
-			a.held[key] = true
+		if a.deferred = a.start.Defers; !a.deferred {
+			a.noteHeld(&a.footprint)
 		}
 	}
 	think := a.think
@@ -73,44 +78,50 @@ func (a *agent) begin(response *pb.Response) {
 	} else if a.start.Attempt > 1 {
 		a.redrawPaths(&a.script)
 	}
-	a.serve(a.earlyKeys(&a.script), nil, func() {
+	a.serve(a.earlyKeys(&a.script), func() {
 		a.thought = a.now + think
 		a.ponder()
 	})
 }
 
-// serve gives the agent keys, which a reserving attempt must hold first.
-func (a *agent) serve(read, written []keys.Key, then func()) {
-	a.footprint.Writes = append(a.footprint.Writes, written...)
+// serve gives the agent keys, which a reserving attempt must hold first. A worker cannot tell
+// which of them the agent will change, so it holds them shared.
+func (a *agent) serve(read []keys.Key, then func()) {
 	if a.served == nil {
 		a.served = read
 	} else {
 		a.served = append(a.served, read...)
 	}
-	a.served = append(a.served, written...)
-	if !a.start.Reserving {
+	if a.start.Reserving {
+		a.reserve(slices.Clone(read), then)
+	} else {
+		then()
+	}
+}
+
+func (a *agent) reserve(read []keys.Key, then func()) {
+	if read = slices.DeleteFunc(read, func(key keys.Key) bool { return a.held[key] }); len(read) == 0 {
 		then()
 		return
 	}
-	isHeld := func(key keys.Key) bool { return a.held[key] }
-	a.reserve(slices.DeleteFunc(slices.Clone(read), isHeld), slices.DeleteFunc(slices.Clone(written), isHeld), then)
-}
-
-func (a *agent) reserve(read, written []keys.Key, then func()) {
-	wanted := &pb.Footprint{Reads: read, Writes: written}
-	switch {
-	case len(read)+len(written) == 0:
-		then()
-		return
-	case a.oneAtATime && len(read) > 0:
-		wanted.Reads, wanted.Writes = read[:1], nil
-	case a.oneAtATime:
-		wanted.Writes = written[:1]
+	wanted := &pb.Footprint{Reads: read}
+	if a.oneAtATime {
+		wanted.Reads = read[:1]
+	}
+	if a.deferred && slices.Contains(a.footprint.Writes, read[0]) {
+		wanted, a.deferred = &a.footprint, false
 	}
 	a.call(&pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(response *pb.Response) {
 		a.fork = response.Head
-		a.reserve(read[len(wanted.Reads):], written[len(wanted.Writes):], then)
+		a.noteHeld(wanted)
+		a.reserve(read, then)
 	})
+}
+
+func (a *agent) noteHeld(footprint *pb.Footprint) {
+	for _, key := range slices.Concat(footprint.Reads, footprint.Writes) {
+		a.held[key] = true
+	}
 }
 
 // check asks whether the attempt is still current, and if so moves its fork. If not, it stops the attempt,
@@ -124,6 +135,8 @@ func (a *agent) check(then func()) {
 		switch {
 		case response.Status == pb.Response_OK:
 			a.fork = response.Head
+		case a.goOn && !a.start.Reserving && a.now > a.thought && len(a.served) >= reserve.BroadKeys:
+			a.doomed = true
 		case a.repair == 0 || a.start.Reserving:
 			a.lose(response.Stale)
 			return
@@ -153,10 +166,29 @@ func (a *agent) rewrite() {
 	if a.start.Token && a.class == locking {
 		read = append(read, keys.File(lockfile))
 	}
-	a.serve(read, written, func() { a.after(time.Duration(len(a.rewrites))*fileTime, a.submit) })
+	a.work(append(written, read...), func() { a.submit(written) })
 }
 
-func (a *agent) submit() {
+// work takes the agent through the keys that it touches after thinking.
+func (a *agent) work(left []keys.Key, then func()) {
+	some := left[:min(len(left), filesPerCheck)]
+	next := func() { a.work(left[len(some):], then) }
+	a.serve(some, func() {
+		a.after(time.Duration(len(some))*fileTime, func() {
+			switch {
+			case len(some) == len(left):
+				then()
+			case a.plain || a.doomed || a.start.Reserving:
+				next()
+			default:
+				a.check(next)
+			}
+		})
+	})
+}
+
+func (a *agent) submit(written []keys.Key) {
+	a.footprint.Writes = append(a.footprint.Writes, written...)
 	commit := &pb.Commit{Fork: a.fork, Reads: a.served}
 	if a.class == locking {
 		entry := a.entryKey()
@@ -178,7 +210,7 @@ func (a *agent) lose(stale []*pb.Stale) {
 	reads := slices.Concat(a.footprint.Reads, a.served)
 	slices.Sort(reads)
 	a.footprint.Reads = slices.Compact(reads)
-	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0}
+	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0, OverShare: a.tenant == floodTenant}
 	a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}, a.begin)
 }
 

@@ -18,23 +18,27 @@ import (
 
 // settings describe one experiment.
 type settings struct {
-	seed            uint64
-	scale           float64
-	duration, drain time.Duration
-	longShare       float64
-	redraw          float64
-	redrawAll       bool
-	crowding        float64
-	repair          float64
-	plain           bool
-	oneAtATime      bool
-	failover        time.Duration
-	memory          bool
-	policy          reserve.Policy
+	seed                 uint64
+	scale                float64
+	duration, drain      time.Duration
+	longShare, wideShare float64
+	capacity, flood      float64
+	spell                time.Duration
+	shares               bool
+	redraw               float64
+	redrawAll            bool
+	crowding             float64
+	repair               float64
+	goOn                 bool
+	plain                bool
+	oneAtATime           bool
+	failover             time.Duration
+	memory               bool
+	policy               reserve.Policy
 }
 
 func defaults() settings {
-	return settings{seed: 1, scale: 1, duration: 10 * time.Minute, drain: 30 * time.Minute, longShare: 0.0001, crowding: 1, policy: reserve.DefaultPolicy()}
+	return settings{seed: 1, scale: 1, duration: 10 * time.Minute, drain: 30 * time.Minute, longShare: 0.0001, wideShare: 0.0001, crowding: 1, oneAtATime: true, goOn: true, policy: reserve.DefaultPolicy()}
 }
 
 func main() {
@@ -45,12 +49,17 @@ func main() {
 	flag.DurationVar(&s.duration, "duration", s.duration, "how long runs arrive")
 	flag.DurationVar(&s.drain, "drain", s.drain, "the longest wait for receipts after that")
 	flag.Float64Var(&s.longShare, "long", s.longShare, "share of long runs")
+	flag.Float64Var(&s.wideShare, "wide", s.wideShare, "share of wide runs")
+	flag.Float64Var(&s.capacity, "capacity", 0, "runs that can start, as a multiple of the mix's rate; 0 is no limit")
+	flag.DurationVar(&s.spell, "spell", 0, "for this long in each minute, the capacity is a quarter")
+	flag.Float64Var(&s.flood, "flood", 0, "one more tenant offers short runs, at this multiple of the mix's rate")
+	flag.BoolVar(&s.shares, "shares", false, "judge fair shares of commits, as the benchmark does")
 	flag.Float64Var(&s.redraw, "redraw", 0, "share of its paths that a long run chooses anew in each attempt")
 	flag.BoolVar(&s.redrawAll, "redraw-all", false, "every run redraws, not only long ones")
 	flag.Float64Var(&s.crowding, "crowding", s.crowding, "divides the number of files")
 	flag.Float64Var(&s.repair, "repair", 0, "agents repair, in this share of their think time")
 	flag.BoolVar(&s.plain, "plain", false, "plain retry: six optimistic tries")
-	flag.BoolVar(&s.oneAtATime, "one-at-a-time", false, "a reserving attempt reveals one new path in each call, as in a mount")
+	flag.BoolVar(&s.oneAtATime, "one-at-a-time", s.oneAtATime, "a reserving attempt reveals one new path in each call, as in a mount")
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
 	flag.BoolVar(&s.memory, "memory", false, "stop with the arrivals, and measure the leader's memory")
 	flag.UintVar(&reserveAfter, "reserve-after", reserveAfter, "aborts after which any run reserves")
@@ -59,6 +68,8 @@ func main() {
 	flag.BoolVar(&s.policy.Cohorts, "cohorts", s.policy.Cohorts, "start broad readers together")
 	flag.Float64Var(&s.policy.LongestGap, "gap", s.policy.LongestGap, "longest time between cohorts, as a multiple of the last one's")
 	flag.BoolVar(&s.policy.Backfill, "backfill", s.policy.Backfill, "small requests pass those that wait for a broad holder")
+	flag.BoolVar(&s.goOn, "go-on", s.goOn, "a large attempt that is doomed goes on while it finds new keys")
+	flag.BoolVar(&s.policy.Defer, "defer", s.policy.Defer, "hold many written files only from when the attempt first touches one")
 	flag.Parse()
 	s.policy.ReserveAfter = uint32(reserveAfter)
 	newWorld(s).play().print(os.Stdout)

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/trace"
 )
 
 type class int
@@ -56,7 +57,8 @@ type mix struct {
 	fileKeys        []keys.Key
 	read, written   ranking
 	entries         int
-	tenants         []string // each as often as its weight
+	tenants         []trace.Tenant
+	lots            []string // each tenant of the mix, as often as its weight
 }
 
 // A ranking draws files by a Zipf law.
@@ -87,15 +89,17 @@ func newMix(s settings) *mix {
 	}
 	m.read, m.written = newRanking(m.random, len(m.paths), 0.9), newRanking(m.random, len(m.paths), 0.2)
 	for i, weight := range slices.Concat(slices.Repeat([]int{4}, 4), slices.Repeat([]int{2}, 12), slices.Repeat([]int{1}, 24)) {
-		m.tenants = append(m.tenants, slices.Repeat([]string{"t" + strconv.Itoa(i)}, weight)...)
+		tenant := trace.Tenant{ID: "t" + strconv.Itoa(i), Weight: int64(weight)}
+		m.tenants, m.lots = append(m.tenants, tenant), append(m.lots, slices.Repeat([]string{tenant.ID}, weight)...)
 	}
+	m.tenants = append(m.tenants, trace.Tenant{ID: floodTenant, Weight: floodWeight})
 	return m
 }
 
 func (m *mix) next(id string) script {
 	random := m.random
 	seconds := min(60, 3.3*math.Exp(0.8*random.NormFloat64()))
-	s, reads := script{tenant: m.tenants[random.IntN(len(m.tenants))], entry: random.IntN(m.entries)}, 8
+	s, reads := script{tenant: m.lots[random.IntN(len(m.lots))], entry: random.IntN(m.entries)}, 8
 	switch lot := random.Float64(); {
 	case lot < 0.03:
 		s.class = appending
@@ -105,9 +109,9 @@ func (m *mix) next(id string) script {
 		s.class = failing
 	case lot < 0.065:
 		s.class, seconds = failing, 20
-	case lot < 0.0651:
+	case lot < 0.065+m.wideShare:
 		s.class = wide
-	case lot < 0.0651+m.longShare:
+	case lot < 0.065+m.wideShare+m.longShare:
 		s.class, seconds, reads = long, 60, 300
 	}
 	s.think = time.Duration(seconds * float64(time.Second))
@@ -132,6 +136,13 @@ func (m *mix) next(id string) script {
 		s.others = append(s.others, &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: dir + "/" + id, Creates: true, Body: emptyBody})
 	}
 	return s
+}
+
+func (m *mix) rate() float64 { return 4000 * m.scale }
+
+// flooding returns a run of the flood, which only counts.
+func flooding() script {
+	return script{tenant: floodTenant, others: []*pb.Mutation{{Op: pb.Mutation_ADD_COUNTER, Key: "flood", Amount: 1}}}
 }
 
 func (s *script) tidy() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/checker"
 )
 
 const (
@@ -33,10 +34,20 @@ type report struct {
 	collapsedAt        time.Duration
 	leaderBytes        uint64
 	lastKill           string
+	levelled, refused  int
+	began              time.Duration
+	history            checker.History
+	verdict            *checker.Verdict
 }
 
 // count notes a run's receipt, or that it has none.
 func (r *report) count(a *agent, receipt *api.Receipt) {
+	if r.record(a, receipt); a.tenant == floodTenant {
+		return
+	}
+	if receipt.GetLevelledUs() > 0 {
+		r.levelled++
+	}
 	t, wait := &r.classes[a.class], float32(math.Inf(1))
 	t.runs++
 	if receipt.GetOutcome() == api.Committed {
@@ -57,6 +68,38 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 	if a.start.GetToken() {
 		r.tokenRuns++
 	}
+}
+
+func (r *report) refuse(a *agent) {
+	r.refused++
+	r.record(a, &api.Receipt{Outcome: checker.Refused})
+}
+
+// record keeps what a client would, if shares are to be judged.
+func (r *report) record(a *agent, receipt *api.Receipt) {
+	if !a.shares {
+		return
+	}
+	r.history.Records = append(r.history.Records, &checker.Record{
+		Tenant: a.tenant, ArrivalUs: (a.born - r.began).Microseconds(), EndedUs: (a.now - r.began).Microseconds(), OwnUs: a.think.Microseconds(),
+		Doomed: a.class == failing, Outcome: receipt.GetOutcome(), Attempts: receipt.GetAttempts(), ConflictAborts: receipt.GetConflictAborts(), Cost: receipt.GetCost(),
+	})
+}
+
+func (r *report) judge(w *world) {
+	r.history.DurationUs, r.verdict = w.duration.Microseconds(), &checker.Verdict{Counts: map[string]int{}}
+	checker.CheckFairness(w.tenants, &r.history, r.verdict)
+}
+
+func (r *report) printShares(out io.Writer) {
+	commits, worst := r.verdict.Fairness[0], checker.WorstWindow{Ratio: 1}
+	for _, window := range commits.Tenants {
+		if window.Ratio < worst.Ratio {
+			worst = window
+		}
+	}
+	fmt.Fprintf(out, "saturated windows %d of %d, refused %d, tenants short of a share %d; the worst got %.0f%% (%.0f of %.0f) from %.0f s\n",
+		commits.SaturatedWindows, commits.Windows, r.refused, r.verdict.Counts[checker.KindFairness], 100*worst.Ratio, worst.Got, worst.Share, worst.StartS)
 }
 
 func (r *report) sample(w *world, quarter int) {
@@ -102,18 +145,22 @@ func (r *report) print(out io.Writer) {
 	}
 	fmt.Fprintf(out, "landed %d of %d, killed %d, worst aborts %d, attempts per commit %.3f, breaches %d\n",
 		all.landed, all.runs, r.killed, r.maxAborts, float64(r.attempts)/float64(all.landed), r.breaches)
-	fmt.Fprintf(out, "added wait p50 %.3f s, p99 %.1f s, p99.9 %.0f s, max %.0f s; commits parked %.2f%%\n",
-		all.wait(0.5), all.wait(0.99), all.wait(0.999), all.wait(1), percent(r.parked, all.landed))
+	fmt.Fprintf(out, "added wait p50 %.3f s, p99 %.1f s, p99.9 %.0f s, max %.0f s; commits parked %.2f%%, levelled %.2f%%\n",
+		all.wait(0.5), all.wait(0.99), all.wait(0.999), all.wait(1), percent(r.parked, all.landed), percent(r.levelled, all.landed))
 	fmt.Fprintf(out, "aborted at least once: ordinary %.1f%%, hot %.1f%%; token busy %.1f%%, for %d runs\n",
 		percent(plain.aborted, plain.runs), percent(hot.aborted, hot.runs), percent(r.tokenBusy, r.seconds), r.tokenRuns)
 	for i, t := range []tally{r.sum(long), r.sum(wide)} {
-		fmt.Fprintf(out, "%s landed %d of %d, added wait p50 %.0f s, max %.0f s\n", []string{"long", "wide"}[i], t.landed, t.runs, t.wait(0.5), t.wait(1))
+		fmt.Fprintf(out, "%s landed %d of %d, added wait p50 %.0f s, p90 %.0f s, max %.0f s\n",
+			[]string{"long", "wide"}[i], t.landed, t.runs, t.wait(0.5), t.wait(0.9), t.wait(1))
 	}
 	fmt.Fprint(out, "mean live runs (long and wide) by quarter:")
 	for i, samples := range r.samples {
 		fmt.Fprintf(out, " %d (%d)", r.live[i]/max(samples, 1), r.backlog[i]/max(samples, 1))
 	}
 	fmt.Fprintln(out)
+	if r.verdict != nil {
+		r.printShares(out)
+	}
 	if r.killed > 0 {
 		fmt.Fprintln(out, "the last kill came", r.lastKill)
 	}

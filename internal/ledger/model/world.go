@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -25,6 +26,7 @@ const (
 // A world is a leader, the agents that call it, and a clock.
 type world struct {
 	*mix
+	admission
 	state   *ledger.State
 	leader  *ledger.Leader
 	now     time.Duration
@@ -42,6 +44,7 @@ type world struct {
 
 func newWorld(s settings) *world {
 	w := &world{mix: newMix(s), state: ledger.NewState(12), live: map[string]*agent{}, lockVersions: []uint64{1}, report: &report{}}
+	w.queue = fair.NewQueue[*agent](fair.Options{})
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
 	return w
 }
@@ -131,8 +134,9 @@ func (w *world) heartbeat() {
 // load makes the tenants, and imports the workspace as version 1.
 func (w *world) load() {
 	w.heartbeat()
-	for _, name := range slices.Compact(slices.Clone(w.tenants)) {
-		w.ask(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: name}}}})
+	for _, t := range w.tenants {
+		w.queue.SetWeight(t.ID, uint32(t.Weight))
+		w.ask(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: t.ID, Weight: uint32(t.Weight)}}}})
 	}
 	accepted := w.ask(&pb.Request{Call: &pb.Request_Accept{Accept: &pb.Accept{Run: "import", Node: workerName, Incarnation: incarnation}}})
 	attempt, commit := &pb.Attempt{Run: "import", Serial: accepted.Start.Serial, Number: 1, Incarnation: incarnation}, &pb.Commit{}
@@ -168,15 +172,19 @@ func (w *world) failOver() {
 
 func (w *world) play() *report {
 	w.load()
-	rate, began, report := 4000*w.scale, w.now, w.report
-	arrival, end := began, began+w.duration
+	rate, began, report := w.rate(), w.now, w.report
+	arrival, end, floods := began, began+w.duration, 0
+	report.began = began
 	for runs := 0; w.now < end || len(w.live) > 0 && w.now < end+w.drain && !w.memory; {
 		for ; arrival <= w.now && arrival < end; runs++ {
 			id := "r" + strconv.Itoa(runs)
-			w.live[id] = &agent{world: w, script: w.next(id), id: id, born: w.now}
-			w.live[id].accept()
+			w.offer(&agent{world: w, script: w.next(id), id: id, born: w.now})
 			arrival += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second))
 		}
+		for ; float64(floods) < w.flood*rate*(min(w.now, end)-began).Seconds(); floods++ {
+			w.offer(&agent{world: w, script: flooding(), id: "f" + strconv.Itoa(floods), born: w.now})
+		}
+		w.admit()
 		w.advance()
 		if w.failover > 0 && w.now%w.failover < step {
 			w.failOver()
@@ -196,6 +204,9 @@ func (w *world) play() *report {
 	}
 	for _, a := range w.live {
 		report.count(a, nil)
+	}
+	if w.shares {
+		report.judge(w)
 	}
 	return report
 }
