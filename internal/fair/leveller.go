@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -10,8 +11,9 @@ import (
 // A fair queue starts runs evenly, but runs last for seconds and no two alike, so they end in clumps. A tenant
 // that is due 40 commits in ten seconds gets 25 in some windows. The Leveller takes that scatter out. Each
 // commit by a backlogged tenant puts every backlogged tenant, by weight, a little in arrears, and a tenant's own
-// commits pay its arrears off. While anybody is two commits behind, the others' commits wait. So over any span
-// a backlogged tenant lands nine tenths of its share, less two commits.
+// commits pay its arrears off. While anybody is behind by more than a tolerance, the others' commits wait. So over
+// any span a backlogged tenant lands nine tenths of its share, less the tolerance. That grows with the share: one of
+// several hundred commits scatters too little to need levelling, and so a large cluster is hardly ever held.
 //
 // Only a tenant whose runs have lately had to wait is ever held. A held commit goes stale, so it waits no longer
 // than its tenant's runs usually last. That cannot make up for a tenant whose runs cost more, or fail, and once
@@ -25,8 +27,11 @@ const (
 	saturatedWait = 600 * time.Millisecond
 
 	owedPart = 0.9
-	// Arrears, in commits of the tenant's usual cost.
-	behind, outOfReach, mostArrears = 2, 8, 24
+	// A tenant is behind once its arrears reach this part of its commits in a window, and this many of its usual commits.
+	toleratedPart, fewestBehind = 0.06, 2
+	window                      = 10 * time.Second
+	// Arrears, in multiples of that tolerance.
+	outOfReach, mostArrears = 4, 12
 
 	// Held commits land at most this many times as fast as new ones come, or they would overrun a later window.
 	catchUp, mostAllowance = 1.25, 4
@@ -52,6 +57,8 @@ type account[T any] struct {
 	wait, length time.Duration // its runs' usual wait to start, and length
 	cost         float64       // of its usual commit
 	until        time.Duration // when it stops being backlogged
+	recent       float64       // its commits in about the window before landed
+	landed       time.Duration
 	arrears      float64
 	held         []hold[T]
 	allowance    float64 // held commits that may land while it is not in arrears
@@ -64,11 +71,26 @@ type hold[T any] struct {
 }
 
 func (a *account[T]) backlogged(now time.Duration) bool { return now < a.until }
-func (a *account[T]) behind() bool                      { return a.arrears >= behind*a.cost }
+func (a *account[T]) behind() bool                      { return a.arrears >= a.tolerance() }
+
+// tolerance is how far a tenant may fall into arrears before others wait for it.
+func (a *account[T]) tolerance() float64 { return a.cost * max(fewestBehind, toleratedPart*a.recent) }
 
 // yields reports whether the tenant's commits wait for those that are behind.
 func (a *account[T]) yields(now time.Duration) bool {
 	return a.backlogged(now) && !a.behind()
+}
+
+func (l *Leveller[T]) account(tenant string) *account[T] {
+	a := l.accounts[tenant]
+	if a == nil {
+		if l.accounts == nil {
+			l.accounts = map[string]*account[T]{}
+		}
+		a = &account[T]{cost: 1}
+		l.accounts[tenant] = a
+	}
+	return a
 }
 
 // Started says that a tenant's run has started, after waiting for its turn.
@@ -76,17 +98,7 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	if l.until > 0 && now >= l.until {
 		l.forget()
 	}
-	a := l.accounts[tenant]
-	if a == nil {
-		if waited < backlogWait {
-			return
-		}
-		if l.accounts == nil {
-			l.accounts = map[string]*account[T]{}
-		}
-		a = &account[T]{cost: 1}
-		l.accounts[tenant] = a
-	}
+	a := l.account(tenant)
 	a.weight = float64(max(weight, 1))
 	// Long waits are clipped, so that one slow start makes no backlog, and a few prompt ones stop renewing it.
 	if a.backlogged(now) {
@@ -111,10 +123,7 @@ func (l *Leveller[T]) forget() {
 
 // Hold takes a commit whose run lasted for length, and reports whether it must wait until Next returns it.
 func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duration, item T) bool {
-	a := l.accounts[tenant]
-	if a == nil {
-		return false
-	}
+	a := l.account(tenant)
 	if length = min(length, 2*longestHold); a.length == 0 {
 		a.length = length
 	}
@@ -131,7 +140,7 @@ func (l *Leveller[T]) saturated() bool { return l.wait >= saturatedWait }
 
 func (l *Leveller[T]) blocked(now time.Duration) bool {
 	return slices.ContainsFunc(l.active, func(a *account[T]) bool {
-		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.cost
+		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.tolerance()
 	})
 }
 
@@ -169,8 +178,9 @@ func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
 
 // Landed says that a commit of this cost has landed, whether or not it was held.
 func (l *Leveller[T]) Landed(now time.Duration, tenant string, cost uint32) {
-	lander := l.accounts[tenant]
-	if lander == nil || !lander.active {
+	lander := l.account(tenant)
+	lander.recent, lander.landed = lander.recent*math.Exp(-float64(now-lander.landed)/float64(window))+1, now
+	if !lander.active {
 		return
 	}
 	var weights float64
@@ -185,7 +195,7 @@ func (l *Leveller[T]) Landed(now time.Duration, tenant string, cost uint32) {
 		return
 	}
 	for _, a := range l.active {
-		a.arrears = min(a.arrears+owedPart*float64(cost)*a.weight/weights, mostArrears*a.cost)
+		a.arrears = min(a.arrears+owedPart*float64(cost)*a.weight/weights, mostArrears*a.tolerance())
 	}
 	lander.arrears = max(lander.arrears-float64(cost), 0)
 	lander.cost += (float64(cost) - lander.cost) / 16

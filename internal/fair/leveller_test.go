@@ -169,3 +169,20 @@ func TestAnOverloadThatEndedAbruptlyIsForgotten(t *testing.T) {
 		t.Error("a short backlog was levelled for an overload of an hour before")
 	}
 }
+
+func TestLargeSharesAreHardlyHeld(t *testing.T) {
+	flows := equals(time.Second)
+	for i := range flows {
+		flows[i].every = 20 * time.Millisecond
+	}
+	landings := level(1, flows)
+	held := 0
+	for _, commit := range landings {
+		if commit.at > commit.heldAt && commit.heldAt > 2*window {
+			held++
+		}
+	}
+	if worst := worstWindow(landings, flows); held > len(landings)/200 || worst < 0.8 {
+		t.Errorf("%d of %d commits were held, and the worst window has %.2f of a share", held, len(landings), worst)
+	}
+}
