@@ -26,6 +26,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [admission](admission.md) | Where is a flood held back? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
+| [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
+| [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |

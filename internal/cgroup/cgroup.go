@@ -1,4 +1,4 @@
-// Package cgroup weights tenants' CPU and limits sandboxes' memory and processes.
+// Package cgroup shares CPU and memory among tenants, and limits sandboxes' memory and processes.
 //
 // It works with both versions of Linux control groups, and only beneath the worker's own group:
 //
@@ -31,6 +31,12 @@ type Tree struct {
 	// tenantTasks bounds the threads of all of one tenant's sandboxes.
 	tenantTasks uint64
 
+	memoryBytes  uint64
+	memoryBounds []bound
+	meminfo      string
+	// limited is whether any tenant may have a memory limit. Only ShareMemory uses it.
+	limited bool
+
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
 	tenants   map[string]*Tenant
@@ -40,10 +46,13 @@ type Tree struct {
 
 // Tenant is one tenant's group.
 type Tenant struct {
-	tree    *Tree
-	folder  string
-	weight  float64
-	charged atomic.Int64
+	tree         *Tree
+	name, folder string
+	weight       float64
+	charged      atomic.Int64
+	// sandboxes has those that can be evicted, and is guarded by the tree's mutex.
+	sandboxes   map[*Sandbox]struct{}
+	memoryLimit int64
 }
 
 // Enabled reports whether the tree makes real groups.
@@ -56,7 +65,7 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 	if tenant, ok := t.tenants[name]; ok {
 		return tenant, nil
 	}
-	tenant := &Tenant{tree: t, folder: FolderName(name), weight: 1}
+	tenant := &Tenant{tree: t, name: name, folder: FolderName(name), weight: 1, sandboxes: map[*Sandbox]struct{}{}, memoryLimit: unlimited}
 	if t.Enabled() {
 		if err := tenant.create(); err != nil {
 			return nil, err
@@ -75,12 +84,14 @@ func (t *Tenant) create() error {
 			return err
 		}
 	}
+	var err error
 	if t.tree.version == &version2 {
-		if err := write(t.path(memory, subtreeControl), "+memory +pids"); err != nil {
-			return err
-		}
+		err = write(t.path(memory, subtreeControl), "+memory +pids")
+	} else {
+		// Groups inherit oom_kill_disable, under which a program at its limit would hang instead of dying.
+		err = write(t.path(memory, version1.memoryEvents), "0")
 	}
-	return errors.Join(writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks), t.applyWeight())
+	return errors.Join(err, writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks), t.applyWeight())
 }
 
 // SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter. The kernel

@@ -85,12 +85,12 @@ func TestSandboxesLeaveRoomUnderAnOuterLimit(t *testing.T) {
 	fakeGroups(t, root, map[string]string{
 		"slice/memory.max": "8000\n", "slice/pids.max": "max\n",
 		"slice/unit/memory.max": "max\n", "slice/unit/pids.max": "400\n",
-		"slice/unit/top/memory.max": "", "slice/unit/top/pids.max": "",
+		"slice/unit/top/memory.max": "", "slice/unit/top/memory.high": "", "slice/unit/top/pids.max": "",
 	})
 	top := root + "/slice/unit/top"
 	tree := &Tree{version: &version2, tops: map[string]string{memory: top, pids: top}}
 	must(t, tree.limitAll())
-	for name, want := range map[string]uint64{"memory.max": 7000, pidsLimit: 200} {
+	for name, want := range map[string]uint64{"memory.max": 7000, "memory.high": 6758, pidsLimit: 200} {
 		if got, err := readNumber(filepath.Join(top, name), ""); got != want {
 			t.Errorf("%s is %d (%v), want %d", name, got, err, want)
 		}

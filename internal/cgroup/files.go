@@ -41,6 +41,8 @@ type version struct {
 	swapLimit     string
 	memoryUsed    string
 	memoryEvents  string
+	// droppable names the caches in memory.stat.
+	droppable []string
 }
 
 var version1 = version{
@@ -49,6 +51,7 @@ var version1 = version{
 	usage: "cpuacct.usage", usageUnit: time.Nanosecond,
 	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes",
 	memoryUsed: "memory.usage_in_bytes", memoryEvents: "memory.oom_control",
+	droppable: []string{"total_active_file", "total_inactive_file"},
 }
 
 var version2 = version{
@@ -57,6 +60,7 @@ var version2 = version{
 	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
 	memoryLimit: "memory.max", swapLimit: "memory.swap.max",
 	memoryUsed: "memory.current", memoryEvents: "memory.events",
+	droppable: []string{"active_file", "inactive_file", "slab_reclaimable"},
 }
 
 func write(path, value string) error {
@@ -76,10 +80,18 @@ func readNumber(path, key string) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	number, err := findNumber(content, key)
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", path, err)
+	}
+	return number, nil
+}
+
+func findNumber(content []byte, key string) (uint64, error) {
 	fields := strings.Fields(string(content))
 	at := slices.Index(fields, key) + 1
 	if at == len(fields) || at == 0 && key != "" {
-		return 0, fmt.Errorf("%s has no number %q", path, key)
+		return 0, fmt.Errorf("there is no number %q", key)
 	}
 	return strconv.ParseUint(fields[at], 10, 64)
 }

@@ -18,7 +18,7 @@ const leaf = "branchyard.worker"
 
 // New makes a tree beneath the calling process's own cgroup, and removes the trees that dead workers left there.
 func New() (*Tree, error) {
-	t := &Tree{tops: map[string]string{}}
+	t := &Tree{tops: map[string]string{}, meminfo: "/proc/meminfo"}
 	if err := t.open(); err != nil {
 		return nil, fmt.Errorf("cannot create cgroups: %w: run the worker as root or alone in a delegated cgroup "+
 			"(systemd's Delegate=yes) with the cpu, memory and pids controllers", errors.Join(err, t.Close()))
@@ -57,13 +57,9 @@ func (t *Tree) open() error {
 		t.tops[controller] = made[parent]
 	}
 	if t.version == &version2 {
-		err = write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids")
-	} else {
-		// Groups inherit oom_kill_disable, under which a program at its limit would hang instead of dying.
-		err = write(filepath.Join(t.tops[memory], version1.memoryEvents), "0")
-	}
-	if err != nil {
-		return err
+		if err := write(filepath.Join(t.tops[cpu], subtreeControl), "+cpu +memory +pids"); err != nil {
+			return err
+		}
 	}
 	return t.limitAll()
 }
@@ -71,31 +67,25 @@ func (t *Tree) open() error {
 // limitAll keeps room for the worker, however many sandboxes there are: together they get seven eighths
 // of the memory and half of the process ids that it may use, and one tenant gets half of those ids.
 func (t *Tree) limitAll() error {
-	var machine syscall.Sysinfo_t
 	ids, idsErr := readNumber("/proc/sys/kernel/pid_max", "")
 	threads, threadsErr := readNumber("/proc/sys/kernel/threads-max", "")
-	if err := errors.Join(idsErr, threadsErr, syscall.Sysinfo(&machine)); err != nil {
+	if err := errors.Join(idsErr, threadsErr); err != nil {
 		return err
 	}
-	tasks := lowestAbove(t.tops[pids], pidsLimit, min(ids, threads)) / 2
-	bytes := lowestAbove(t.tops[memory], t.version.memoryLimit, machine.Totalram*uint64(machine.Unit)) / 8 * 7
-	t.tenantTasks = tasks / 2
-	return errors.Join(
-		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks),
-		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), bytes),
-	)
-}
-
-// lowestAbove lowers a limit to that of each group above this one, such as a container's or a systemd unit's.
-// The kernel applies those to the worker and its sandboxes together.
-func lowestAbove(group, file string, limit uint64) uint64 {
-	for ; group != "/"; group = filepath.Dir(group) {
-		// A group with no limit says "max", and a folder that is no group has no such file.
-		if outer, err := readNumber(filepath.Join(filepath.Dir(group), file), ""); err == nil {
-			limit = min(limit, outer)
-		}
+	_, tasks := boundsAbove(t.tops[pids], pidsLimit, min(ids, threads))
+	t.memoryBounds, t.memoryBytes = boundsAbove(t.tops[memory], t.version.memoryLimit, machineMemory())
+	t.tenantTasks = tasks / 4
+	// Programs that reach the limit on memory wait for ShareMemory to choose who is killed. Under version 1 that is
+	// oom_kill_disable. Version 2 has no such setting, but stalls the programs of a group that is past memory.high.
+	wait, setting := version1.memoryEvents, uint64(1)
+	if t.version == &version2 {
+		wait, setting = "memory.high", t.sandboxBytes()/32*31
 	}
-	return limit
+	return errors.Join(
+		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks/2),
+		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), t.sandboxBytes()),
+		writeNumber(filepath.Join(t.tops[memory], wait), setting),
+	)
 }
 
 // locate finds the process's own group for each controller, given its cgroup and mountinfo files in /proc.

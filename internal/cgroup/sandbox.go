@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // Sandbox is one sandbox's group.
@@ -14,6 +15,8 @@ type Sandbox struct {
 	tenant      *Tenant
 	folder      string
 	memoryBytes uint64
+	kill        func()
+	evicted     atomic.Bool
 }
 
 // NewSandbox makes a group with the given limits.
@@ -59,14 +62,24 @@ func (s *Sandbox) JoinFiles() []string {
 	return slices.Compact(files)
 }
 
-// OutOfMemory reports whether the kernel has ever killed one of the group's processes for lack of memory:
-// its own limit's, or that of a group above it or the machine.
+// EvictWith lets ShareMemory end the sandbox, until it is removed. kill must end all its processes, and not wait.
+func (s *Sandbox) EvictWith(kill func()) {
+	s.tenant.tree.mu.Lock()
+	defer s.tenant.tree.mu.Unlock()
+	s.kill, s.tenant.sandboxes[s] = kill, struct{}{}
+}
+
+// Evicted reports whether ShareMemory has ended the sandbox.
+func (s *Sandbox) Evicted() bool { return s.evicted.Load() }
+
+// OutOfMemory reports whether the sandbox was evicted, or the kernel has ever killed one of its processes for
+// lack of memory: its own limit's, or that of a group above it or the machine.
 func (s *Sandbox) OutOfMemory() (bool, error) {
 	if !s.tenant.tree.Enabled() {
 		return false, nil
 	}
 	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
-	return kills > 0, err
+	return kills > 0 || s.Evicted(), err
 }
 
 // HoldsMemory reports whether over a sixteenth of the group's limit is in use. That can be so with no program
@@ -97,6 +110,9 @@ func (s *Sandbox) Runnable() bool {
 
 // Remove removes the group, which must hold no processes.
 func (s *Sandbox) Remove() error {
+	s.tenant.tree.mu.Lock()
+	delete(s.tenant.sandboxes, s)
+	s.tenant.tree.mu.Unlock()
 	if !s.tenant.tree.Enabled() {
 		return nil
 	}

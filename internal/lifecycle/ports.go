@@ -110,5 +110,6 @@ type Socket interface {
 type Exit struct {
 	Code        int
 	OutOfMemory bool
+	Evicted     bool // to leave memory for others
 	CPU         time.Duration
 }

@@ -236,6 +236,8 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, s.verdict
 	case s.ctx.Err() != nil:
 		return 0, context.Cause(s.ctx)
+	case exit.Evicted:
+		return 0, errEvicted
 	case exit.OutOfMemory:
 		return 0, errOutOfMemory
 	case errors.Is(err, ErrCannotStart):

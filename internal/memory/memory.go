@@ -41,6 +41,16 @@ type Share struct {
 // For returns a tenant's share.
 func (p *Pool) For(tenant string) Share { return Share{p, tenant} }
 
+// Held returns how much the tenant has taken.
+func (s Share) Held() int64 {
+	if s.pool == nil {
+		return 0
+	}
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	return s.pool.held[s.tenant]
+}
+
 // Take counts more bytes, or returns an error that wraps limits.ErrExceeded and ENOMEM.
 func (s Share) Take(bytes int64) error {
 	p := s.pool

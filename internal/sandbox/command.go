@@ -68,6 +68,8 @@ type Result struct {
 	Killed bool
 	// OutOfMemory is true if the kernel ended one of its processes for passing the memory limit.
 	OutOfMemory bool
+	// Evicted is true, along with OutOfMemory, if the worker ended it to leave memory for others.
+	Evicted bool
 	// CPU is what its processes used.
 	CPU time.Duration
 }

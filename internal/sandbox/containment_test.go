@@ -133,7 +133,7 @@ func TestHostFilesAreOutOfReach(t *testing.T) {
 		}
 	}
 	// The sandbox's /proc covers the launcher's.
-	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /proc /proc /run /tmp")
+	expect(t, runner, shell(`awk '$4 !~ /^ro/ {print $2}' /proc/mounts | sort | tr '\n' ' '`), "/cache /dev/pts /proc /run /tmp")
 	refused(t, runner, shell("touch /workspace/file"), "Read-only")
 }
 
@@ -219,6 +219,11 @@ func TestMemoryIsLimited(t *testing.T) {
 	if result, _ := run(t, runner, hog(32)); result.OutOfMemory || result.ExitCode != 0 {
 		t.Errorf("the next command got %+v", result)
 	}
+}
+
+func TestProgramsCannotHideFromTheKernelWhenMemoryRunsOut(t *testing.T) {
+	expect(t, newRunner(t, Options{}), shell(`for f in oom_score_adj oom_adj; do (echo 0 >/proc/$$/$f) 2>/dev/null; done
+		cat /proc/$$/oom_score_adj >/dev/stdout`), "1000")
 }
 
 // The kernel frees an IPC namespace some time after its last process has gone.

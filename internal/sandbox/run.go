@@ -37,8 +37,9 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	}
 	var groupErr error
 	result.OutOfMemory, groupErr = s.group.OutOfMemory()
+	result.Evicted = result.OutOfMemory && s.group.Evicted()
 	if err != nil && (ctx.Err() != nil || result.OutOfMemory) {
-		return Result{ExitCode: killed.ExitCode, Killed: ctx.Err() != nil, OutOfMemory: result.OutOfMemory}, nil
+		return Result{ExitCode: killed.ExitCode, Killed: ctx.Err() != nil, OutOfMemory: result.OutOfMemory, Evicted: result.Evicted}, nil
 	}
 	return result, errors.Join(err, groupErr)
 }

@@ -98,9 +98,12 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	s, err := r.acquire(ctx, command)
-	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+	switch {
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return killed, nil
-	} else if err != nil {
+	case errors.Is(err, errStarved):
+		return Result{ExitCode: killed.ExitCode, OutOfMemory: true}, nil
+	case err != nil:
 		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
 	}
 

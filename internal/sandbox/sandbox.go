@@ -50,6 +50,9 @@ type sandbox struct {
 	createdAt   time.Time
 }
 
+// errStarved says that a sandbox was killed for lack of memory while it was being made.
+var errStarved = errors.New("out of memory")
+
 // create makes a sandbox and waits until it is ready.
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
@@ -86,6 +89,9 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		return nil, errors.Join(err, s.group.Remove())
 	}
 	if err := s.setUp(); err != nil {
+		if starved, _ := s.group.OutOfMemory(); starved { // if that cannot be read, the error stands
+			err = errStarved
+		}
 		r.discard(s)
 		return nil, err
 	}
@@ -123,6 +129,7 @@ func (s *sandbox) launch(launcher *launcher) (err error) {
 		return err
 	}
 	s.init = openProcess(fds[0])
+	s.group.EvictWith(s.init.kill)
 	return nil
 }
 

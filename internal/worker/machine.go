@@ -7,29 +7,13 @@ import (
 	"net"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/proxy"
 	"github.com/branchyard/branchyard/internal/sandbox"
 	"github.com/branchyard/branchyard/internal/script"
 	"github.com/branchyard/branchyard/internal/socket"
 )
-
-// defaultSandboxes allows each sandbox 32 MiB of the machine's memory. The upper bound keeps a few
-// workers on one machine within the usual limit on process ids.
-func defaultSandboxes() int { return int(min(max(totalMemory()>>25, 64), 1024)) }
-
-// branchMemory is what branches may borrow: an eighth of the machine's memory, and room to read the largest file.
-func branchMemory() int64 { return max(totalMemory()/8, limits.FileSize+limits.FileSize/4) }
-
-func totalMemory() int64 {
-	var info unix.Sysinfo_t
-	_ = unix.Sysinfo(&info) // fails only on a bad address
-	return int64(info.Totalram) * int64(info.Unit)
-}
 
 // machine implements lifecycle.Machine for one run.
 type machine struct {
@@ -69,7 +53,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}
 	}
-	return lifecycle.Exit{Code: result.ExitCode, OutOfMemory: result.OutOfMemory, CPU: result.CPU}, err
+	return lifecycle.Exit{Code: result.ExitCode, OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, CPU: result.CPU}, err
 }
 
 // cannotStart marks an error as lifecycle.ErrCannotStart, and keeps its words.

@@ -29,12 +29,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workerapi"
 )
 
-const (
-	// cacheBytes is the memory for cached entries and file content.
-	cacheBytes = 768 << 20
-	// inlineSlots is how many runs that need no sandbox execute at once.
-	inlineSlots = 50_000
-)
+// inlineSlots is how many runs that need no sandbox execute at once.
+const inlineSlots = 50_000
 
 type worker struct {
 	node      *node.Node
@@ -74,11 +70,12 @@ func Serve(ctx context.Context, n *node.Node) error {
 		return fmt.Errorf("preparing sandboxes: %w", err)
 	}
 	defer w.runner.Close()
+	memoryBytes := w.runner.Groups().MemoryBytes()
 	w.admission = admit.New(runtime.GOMAXPROCS(0), n.Settings.FIFO)
-	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes()), n.Settings.FIFO)
+	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes)), n.Settings.FIFO)
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
-	w.branchMemory = memory.NewPool(branchMemory())
+	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
@@ -89,7 +86,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.sequencer = newSequencer(w.link)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
-		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes)}, Clock: clock{},
+		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))}, Clock: clock{},
 	}
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
@@ -101,6 +98,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	close(serving)
 	w.link.Poke()
 	go w.follow(linked)
+	go w.shareMemory(linked)
 	go w.tickAdmission(linked)
 
 	<-ctx.Done()

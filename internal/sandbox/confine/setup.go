@@ -97,7 +97,10 @@ func (p *plan) completeRoot(cache int) error {
 	p.add("mount "+Cache, unix.SYS_MOVE_MOUNT, cache, "", unix.AT_FDCWD, Cache, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	p.closeRange(cache, cache)
 	p.mount(mounting{"devpts", "/dev/pts", "devpts", unix.MS_NOSUID | unix.MS_NOEXEC, "ptmxmode=666,max=32"})
-	p.mount(procMount)
+	// If it could write there, a program could lower its oom_score_adj, and have the kernel kill the worker in its place.
+	proc := procMount
+	proc.flags |= unix.MS_RDONLY
+	p.mount(proc)
 	mounts, err := covers(hiddenFacts)
 	for _, cover := range mounts {
 		p.mount(cover)

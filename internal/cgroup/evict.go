@@ -1,0 +1,125 @@
+package cgroup
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"runtime"
+	"slices"
+	"time"
+)
+
+// Sharing memory
+//
+// When memory runs out the kernel kills the largest process, whoever's it is, and scratch files count for nothing in
+// that choice. So memory is not let run out. It is short once tenants hold eight times what is still free, and then the
+// tenant that holds the most for its weight loses its largest sandbox. No other tenant can be further over its share.
+//
+// The rule names no size. It gives a lone tenant eight ninths of whatever the worker's own heap and the machine's other
+// programs leave, and of several workers on one machine, the one whose tenants hold the most is short first.
+//
+// A program can take memory faster than a worker is sure to notice, so the kernel enforces two limits behind the rule.
+// A tenant past its share may not take the last sixteenth: what the kernel then kills is that tenant's. And at the
+// limit on all sandboxes together the kernel kills nothing, but has them wait: see limitAll.
+
+const (
+	heldPerFree = 8
+	// While tenants hold under a quarter of what is free, they are not told apart.
+	calmFreePerHeld = 4
+	// fillRate is about the most bytes that one core can take in a second.
+	fillRate                  = 4 << 30
+	shortestRest, longestRest = 10 * time.Millisecond, 250 * time.Millisecond
+)
+
+// A Claim is what the worker knows of a tenant.
+type Claim struct {
+	Weight uint32
+	// HeapBytes is what the tenant's runs hold inside the worker.
+	HeapBytes int64
+}
+
+// A holder is one tenant's part in one round.
+type holder struct {
+	*Tenant
+	sandboxes      []*Sandbox
+	weight         float64
+	inGroup, bytes int64
+	// sizes has the sandboxes that are not yet evicted. It is nil until the tenant is in line to lose one.
+	sizes map[*Sandbox]int64
+}
+
+// ShareMemory evicts sandboxes if memory is short. It must be called again after rest, and by one goroutine only.
+// heapBytes is the sum of all claims'.
+func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (rest time.Duration, err error) {
+	held, free, err := t.room()
+	if err != nil {
+		return longestRest, err
+	}
+	held += heapBytes
+	rest = time.Duration(float64(free-held/heldPerFree) / fillRate / float64(runtime.NumCPU()) * float64(time.Second))
+	rest = min(max(rest, shortestRest), longestRest)
+	calm := held < free/calmFreePerHeld
+	if calm && !t.limited {
+		return rest, nil
+	}
+	holders := t.holders(claim)
+	evict(holders, held, free)
+
+	var weights float64
+	for _, h := range holders {
+		if len(h.sandboxes) > 0 {
+			weights += h.weight
+		}
+	}
+	last := (held + free) / 16
+	for _, h := range holders {
+		limit := int64(unlimited)
+		if !calm && len(h.sandboxes) > 0 {
+			limit = max(int64(float64(held+free-last)*h.weight/weights), h.inGroup+max(free-last, 0))
+		}
+		err = errors.Join(err, h.limitMemory(limit))
+	}
+	t.limited = !calm || err != nil
+	return rest, err
+}
+
+func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
+	t.mu.Lock()
+	for _, tenant := range t.tenants {
+		holders = append(holders, &holder{Tenant: tenant, sandboxes: slices.Collect(maps.Keys(tenant.sandboxes))})
+	}
+	t.mu.Unlock()
+	for _, h := range holders {
+		c := claim(h.name)
+		h.weight, h.inGroup = float64(max(c.Weight, 1)), t.version.held(h.path(memory))
+		h.bytes = h.inGroup + c.HeapBytes
+	}
+	return holders
+}
+
+// evict ends sandboxes until memory will no longer be short once they are gone.
+func evict(holders []*holder, held, free int64) {
+	release := func(h *holder, bytes int64) { h.bytes, held, free = h.bytes-bytes, held-bytes, free+bytes }
+	for len(holders) > 0 && held > heldPerFree*free {
+		h := slices.MaxFunc(holders, func(a, b *holder) int { return cmp.Compare(float64(a.bytes)/a.weight, float64(b.bytes)/b.weight) })
+		if h.sizes == nil {
+			h.sizes = map[*Sandbox]int64{}
+			for _, s := range h.sandboxes {
+				if size := h.tree.version.held(s.path(memory, "")); s.Evicted() {
+					release(h, size)
+				} else {
+					h.sizes[s] = size
+				}
+			}
+			continue
+		}
+		if len(h.sizes) == 0 {
+			return // what it holds is on its way out, and nobody else is to pay for that
+		}
+		largest := slices.MaxFunc(slices.Collect(maps.Keys(h.sizes)), func(a, b *Sandbox) int { return cmp.Compare(h.sizes[a], h.sizes[b]) })
+		largest.evicted.Store(true)
+		largest.kill()
+		release(h, h.sizes[largest])
+		delete(h.sizes, largest)
+	}
+}

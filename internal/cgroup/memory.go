@@ -1,0 +1,96 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// A bound is a group's folder, and a limit that it has.
+type bound struct {
+	group string
+	limit uint64
+}
+
+// boundsAbove returns the groups above this one, such as a container's or a systemd unit's, whose limit is under
+// the machine's, and the lowest limit of all. The kernel applies those to the worker and its sandboxes together.
+func boundsAbove(group, file string, machine uint64) (bounds []bound, lowest uint64) {
+	for lowest = machine; group != "/"; {
+		group = filepath.Dir(group)
+		// A group with no limit says "max", and a folder that is no group has no such file.
+		if limit, err := readNumber(filepath.Join(group, file), ""); err == nil && limit < machine {
+			bounds, lowest = append(bounds, bound{group, limit}), min(lowest, limit)
+		}
+	}
+	return bounds, lowest
+}
+
+func machineMemory() uint64 {
+	var machine syscall.Sysinfo_t
+	_ = syscall.Sysinfo(&machine) // fails only on a bad address
+	return machine.Totalram * uint64(machine.Unit)
+}
+
+// MemoryBytes returns the most that the worker and its sandboxes may use together.
+func (t *Tree) MemoryBytes() int64 {
+	if t.memoryBytes == 0 {
+		return int64(machineMemory())
+	}
+	return int64(t.memoryBytes)
+}
+
+// sandboxBytes is the limit on all sandboxes together.
+func (t *Tree) sandboxBytes() uint64 { return t.memoryBytes / 8 * 7 }
+
+// held returns the memory of a group and those beneath it, less the caches that the kernel can drop.
+// A group that is gone holds none.
+func (v *version) held(group string) int64 {
+	used, err := readNumber(filepath.Join(group, v.memoryUsed), "")
+	if err != nil {
+		return 0
+	}
+	stat, _ := os.ReadFile(filepath.Join(group, "memory.stat"))
+	held := int64(used)
+	for _, key := range v.droppable {
+		cached, _ := findNumber(stat, key)
+		held -= int64(cached)
+	}
+	return max(held, 0)
+}
+
+// room returns what the sandboxes hold, and how much more they could before some limit or the machine ran out.
+func (t *Tree) room() (held, free int64, err error) {
+	const kibibyte = 1024
+	available, err := readNumber(t.meminfo, "MemAvailable:")
+	if err != nil {
+		return 0, 0, fmt.Errorf("measuring free memory: %w", err)
+	}
+	held = t.version.held(t.tops[memory])
+	free = min(int64(available)*kibibyte, int64(t.sandboxBytes())-held)
+	for _, outer := range t.memoryBounds {
+		// Version 1 does not say how much of the kernel's memory is caches, and those may grow to fill a group.
+		kernel, _ := readNumber(filepath.Join(outer.group, "memory.kmem.usage_in_bytes"), "")
+		free = min(free, int64(outer.limit+kernel)-t.version.held(outer.group))
+	}
+	return held, max(free, 0), nil
+}
+
+// unlimited is a limit that both versions take, and that limits nothing.
+const unlimited = math.MaxInt64
+
+// limitMemory sets a tenant's limit, unless it is nearly that already.
+func (t *Tenant) limitMemory(bytes int64) error {
+	if off := bytes - t.memoryLimit; max(off, -off) <= bytes/128 {
+		return nil
+	}
+	err := writeNumber(t.path(memory, t.tree.version.memoryLimit), uint64(bytes))
+	if err == nil {
+		t.memoryLimit = bytes
+	} else if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EINTR) {
+		return nil // the tenant holds more for now, or a signal came while its caches were being dropped
+	}
+	return err
+}

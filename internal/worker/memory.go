@@ -1,0 +1,40 @@
+package worker
+
+import (
+	"context"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cgroup"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/sleep"
+)
+
+// The worker sizes these by its memory: the machine's, or less in a container.
+
+// defaultSandboxes allows each sandbox 32 MiB. The upper bound keeps a few workers on one machine within the usual limit on process ids.
+func defaultSandboxes(memory int64) int { return int(min(max(memory>>25, 64), 1024)) }
+
+// branchMemory is what branches may borrow: an eighth, or up to a third to have room to read the largest file.
+func branchMemory(memory int64) int64 {
+	return max(memory/8, min(memory/3, limits.FileSize+limits.FileSize/4))
+}
+
+// cacheBytes is the memory for cached entries and file content.
+func cacheBytes(memory int64) int64 { return min(768<<20, memory/5) }
+
+// shareMemory keeps one tenant's sandboxes from taking the memory that another's, or the worker, need.
+func (w *worker) shareMemory(ctx context.Context) {
+	groups := w.runner.Groups()
+	claim := func(tenant string) cgroup.Claim {
+		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
+		return cgroup.Claim{Weight: settings.Tenants[tenant].GetWeight(), HeapBytes: w.branchMemory.For(tenant).Held()}
+	}
+	var failed bool
+	for rest := time.Duration(0); groups.Enabled() && sleep.For(ctx, rest); {
+		var err error
+		if rest, err = groups.ShareMemory(w.branchMemory.Used(), claim); err != nil && !failed && ctx.Err() == nil {
+			w.node.Log.Warn("cannot share memory among tenants", "error", err)
+		}
+		failed = err != nil
+	}
+}

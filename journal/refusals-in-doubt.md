@@ -1,0 +1,21 @@
+# Refusing only what was never accepted
+
+**Problem.** A gateway's throttle and quotas, and a worker's, refused a request without looking at its id. A client that had lost
+an answer and asked again could be told that its run was not accepted. One fault trial's record had about 200 of those.
+
+| option | why not |
+| --- | --- |
+| The client marks a resend | Plain HTTP callers, and a person who repeats `run --id`, do not know that it is one |
+| Look each id up before refusing | Two calls for each refusal, and a flood is mostly refusals |
+| The gateway remembers accepted ids | A resend usually comes to another gateway |
+| **Look a tenant's ids up together, every 50 ms** | Chosen. A refusal is not urgent |
+
+The stores are asked first, at whatever index they have, and the leader covers the rest from its memory of ended ids, as it does
+for acceptance. So a refusal does not wait for a store to catch up.
+
+`bench noisy-tenant --flood 100 --agents inline --variant commits --duration 20s --drain 40s --rate 400`, ten nodes on 4 cores, about 7,900 refusals a second:
+
+| | seed | commits/s | worst window | quiet tenants' commit p99 | their added wait p99 | CPU s, with the check: leader, stores, gateways |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 1 | 515 | 96% | 42 to 47 ms | 149 to 170 ms | 11.9, 27.6, 17.3 |
+| after | 1 | 529 | 96% | 39 to 55 ms | 191 to 263 ms | 11.2, 25.5, 16.0 |
