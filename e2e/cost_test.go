@@ -73,8 +73,8 @@ func measureLatency(c *cluster) {
 			c.t.Fatal(result, err)
 		}
 	})
-	c.figure("run -- true, p50: %v from the command line, %v from package client; --version alone %v",
-		medianTime(repeats, func() { c.ok("run", "--", "true") }), library, medianTime(repeats, func() { c.ok("--version") }))
+	c.figure("run -- true, p50: %v from the command line, %v from package client; run --help alone %v",
+		medianTime(repeats, func() { c.ok("run", "--", "true") }), library, medianTime(repeats, func() { c.ok("run", "--help") }))
 }
 
 // noteCPU notes the CPU time of a process and of those down to depth below it, each with the children that it

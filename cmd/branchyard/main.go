@@ -5,7 +5,8 @@ import (
 	"os"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	_ "github.com/branchyard/branchyard/internal/early" // runs sandbox helpers and scripted agents before other packages start
+	"github.com/branchyard/branchyard/internal/cli/operate"
+	_ "github.com/branchyard/branchyard/internal/early/clients" // runs the small jobs before other packages start
 )
 
-func main() { os.Exit(cli.Main(os.Args[1:])) }
+func main() { os.Exit(cli.Main(operate.NewRoot(), os.Args[1:])) }

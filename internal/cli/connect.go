@@ -1,38 +1,32 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/term"
 
 	"github.com/branchyard/branchyard/client"
 )
 
-// call is one use of a command that talks to a cluster.
-type call struct {
+// Call is one use of a command that talks to a cluster.
+type Call struct {
 	*cobra.Command
-	ctx     context.Context
-	cluster *client.Client
-	args    []string
+	Cluster  *client.Client
+	Operands []string
 }
 
-// connected turns run into a command's RunE.
-func connected(run func(call) error) func(*cobra.Command, []string) error {
+// Connected turns run into a command's RunE.
+func Connected(run func(Call) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		cluster, err := connect()
 		if err != nil {
 			return err
 		}
 		defer cluster.Close()
-		err = run(call{command, command.Context(), cluster, args})
+		err = run(Call{command, cluster, args})
 		if errors.Is(err, client.ErrUnavailable) && command.Name() != "status" {
 			err = fmt.Errorf("%w\n`branchyard status` shows what is down, and `branchyard up` starts a local cluster", err)
 		}
@@ -51,9 +45,9 @@ func connect() (*client.Client, error) {
 }
 
 // arg returns an optional argument.
-func (c call) arg(index int) string {
-	if index < len(c.args) {
-		return c.args[index]
+func (c Call) arg(index int) string {
+	if index < len(c.Operands) {
+		return c.Operands[index]
 	}
 	return ""
 }
@@ -72,43 +66,11 @@ func atFlag(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// version returns a flag that names a version, or nil if it was not given.
-func (c call) version(flag string) *uint64 {
+// Version returns a flag that names a version, or nil if it was not given.
+func (c Call) version(flag string) *uint64 {
 	if !c.Flags().Changed(flag) {
 		return nil
 	}
 	value, _ := c.Flags().GetUint64(flag) // it was given, so it exists
 	return &value
-}
-
-// progress keeps one line up to date on a terminal, once a command has taken a second.
-type progress struct {
-	mutex sync.Mutex
-	next  time.Time
-	shown bool
-}
-
-func newProgress() *progress { return &progress{next: time.Now().Add(time.Second)} }
-
-func (p *progress) show(format string, args ...any) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Now().Before(p.next) {
-		return
-	}
-	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		fmt.Fprintf(os.Stderr, format+"\n", args...)
-		p.next = time.Now().Add(10 * time.Second)
-		return
-	}
-	fmt.Fprintf(os.Stderr, "\r\x1b[K"+format, args...)
-	p.next, p.shown = time.Now().Add(100*time.Millisecond), true
-}
-
-func (p *progress) end() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.shown {
-		fmt.Fprint(os.Stderr, "\r\x1b[K")
-	}
 }

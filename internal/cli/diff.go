@@ -19,15 +19,15 @@ func newDiff() *cobra.Command {
 		Short:   "Show what a run committed, or the changes that it kept",
 		Example: "  branchyard diff fix-parser\n  branchyard diff --version 12 --names",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: connected(func(c call) error {
+		RunE: Connected(func(c Call) error {
 			if request.Id = c.arg(0); (request.Id == "") == (request.Version == 0) {
-				return usageError("name one run, or give --version")
+				return UsageError("name one run, or give --version")
 			}
 			out := bufio.NewWriter(c.OutOrStdout())
 			files := []map[string]any{}
-			err := c.cluster.Diff(c.ctx, request, func(diff *api.FileDiff) error {
+			err := c.Cluster.Diff(c.Context(), request, func(diff *api.FileDiff) error {
 				switch {
-				case wantsJSON(c.Command):
+				case WantsJSON(c.Command):
 					file := map[string]any{"path": diff.Path, "kind": patch.Kind(diff)}
 					if !namesOnly {
 						var text bytes.Buffer
@@ -36,7 +36,7 @@ func newDiff() *cobra.Command {
 					}
 					files = append(files, file)
 				case namesOnly:
-					fmt.Fprintf(out, "%-6s %s\n", patch.Kind(diff), inert(diff.Path))
+					fmt.Fprintf(out, "%-6s %s\n", patch.Kind(diff), Inert(diff.Path))
 				default:
 					patch.Write(out, diff)
 				}
@@ -45,8 +45,8 @@ func newDiff() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if wantsJSON(c.Command) {
-				return printJSON(c.Command, map[string]any{"files": files})
+			if WantsJSON(c.Command) {
+				return PrintJSON(c.Command, map[string]any{"files": files})
 			}
 			return out.Flush()
 		}),

@@ -15,7 +15,7 @@ import (
 
 const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
 
-var errHeadOnly = usageError("--at and --tenant work only outside a run: inside, this acts on the run's own branch")
+var errHeadOnly = UsageError("--at and --tenant work only outside a run: inside, this acts on the run's own branch")
 
 // effect returns a command that works through the agent's socket inside a run, and through a gateway outside.
 func effect(use, short, example string, args cobra.PositionalArgs, run func(*cobra.Command, target, []string) error) *cobra.Command {
@@ -24,7 +24,7 @@ func effect(use, short, example string, args cobra.PositionalArgs, run func(*cob
 		RunE: func(command *cobra.Command, args []string) error {
 			branch, err := agent.Connect()
 			if errors.Is(err, agent.ErrOutsideRun) {
-				return connected(func(c call) error { return run(command, head{c}, args) })(command, args)
+				return Connected(func(c Call) error { return run(command, head{c}, args) })(command, args)
 			} else if err != nil {
 				return err
 			}
@@ -46,13 +46,13 @@ func change(use, short, example string, run func(to target, key, value string) e
 			args = append(args[:1], args[2:]...)
 		}
 		if err := command.Flags().Parse(args[2:]); err != nil {
-			return usageError("%w", err)
+			return UsageError("%w", err)
 		}
 		if _, outside := to.(head); !outside && command.Flags().Changed("tenant") {
 			return errHeadOnly
 		}
 		if command.Flags().NArg() > 0 {
-			return usageError("%s takes 2 arguments: quote a text that has spaces", command.Name())
+			return UsageError("%s takes 2 arguments: quote a text that has spaces", command.Name())
 		}
 		return run(to, args[0], args[1])
 	})
@@ -67,11 +67,11 @@ func newAppend() *cobra.Command {
 }
 
 func newCounter() *cobra.Command {
-	return family("counter", "Add to counters and read them",
+	return Family("counter", "Add to counters and read them",
 		change("add KEY N", "Add to a counter without reading it", "counter add builds 1", func(to target, key, text string) error {
 			amount, err := strconv.ParseInt(text, 10, 64)
 			if err != nil {
-				return usageError("%q is not a whole number that fits in 64 bits", text)
+				return UsageError("%q is not a whole number that fits in 64 bits", text)
 			}
 			return to.CounterAdd(key, amount)
 		}),
@@ -80,13 +80,13 @@ func newCounter() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return report(command, map[string]any{"key": api.QuotePath(args[0]), "value": json.Number(value)}, func(out io.Writer) { row(out, value) })
+			return Report(command, map[string]any{"key": api.QuotePath(args[0]), "value": json.Number(value)}, func(out io.Writer) { Row(out, value) })
 		})),
 	)
 }
 
 func newContext() *cobra.Command {
-	return family("context", "Use the shared key-value store",
+	return Family("context", "Use the shared key-value store",
 		change("put KEY VALUE", "Set a key without reading it", "context put plan/step 3", func(to target, key, value string) error {
 			return to.ContextPut(key, []byte(value))
 		}),
@@ -117,15 +117,15 @@ func listContext(command *cobra.Command, from target, args []string) error {
 	for i, pair := range pairs {
 		entries[i] = withContent(map[string]any{"key": api.QuotePath(pair.Key)}, "value", pair.Value)
 	}
-	return report(command, map[string]any{"entries": entries}, func(out io.Writer) {
+	return Report(command, map[string]any{"entries": entries}, func(out io.Writer) {
 		for _, pair := range pairs {
-			row(out, pair.Key, string(pair.Value))
+			Row(out, pair.Key, string(pair.Value))
 		}
 	})
 }
 
 func newMessage() *cobra.Command {
-	return family("message", "Send and receive messages",
+	return Family("message", "Send and receive messages",
 		change("send MAILBOX TEXT", "Send a message, which appears when the sender commits", `message send reviews "parser is ready"`,
 			func(to target, mailbox, text string) error { return to.Send(mailbox, []byte(text)) }),
 		atFlag(effect("list MAILBOX", "List a mailbox, oldest first, and take nothing", "message list reviews", cobra.ExactArgs(1), listMessages)),
@@ -142,9 +142,9 @@ func listMessages(command *cobra.Command, from target, args []string) error {
 	for i, message := range messages {
 		objects[i] = withContent(map[string]any{}, "text", message)
 	}
-	return report(command, map[string]any{"messages": objects}, func(out io.Writer) {
+	return Report(command, map[string]any{"messages": objects}, func(out io.Writer) {
 		for _, message := range messages {
-			row(out, string(message))
+			Row(out, string(message))
 		}
 	})
 }
@@ -161,8 +161,8 @@ func receiveMessage(command *cobra.Command, from target, args []string) error {
 
 // printValue prints bytes as they are, with a newline, or adds them to a JSON object.
 func printValue(command *cobra.Command, object map[string]any, name string, value []byte) error {
-	if wantsJSON(command) {
-		return printJSON(command, withContent(object, name, value))
+	if WantsJSON(command) {
+		return PrintJSON(command, withContent(object, name, value))
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), "%s\n", value)
 	return err

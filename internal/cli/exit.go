@@ -31,7 +31,8 @@ func (e exitError) Error() string {
 
 func (e exitError) Unwrap() error { return e.cause }
 
-func usageError(format string, args ...any) error {
+// UsageError blames the command line, and exits with 2.
+func UsageError(format string, args ...any) error {
 	return exitError{exitUsage, fmt.Errorf(format, args...)}
 }
 

@@ -23,22 +23,22 @@ With --git, add the history that a branch of the git repository in DIR lacks: on
 version that changed a file, or one for all with --squash. The repository is created if need be.`,
 		Example: "  branchyard export ./out\n  branchyard export ./old --at 12 --path src\n  branchyard export --git ./repository",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
+		RunE: Connected(func(c Call) error {
 			if toGit {
 				return exportGit(c, history)
 			} else if history.Squash || c.Flags().Changed("branch") {
-				return usageError("--squash and --branch need --git")
+				return UsageError("--squash and --branch need --git")
 			}
-			meter := newProgress()
+			meter := NewProgress()
 			options.At, options.Path = c.version("at"), workspacePath(options.Path)
-			options.Progress = func(files int) { meter.show("exporting: %d files", files) }
-			result, err := c.cluster.ExportDir(c.ctx, c.args[0], options)
-			meter.end()
+			options.Progress = func(files int) { meter.Show("exporting: %d files", files) }
+			result, err := c.Cluster.ExportDir(c.Context(), c.Operands[0], options)
+			meter.End()
 			if err != nil {
 				return err
 			}
-			return report(c.Command, result, func(out io.Writer) {
-				fmt.Fprintf(out, "exported %s (%s) of version %d\n", count(result.Files, "file"), count(result.Bytes, "byte"), result.Version)
+			return Report(c.Command, result, func(out io.Writer) {
+				fmt.Fprintf(out, "exported %s (%s) of version %d\n", Count(result.Files, "file"), Count(result.Bytes, "byte"), result.Version)
 			})
 		}),
 	}
@@ -50,19 +50,19 @@ version that changed a file, or one for all with --squash. The repository is cre
 	return atFlag(command)
 }
 
-func exportGit(c call, options gitbridge.ExportOptions) error {
-	meter := newProgress()
+func exportGit(c Call, options gitbridge.ExportOptions) error {
+	meter := NewProgress()
 	options.At = c.version("at")
-	options.Progress = func(version, last uint64) { meter.show("exporting: version %d of %d", version, last) }
-	result, err := gitbridge.Export(c.ctx, c.cluster, c.args[0], options)
-	meter.end()
+	options.Progress = func(version, last uint64) { meter.Show("exporting: version %d of %d", version, last) }
+	result, err := gitbridge.Export(c.Context(), c.Cluster, c.Operands[0], options)
+	meter.End()
 	if err != nil {
 		return err
 	}
-	return report(c.Command, result, func(out io.Writer) {
+	return Report(c.Command, result, func(out io.Writer) {
 		for _, path := range result.Skipped {
-			fmt.Fprintf(out, "skipped %s: git does not allow that path\n", inert(path))
+			fmt.Fprintf(out, "skipped %s: git does not allow that path\n", Inert(path))
 		}
-		fmt.Fprintf(out, "added %s to branch %s, up to version %d\n", count(result.Commits, "commit"), result.Branch, result.Version)
+		fmt.Fprintf(out, "added %s to branch %s, up to version %d\n", Count(result.Commits, "commit"), result.Branch, result.Version)
 	})
 }

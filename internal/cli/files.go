@@ -18,30 +18,30 @@ func newLs() *cobra.Command {
 		Short:   "List a directory",
 		Example: "  branchyard ls src -l\n  branchyard ls --at 12 --json",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: connected(func(c call) error {
+		RunE: Connected(func(c Call) error {
 			dir := workspacePath(c.arg(0))
-			listing, err := c.cluster.List(c.ctx, dir, c.version("at"))
+			listing, err := c.Cluster.List(c.Context(), dir, c.version("at"))
 			if err != nil {
 				return err
 			}
-			if wantsJSON(c.Command) {
+			if WantsJSON(c.Command) {
 				entries := make([]map[string]any, len(listing.Entries))
 				for i, entry := range listing.Entries {
-					entries[i] = fields(entry)
+					entries[i] = Fields(entry)
 					entries[i]["name"], entries[i]["type"] = api.QuotePath(baseName(entry)), entryType(entry)
 				}
-				return printJSON(c.Command, map[string]any{"version": listing.Version, "entries": entries})
+				return PrintJSON(c.Command, map[string]any{"version": listing.Version, "entries": entries})
 			}
-			return report(c.Command, nil, func(out io.Writer) {
+			return Report(c.Command, nil, func(out io.Writer) {
 				for _, entry := range listing.Entries {
 					name := baseName(entry)
 					if entryType(entry) == "dir" {
 						name += "/"
 					}
 					if long {
-						row(out, entryType(entry), fmt.Sprintf("%03o", entry.Mode&0o777), entry.Size, fmt.Sprint("v", entry.Version), name)
+						Row(out, entryType(entry), fmt.Sprintf("%03o", entry.Mode&0o777), entry.Size, fmt.Sprint("v", entry.Version), name)
 					} else {
-						row(out, name)
+						Row(out, name)
 					}
 				}
 			})
@@ -72,16 +72,16 @@ func newCat() *cobra.Command {
 		Short:   "Print a file, or a link's target",
 		Example: "  branchyard cat NEWS --at 12",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
-			file := workspacePath(c.args[0])
-			if !wantsJSON(c.Command) {
-				return c.cluster.Cat(c.ctx, file, c.version("at"), c.OutOrStdout())
+		RunE: Connected(func(c Call) error {
+			file := workspacePath(c.Operands[0])
+			if !WantsJSON(c.Command) {
+				return c.Cluster.Cat(c.Context(), file, c.version("at"), c.OutOrStdout())
 			}
-			content, err := c.cluster.ReadFile(c.ctx, file, c.version("at"))
+			content, err := c.Cluster.ReadFile(c.Context(), file, c.version("at"))
 			if err != nil {
 				return err
 			}
-			return printJSON(c.Command, withContent(map[string]any{"path": api.QuotePath(file)}, "content", content))
+			return PrintJSON(c.Command, withContent(map[string]any{"path": api.QuotePath(file)}, "content", content))
 		}),
 	})
 }

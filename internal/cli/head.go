@@ -24,7 +24,7 @@ type target interface {
 }
 
 // head makes each change a run of its own.
-type head struct{ call }
+type head struct{ Call }
 
 func (h head) tenant() string {
 	tenant, _ := h.Flags().GetString("tenant") // every effect has it
@@ -39,11 +39,11 @@ func (h head) spec(effect *api.Effect) *api.RunSpec {
 
 // commit says nothing when it succeeds, unless JSON was asked for.
 func (h head) commit(effect *api.Effect) error {
-	result, err := h.cluster.Run(h.ctx, h.spec(effect))
-	if err != nil || result.Receipt.Outcome == api.Committed && !wantsJSON(h.Command) {
+	result, err := h.Cluster.Run(h.Context(), h.spec(effect))
+	if err != nil || result.Receipt.Outcome == api.Committed && !WantsJSON(h.Command) {
 		return err
 	}
-	return conclude(h.call, result.Receipt)
+	return conclude(h.Call, result.Receipt)
 }
 
 func (h head) Append(path string, data []byte) error {
@@ -67,7 +67,7 @@ func (h head) Send(mailbox string, message []byte) error {
 }
 
 func (h head) Receive(mailbox string) (message []byte, found bool, err error) {
-	result, err := h.cluster.RunAttached(h.ctx, h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
+	result, err := h.Cluster.RunAttached(h.Context(), h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
 		func(frame *api.OutputFrame) { message = append(message, frame.Data...) })
 	switch {
 	case err != nil:
@@ -77,15 +77,15 @@ func (h head) Receive(mailbox string) (message []byte, found bool, err error) {
 	case result.Receipt.Reason == api.ReasonExit:
 		return nil, false, nil
 	}
-	return nil, false, conclude(h.call, result.Receipt)
+	return nil, false, conclude(h.Call, result.Receipt)
 }
 
 func (h head) CounterGet(key string) (string, error) {
-	return h.cluster.Counter(h.ctx, key, h.version("at"))
+	return h.Cluster.Counter(h.Context(), key, h.version("at"))
 }
 
 func (h head) ContextGet(key string) ([]byte, bool, error) {
-	value, err := h.cluster.Context(h.ctx, key, h.version("at"))
+	value, err := h.Cluster.Context(h.Context(), key, h.version("at"))
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, false, nil
 	}
@@ -93,7 +93,7 @@ func (h head) ContextGet(key string) ([]byte, bool, error) {
 }
 
 func (h head) ContextList(prefix string) ([]agent.Pair, error) {
-	entries, err := h.cluster.ListContext(h.ctx, prefix, h.version("at"))
+	entries, err := h.Cluster.ListContext(h.Context(), prefix, h.version("at"))
 	pairs := make([]agent.Pair, len(entries))
 	for i, entry := range entries {
 		key, _ := api.UnquotePath(entry.Key) // the gateway quoted it
@@ -106,5 +106,5 @@ func (h head) Messages(mailbox string) ([][]byte, error) {
 	if tenant := h.tenant(); tenant != "" && mailbox != tenant && !strings.HasPrefix(mailbox, tenant+"/") {
 		mailbox = tenant + "/" + mailbox
 	}
-	return h.cluster.Messages(h.ctx, mailbox, h.version("at"))
+	return h.Cluster.Messages(h.Context(), mailbox, h.version("at"))
 }

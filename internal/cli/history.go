@@ -21,15 +21,15 @@ func newLog() *cobra.Command {
 		Short:   "List commits, newest first",
 		Example: "  branchyard log\n  branchyard log src/parser.go -n 5 --json",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: connected(func(c call) error {
-			commits, err := c.cluster.Log(c.ctx, workspacePath(c.arg(0)), c.version("at"), int(limit))
+		RunE: Connected(func(c Call) error {
+			commits, err := c.Cluster.Log(c.Context(), workspacePath(c.arg(0)), c.version("at"), int(limit))
 			if err != nil {
 				return err
 			}
 			if limit > 0 && len(commits) == int(limit) && !c.Flags().Changed("limit") {
 				defer fmt.Fprintf(c.ErrOrStderr(), "these are the newest %d; -n 0 lists all\n", limit)
 			}
-			return report(c.Command, map[string]any{"commits": fields(&api.CommitList{Commits: commits})["commits"]}, func(out io.Writer) {
+			return Report(c.Command, map[string]any{"commits": Fields(&api.CommitList{Commits: commits})["commits"]}, func(out io.Writer) {
 				for _, commit := range commits {
 					printCommit(out, commit)
 				}
@@ -47,11 +47,11 @@ func newWatch() *cobra.Command {
 		Long:    "Print each commit in order, with no gap or repeat, until interrupted. With --json, each is one line.",
 		Example: "  branchyard watch src\n  branchyard watch --after 1200 --json",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: connected(func(c call) error {
-			err := c.cluster.Watch(c.ctx, workspacePath(c.arg(0)), c.version("after"), func(commit *api.Commit) error {
-				return report(c.Command, commit, func(out io.Writer) { printCommit(out, commit) })
+		RunE: Connected(func(c Call) error {
+			err := c.Cluster.Watch(c.Context(), workspacePath(c.arg(0)), c.version("after"), func(commit *api.Commit) error {
+				return Report(c.Command, commit, func(out io.Writer) { printCommit(out, commit) })
 			})
-			if c.ctx.Err() != nil {
+			if c.Context().Err() != nil {
 				err = nil // an interruption is how it ends
 			}
 			return err
@@ -64,9 +64,9 @@ func newWatch() *cobra.Command {
 func printCommit(out io.Writer, commit *api.Commit) {
 	subject, _, _ := strings.Cut(commit.Message, "\n")
 	fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("version %d  %s  %s  run %s  %s",
-		commit.Version, time.Unix(0, commit.UnixNs).Format(time.DateTime), commit.Tenant, inert(commit.Run), inert(subject))))
+		commit.Version, time.Unix(0, commit.UnixNs).Format(time.DateTime), commit.Tenant, Inert(commit.Run), Inert(subject))))
 	for _, change := range commit.Changes[:min(len(commit.Changes), changesShown)] {
-		fmt.Fprintf(out, "  %-14s %s\n", change.Kind, inert(change.Key))
+		fmt.Fprintf(out, "  %-14s %s\n", change.Kind, Inert(change.Key))
 	}
 	if len(commit.Changes) > changesShown || commit.ChangesOmitted {
 		fmt.Fprintf(out, "  and more: see `branchyard diff --version %d --names`\n", commit.Version)

@@ -24,23 +24,23 @@ From a git repository it takes the tracked files at a revision. A later import c
 from the last revision that was imported or exported, and names each file that the workspace has also changed.`,
 		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete\n  branchyard import ./repository --rev v1.2",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
-			meter := newProgress()
+		RunE: Connected(func(c Call) error {
+			meter := NewProgress()
 			options.Prefix = workspacePath(options.Prefix)
-			options.Progress = func(done, total int) { meter.show("importing: %d of %d files", done, total) }
+			options.Progress = func(done, total int) { meter.Show("importing: %d of %d files", done, total) }
 			var result *client.ImportReport
 			var err error
-			switch fromGit := !asFolder && gitbridge.IsRepository(c.args[0]); {
+			switch fromGit := !asFolder && gitbridge.IsRepository(c.Operands[0]); {
 			case fromGit && options.Delete:
-				return usageError("--delete is for folders: a revision's deletions are always imported")
+				return UsageError("--delete is for folders: a revision's deletions are always imported")
 			case fromGit:
-				result, err = gitbridge.Import(c.ctx, c.cluster, c.args[0], options)
+				result, err = gitbridge.Import(c.Context(), c.Cluster, c.Operands[0], options)
 			case options.Revision != "" || options.Base != "":
-				return usageError("--rev and --base need the top of a git repository")
+				return UsageError("--rev and --base need the top of a git repository")
 			default:
-				result, err = c.cluster.ImportDir(c.ctx, c.args[0], options.ImportOptions)
+				result, err = c.Cluster.ImportDir(c.Context(), c.Operands[0], options.ImportOptions)
 			}
-			meter.end()
+			meter.End()
 			if err != nil {
 				return err
 			}
@@ -59,17 +59,17 @@ from the last revision that was imported or exported, and names each file that t
 	return command
 }
 
-func reportImport(c call, result *client.ImportReport) error {
+func reportImport(c Call, result *client.ImportReport) error {
 	if result.Receipt.GetOutcome() != api.Committed {
 		return conclude(c, result.Receipt)
 	}
-	object := fields(result.ImportResult)
+	object := Fields(result.ImportResult)
 	object["version"], object["skipped"] = result.Receipt.Version, append([]client.Skipped{}, result.Skipped...)
-	return report(c.Command, object, func(out io.Writer) {
+	return Report(c.Command, object, func(out io.Writer) {
 		for _, skipped := range result.Skipped {
-			fmt.Fprintf(out, "skipped %s: %s\n", inert(skipped.Path), skipped.Reason)
+			fmt.Fprintf(out, "skipped %s: %s\n", Inert(skipped.Path), skipped.Reason)
 		}
 		fmt.Fprintf(out, "imported %s (%s) as version %d; %d unchanged, %d deleted, %d skipped\n",
-			count(result.Written, "file"), count(result.Bytes, "byte"), result.Receipt.Version, result.Unchanged, result.Deleted, len(result.Skipped))
+			Count(result.Written, "file"), Count(result.Bytes, "byte"), result.Receipt.Version, result.Unchanged, result.Deleted, len(result.Skipped))
 	})
 }

@@ -42,26 +42,26 @@ Exit codes: 0 merged, 1 a conflict, 2 wrong usage or a file that cannot be read.
 func (o *mergeFileOptions) run(command *cobra.Command, files []string) error {
 	rule, err := o.rule()
 	if err != nil {
-		return usageError("%w", err)
+		return UsageError("%w", err)
 	}
 	var contents [3][]byte
 	for i, file := range files {
 		if contents[i], err = readWithinLimit(file, limits.FileSize); err != nil {
-			return usageError("%w", err)
+			return UsageError("%w", err)
 		}
 	}
 	result := map[string]any{"rule": rule.Kind, "format": rule.Format}
 	merged, conflict := merge.Files(rule, contents[0], contents[1], contents[2])
 	if result["merged"] = conflict == nil; conflict != nil {
 		result["conflict"] = conflict.Error()
-		err = fmt.Errorf("conflict in %s under the rule %s: %s", inert(o.name), cmp.Or(rule.Kind, "none"), inert(conflict.Error()))
+		err = fmt.Errorf("conflict in %s under the rule %s: %s", Inert(o.name), cmp.Or(rule.Kind, "none"), Inert(conflict.Error()))
 	} else if result["content"] = string(merged); o.write {
 		err = os.WriteFile(files[1], merged, 0o666)
-	} else if !wantsJSON(command) {
+	} else if !WantsJSON(command) {
 		_, err = command.OutOrStdout().Write(merged)
 	}
-	if wantsJSON(command) {
-		err = errors.Join(err, printJSON(command, result))
+	if WantsJSON(command) {
+		err = errors.Join(err, PrintJSON(command, result))
 	}
 	return err
 }

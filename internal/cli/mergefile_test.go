@@ -27,7 +27,7 @@ func TestMergeFile(t *testing.T) {
 		{"--as requirements.txt --write base ours theirs", 0, "", ""},
 	} {
 		var output bytes.Buffer
-		root := newRoot()
+		root := NewRoot()
 		root.SetOut(&output)
 		root.SetArgs(strings.Fields("merge-file " + test.arguments))
 		code, message := 0, ""

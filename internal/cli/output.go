@@ -19,33 +19,35 @@ import (
 	"github.com/branchyard/branchyard/api"
 )
 
-func wantsJSON(command *cobra.Command) bool {
+// WantsJSON reports whether --json was given.
+func WantsJSON(command *cobra.Command) bool {
 	wanted, _ := command.Flags().GetBool("json") // the root defines it
 	return wanted
 }
 
-// report prints value as one line of JSON if that was asked for, and otherwise calls text, whose tabs are aligned.
-func report(command *cobra.Command, value any, text func(out io.Writer)) error {
-	if wantsJSON(command) {
-		return printJSON(command, value)
+// Report prints value as one line of JSON if that was asked for, and otherwise calls text, whose tabs are aligned.
+func Report(command *cobra.Command, value any, text func(out io.Writer)) error {
+	if WantsJSON(command) {
+		return PrintJSON(command, value)
 	}
 	table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 	text(table)
 	return table.Flush()
 }
 
-func printJSON(command *cobra.Command, value any) error {
+// PrintJSON prints value on one line.
+func PrintJSON(command *cobra.Command, value any) error {
 	if message, isMessage := value.(proto.Message); isMessage {
-		value = fields(message)
+		value = Fields(message)
 	}
 	encoder := json.NewEncoder(command.OutOrStdout())
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(value)
 }
 
-// fields is a message as scripts expect it, which differs from protobuf's JSON: numbers are numbers, and
+// Fields is a message as scripts expect it, which differs from protobuf's JSON: numbers are numbers, and
 // zero values and empty lists are present. Bytes are hex.
-func fields(message proto.Message) map[string]any {
+func Fields(message proto.Message) map[string]any {
 	reflected, object := message.ProtoReflect(), map[string]any{}
 	all := reflected.Descriptor().Fields()
 	for i := range all.Len() {
@@ -70,7 +72,7 @@ func fields(message proto.Message) map[string]any {
 func plain(value protoreflect.Value) any {
 	switch typed := value.Interface().(type) {
 	case protoreflect.Message:
-		return fields(typed.Interface())
+		return Fields(typed.Interface())
 	case []byte:
 		return hex.EncodeToString(typed)
 	default:
@@ -88,26 +90,27 @@ func withContent(object map[string]any, name string, content []byte) map[string]
 	return object
 }
 
-// inert quotes text that could move a terminal's cursor or pass for another row.
-func inert(text string) string {
+// Inert quotes text that could move a terminal's cursor or pass for another row.
+func Inert(text string) string {
 	if !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
 		return strconv.Quote(text)
 	}
 	return text
 }
 
-// row prints one line of a table.
-func row(out io.Writer, cells ...any) {
+// Row prints one line of a table.
+func Row(out io.Writer, cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		texts[i] = inert(fmt.Sprint(cell))
+		texts[i] = Inert(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(out, strings.Join(texts, "\t"))
 }
 
 func age(unixNs int64) time.Duration { return time.Since(time.Unix(0, unixNs)).Round(time.Second) }
 
-func count[N int | uint32 | uint64](n N, noun string) string {
+// Count puts a number before a noun, in the singular or the plural.
+func Count[N int | uint32 | uint64](n N, noun string) string {
 	if n == 1 {
 		return "1 " + noun
 	}

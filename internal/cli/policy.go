@@ -13,21 +13,21 @@ import (
 )
 
 func newPolicy() *cobra.Command {
-	return family("policy", "Declare which files merge, and how",
+	return Family("policy", "Declare which files merge, and how",
 		&cobra.Command{
 			Use:     "set FILE",
 			Short:   `Replace the merge policy with a TOML file, or "-" for standard input`,
 			Example: "  branchyard policy suggest > policy.toml\n  branchyard policy set policy.toml",
 			Args:    cobra.ExactArgs(1),
-			RunE:    connected(setPolicy),
+			RunE:    Connected(setPolicy),
 		},
 		&cobra.Command{
 			Use:     "show",
 			Short:   "Print the merge policy",
 			Example: "  branchyard policy show",
 			Args:    cobra.NoArgs,
-			RunE: connected(func(c call) error {
-				current, err := c.cluster.Policy(c.ctx)
+			RunE: Connected(func(c Call) error {
+				current, err := c.Cluster.Policy(c.Context())
 				if err != nil {
 					return err
 				}
@@ -39,34 +39,34 @@ func newPolicy() *cobra.Command {
 			Short:   "Print a starting policy for the changelogs, manifests and lockfiles in the workspace",
 			Example: "  branchyard policy suggest | branchyard policy set -",
 			Args:    cobra.NoArgs,
-			RunE:    connected(suggestPolicy),
+			RunE:    Connected(suggestPolicy),
 		},
 	)
 }
 
-func setPolicy(c call) (err error) {
+func setPolicy(c Call) (err error) {
 	var text []byte
-	if c.args[0] == "-" {
+	if c.Operands[0] == "-" {
 		text, err = io.ReadAll(c.InOrStdin())
 	} else {
-		text, err = os.ReadFile(c.args[0])
+		text, err = os.ReadFile(c.Operands[0])
 	}
 	if err != nil {
 		return err
 	}
 	if _, err := policy.Parse(string(text)); err != nil {
-		return fmt.Errorf("%s: %w", c.args[0], err)
+		return fmt.Errorf("%s: %w", c.Operands[0], err)
 	}
-	receipt, err := c.cluster.SetPolicy(c.ctx, string(text))
+	receipt, err := c.Cluster.SetPolicy(c.Context(), string(text))
 	if err != nil {
 		return err
 	}
 	return conclude(c, receipt)
 }
 
-func suggestPolicy(c call) error {
+func suggestPolicy(c Call) error {
 	var paths []string
-	version, err := c.cluster.Walk(c.ctx, &api.ExportRequest{EntriesOnly: true}, func(path string, _ *api.File) error {
+	version, err := c.Cluster.Walk(c.Context(), &api.ExportRequest{EntriesOnly: true}, func(path string, _ *api.File) error {
 		paths = append(paths, path)
 		return nil
 	})
@@ -77,9 +77,9 @@ func suggestPolicy(c call) error {
 	return printPolicy(c, &api.Policy{Text: policy.Starter(paths), Version: version})
 }
 
-func printPolicy(c call, p *api.Policy) error {
-	if wantsJSON(c.Command) {
-		return printJSON(c.Command, p)
+func printPolicy(c Call, p *api.Policy) error {
+	if WantsJSON(c.Command) {
+		return PrintJSON(c.Command, p)
 	}
 	_, err := io.WriteString(c.OutOrStdout(), p.Text)
 	return err

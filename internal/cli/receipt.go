@@ -19,14 +19,14 @@ func newReceipt() *cobra.Command {
 		Long:    "Show a run's receipt. Exits 0 if it has one, whatever the outcome, and 5 if the run is still live.",
 		Example: "  branchyard receipt fix-parser --wait --json",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
-			state, err := c.cluster.GetRun(c.ctx, c.args[0], wait)
+		RunE: Connected(func(c Call) error {
+			state, err := c.Cluster.GetRun(c.Context(), c.Operands[0], wait)
 			if err != nil {
 				return err
 			}
 			if live := state.Live; live != nil {
 				return exitError{exitUnknown, fmt.Errorf("run %s has no receipt yet: it is %s, in attempt %d on %s (--wait waits for it)",
-					inert(live.Id), live.State, live.Attempt, live.Worker)}
+					Inert(live.Id), live.State, live.Attempt, live.Worker)}
 			}
 			return reportReceipt(c, state.Receipt)
 		}),
@@ -35,16 +35,16 @@ func newReceipt() *cobra.Command {
 	return command
 }
 
-func reportReceipt(c call, receipt *api.Receipt) error {
-	return report(c.Command, receipt, func(out io.Writer) { printReceipt(out, receipt) })
+func reportReceipt(c Call, receipt *api.Receipt) error {
+	return Report(c.Command, receipt, func(out io.Writer) { printReceipt(out, receipt) })
 }
 
 // conclude prints the receipt of a run that this command started, and gives the exit code for it.
 // As text it goes to standard error, which leaves standard output to the agent.
-func conclude(c call, receipt *api.Receipt) error {
-	if !wantsJSON(c.Command) {
+func conclude(c Call, receipt *api.Receipt) error {
+	if !WantsJSON(c.Command) {
 		printReceipt(c.ErrOrStderr(), receipt)
-	} else if err := printJSON(c.Command, receipt); err != nil {
+	} else if err := PrintJSON(c.Command, receipt); err != nil {
 		return err
 	}
 	switch {
@@ -57,35 +57,35 @@ func conclude(c call, receipt *api.Receipt) error {
 }
 
 func printReceipt(out io.Writer, receipt *api.Receipt) {
-	fmt.Fprintf(out, "run %s %s", inert(receipt.Id), outcome(receipt))
+	fmt.Fprintf(out, "run %s %s", Inert(receipt.Id), outcome(receipt))
 	if receipt.Attempts > 1 {
 		fmt.Fprintf(out, " after %d attempts", receipt.Attempts)
 	}
 	if receipt.Detail != "" {
-		fmt.Fprintf(out, ": %s", inert(receipt.Detail))
+		fmt.Fprintf(out, ": %s", Inert(receipt.Detail))
 	}
 	fmt.Fprintln(out)
 	for _, conflict := range receipt.Conflicts {
-		fmt.Fprintf(out, "  attempt %d lost %s to run %s", conflict.Attempt, inert(conflict.Path), inert(conflict.Run))
+		fmt.Fprintf(out, "  attempt %d lost %s to run %s", conflict.Attempt, Inert(conflict.Path), Inert(conflict.Run))
 		if conflict.Version > 0 {
 			fmt.Fprintf(out, " (version %d)", conflict.Version)
 		}
 		fmt.Fprintln(out)
 	}
 	if len(receipt.Merged) > 0 {
-		fmt.Fprintf(out, "  merged: %s\n", inert(strings.Join(receipt.Merged, ", ")))
+		fmt.Fprintf(out, "  merged: %s\n", Inert(strings.Join(receipt.Merged, ", ")))
 	}
 	if len(receipt.Excused) > 0 {
-		fmt.Fprintf(out, "  reads excused by a merge rule: %s\n", inert(strings.Join(receipt.Excused, ", ")))
+		fmt.Fprintf(out, "  reads excused by a merge rule: %s\n", Inert(strings.Join(receipt.Excused, ", ")))
 	}
 	if receipt.Ignored > 0 {
-		fmt.Fprintf(out, "  left out %s that .gitignore ignores\n", count(receipt.Ignored, "new path"))
+		fmt.Fprintf(out, "  left out %s that .gitignore ignores\n", Count(receipt.Ignored, "new path"))
 	}
 	if receipt.Repairs > 0 {
-		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", count(receipt.Repairs, "repair"))
+		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", Count(receipt.Repairs, "repair"))
 	}
 	if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
-		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", inert(receipt.AppliedFrom))
+		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", Inert(receipt.AppliedFrom))
 	}
 	if waited := time.Duration(receipt.WaitedUs+receipt.ParkedUs) * time.Microsecond; waited >= 100*time.Millisecond {
 		fmt.Fprintf(out, "  waited %v for its turn\n", waited.Round(time.Millisecond))

@@ -1,5 +1,7 @@
-// Package cli is the command line. Each file holds one command, or one family of them, as a thin layer
-// over package client or package local.
+// Package cli is the command line's frame, and the commands that need no more than a client. Each file holds
+// one command, or one family of them, as a thin layer over package client. Package operate adds the others.
+//
+// These commands run before the servers' libraries are initialised, so this package must not import those.
 package cli
 
 import (
@@ -14,13 +16,11 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// Main runs one command and returns its exit code.
-func Main(args []string) int {
+// Main runs one of root's commands and returns the code that the process must exit with.
+func Main(root *cobra.Command, args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	root := newRoot()
 	root.SetArgs(args)
 	started := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
@@ -36,7 +36,7 @@ func Main(args []string) int {
 		return 0
 	}
 	if !started {
-		err = usageError("%w", err)
+		err = UsageError("%w", err)
 	}
 	code := exitCode(err)
 	if message := err.Error(); message != "" {
@@ -48,7 +48,8 @@ func Main(args []string) int {
 	return code
 }
 
-func newRoot() *cobra.Command {
+// NewRoot returns the root command, with this package's commands.
+func NewRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "branchyard",
 		Short: "Run untrusted agents on private branches of one workspace, and land their work safely",
@@ -58,31 +59,20 @@ only if what they read is still current.
 BRANCHYARD_DIR names a local cluster's folder. BRANCHYARD_ADDR (gateways, separated by commas) and
 BRANCHYARD_TOKEN name a remote cluster.`,
 		Example:       "  branchyard up\n  branchyard run -- sh -c 'echo hello > greeting'\n  branchyard cat greeting",
-		Version:       version(),
+		Version:       Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
-	addGroup(root, "Runs", newRun(), newApply(), newRevert(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
-	addGroup(root, "Files and history", newImport(), newExport(), newLs(), newCat(), newLog(), newDiff(), newWatch())
-	addGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage())
-	addGroup(root, "Rules and tenants",
-		newPolicy(),
-		newMergeFile(),
-		newTenant(),
-	)
-	addGroup(root, "Clusters", newDemo(), newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
-	addGroup(root, "Proof",
-		newVerify(),
-		newBackup(),
-		newRestore(),
-		newBench(),
-		newChaos(),
-	)
+	AddGroup(root, "Runs", newRun(), newApply(), newRevert(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
+	AddGroup(root, "Files and history", newImport(), newExport(), newLs(), newCat(), newLog(), newDiff(), newWatch())
+	AddGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage())
+	AddGroup(root, "Rules and tenants", newPolicy(), newMergeFile(), newTenant())
 	return root
 }
 
-func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+// AddGroup adds commands that help lists under one title.
+func AddGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 	for _, command := range commands {
 		command.GroupID = title
@@ -90,11 +80,11 @@ func addGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
 	}
 }
 
-// family returns a command that only holds others.
-func family(name, short string, commands ...*cobra.Command) *cobra.Command {
+// Family returns a command that only holds others.
+func Family(name, short string, commands ...*cobra.Command) *cobra.Command {
 	parent := &cobra.Command{
 		Use: name, Short: short, Example: commands[0].Example, Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return usageError("%s needs a subcommand", name) },
+		RunE: func(*cobra.Command, []string) error { return UsageError("%s needs a subcommand", name) },
 	}
 	parent.AddCommand(commands...)
 	return parent
@@ -103,7 +93,8 @@ func family(name, short string, commands ...*cobra.Command) *cobra.Command {
 // release is set by the linker in a release archive.
 var release string
 
-func version() string {
+// Version returns the release, or else what the build says of its source.
+func Version() string {
 	info, _ := debug.ReadBuildInfo()
 	return cmp.Or(release, info.Main.Version)
 }

@@ -62,8 +62,8 @@ Interrupting this command kills the run.
 	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
 	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
 	flags.BoolVarP(&stdin, "stdin", "i", false, "read standard input to its end, and give it to every attempt")
-	command.RunE = connected(func(c call) (err error) {
-		s.spec.Command, s.spec.RepairCommand = c.args, shell(repair)
+	command.RunE = Connected(func(c Call) (err error) {
+		s.spec.Command, s.spec.RepairCommand = c.Operands, shell(repair)
 		if stdin {
 			if s.spec.Stdin, err = io.ReadAll(io.LimitReader(c.InOrStdin(), limits.SpecSize+1)); err != nil {
 				return err
@@ -89,8 +89,8 @@ still be as that run found it, or merge under its rule. What else it read is che
 	s := newSubmission(command)
 	command.Flags().StringArrayVar(&apply.Depends, "depends", nil, "paths that must be unchanged since that run's fork (repeatable)")
 	command.Flags().StringVar(&check, "check", "", "a shell command that must pass on the result")
-	command.RunE = connected(func(c call) error {
-		apply.Run, apply.Check, s.spec.Apply = c.args[0], shell(check), apply
+	command.RunE = Connected(func(c Call) error {
+		apply.Run, apply.Check, s.spec.Apply = c.Operands[0], shell(check), apply
 		return s.submit(c)
 	})
 	return command
@@ -109,9 +109,9 @@ func newRevert() *cobra.Command {
 	command.Flags().StringVar(&revert.Tenant, "all-of", "", "undo every commit of this tenant after --since")
 	command.Flags().Uint64Var(&revert.Since, "since", 0, "the last version to keep")
 	command.MarkFlagsRequiredTogether("all-of", "since")
-	command.RunE = connected(func(c call) error {
+	command.RunE = Connected(func(c Call) error {
 		if revert.Run, s.spec.Revert = c.arg(0), revert; (revert.Run == "") == (revert.Tenant == "") {
-			return usageError("name one run, or give --all-of and --since")
+			return UsageError("name one run, or give --all-of and --since")
 		}
 		return s.submit(c)
 	})
@@ -127,10 +127,10 @@ func shell(script string) []string {
 
 func (s *submission) complete() error {
 	if s.timeout < 0 || s.timeout > limits.MaxTimeout {
-		return usageError("--timeout must be between 0 and %v", limits.MaxTimeout)
+		return UsageError("--timeout must be between 0 and %v", limits.MaxTimeout)
 	}
 	if s.spec.MaxAttempts < 1 || s.spec.MaxAttempts > limits.Attempts {
-		return usageError("--max-attempts must be from 1 to %d, since no run needs more", limits.Attempts)
+		return UsageError("--max-attempts must be from 1 to %d, since no run needs more", limits.Attempts)
 	}
 	s.spec.TimeoutMs = uint32(math.Ceil(s.timeout.Seconds() * 1000))
 	if s.spec.Id == "" {
@@ -139,32 +139,32 @@ func (s *submission) complete() error {
 	return fillFromEnvironment("--env", s.spec.Env)
 }
 
-func (s *submission) submit(c call) error {
+func (s *submission) submit(c Call) error {
 	if err := s.complete(); err != nil {
 		return err
 	}
 	var result *api.RunResult
 	var err error
 	if s.detach {
-		result, err = c.cluster.Start(c.ctx, s.spec)
+		result, err = c.Cluster.Start(c.Context(), s.spec)
 	} else {
-		result, err = c.cluster.RunAttached(c.ctx, s.spec, outputPrinter(c.Command, wantsJSON(c.Command)))
+		result, err = c.Cluster.RunAttached(c.Context(), s.spec, outputPrinter(c.Command, WantsJSON(c.Command)))
 	}
 	switch {
-	case err != nil && c.ctx.Err() != nil && !s.detach:
+	case err != nil && c.Context().Err() != nil && !s.detach:
 		return killInterrupted(c, s.spec.Id)
 	case errors.Is(err, client.ErrInvalid):
 		return exitError{exitUsage, err}
 	case err != nil:
 		return reportUnfinished(c, s.spec.Id, err)
 	case s.detach:
-		return report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { row(out, s.spec.Id) })
+		return Report(c.Command, map[string]any{"id": s.spec.Id}, func(out io.Writer) { Row(out, s.spec.Id) })
 	}
 	return conclude(c, result.Receipt)
 }
 
-func killInterrupted(c call, id string) error {
-	receipt, err := c.cluster.Kill(context.WithoutCancel(c.ctx), id)
+func killInterrupted(c Call, id string) error {
+	receipt, err := c.Cluster.Kill(context.WithoutCancel(c.Context()), id)
 	if err != nil {
 		return &client.UnknownOutcomeError{ID: id, Cause: err}
 	}
@@ -172,17 +172,17 @@ func killInterrupted(c call, id string) error {
 }
 
 // reportUnfinished gives scripts the facts of a refusal or an unknown outcome, and returns err.
-func reportUnfinished(c call, id string, err error) error {
-	if !wantsJSON(c.Command) {
+func reportUnfinished(c Call, id string, err error) error {
+	if !WantsJSON(c.Command) {
 		return err
 	}
 	if refusal, refused := errors.AsType[*client.RefusedError](err); refused && exitCode(err) == exitRefused {
-		return errors.Join(err, printJSON(c.Command, map[string]any{
+		return errors.Join(err, PrintJSON(c.Command, map[string]any{
 			"id": id, "outcome": "refused", "quota": refusal.Quota, "retry_after_ms": refusal.RetryAfter.Milliseconds(), "detail": refusal.Detail,
 		}))
 	}
 	if exitCode(err) == exitUnknown {
-		return errors.Join(err, printJSON(c.Command, map[string]any{"id": id, "outcome": "unknown", "detail": err.Error()}))
+		return errors.Join(err, PrintJSON(c.Command, map[string]any{"id": id, "outcome": "unknown", "detail": err.Error()}))
 	}
 	return err
 }

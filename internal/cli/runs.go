@@ -18,18 +18,18 @@ func newRuns() *cobra.Command {
 		Short:   "List live, queued and recently ended runs",
 		Example: "  branchyard runs --tenant red --live",
 		Args:    cobra.NoArgs,
-		RunE: connected(func(c call) error {
-			runs, err := c.cluster.Runs(c.ctx, request)
+		RunE: Connected(func(c Call) error {
+			runs, err := c.Cluster.Runs(c.Context(), request)
 			if err != nil {
 				return err
 			}
-			return report(c.Command, runs, func(out io.Writer) {
-				row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
+			return Report(c.Command, runs, func(out io.Writer) {
+				Row(out, "ID", "TENANT", "STATE", "ATTEMPTS", "AGE", "COMMAND")
 				for _, run := range slices.Concat(runs.Live, runs.Queued) {
-					row(out, run.Id, run.Tenant, run.State, run.Attempt, age(run.AcceptedUnixNs), run.Summary)
+					Row(out, run.Id, run.Tenant, run.State, run.Attempt, age(run.AcceptedUnixNs), run.Summary)
 				}
 				for _, receipt := range runs.Ended {
-					row(out, receipt.Id, receipt.Tenant, outcome(receipt), receipt.Attempts, age(receipt.AcceptedUnixNs), receipt.Summary)
+					Row(out, receipt.Id, receipt.Tenant, outcome(receipt), receipt.Attempts, age(receipt.AcceptedUnixNs), receipt.Summary)
 				}
 			})
 		}),
@@ -47,15 +47,15 @@ func newLogs() *cobra.Command {
 		Short:   "Print a run's output",
 		Example: "  branchyard logs fix-parser -f",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
+		RunE: Connected(func(c Call) error {
 			visit := outputPrinter(c.Command, false)
 			var printErr error
-			if wantsJSON(c.Command) {
+			if WantsJSON(c.Command) {
 				visit = func(frame *api.OutputFrame) {
-					printErr = printJSON(c.Command, withContent(map[string]any{"attempt": frame.Attempt, "stderr": frame.Stderr}, "data", frame.Data))
+					printErr = PrintJSON(c.Command, withContent(map[string]any{"attempt": frame.Attempt, "stderr": frame.Stderr}, "data", frame.Data))
 				}
 			}
-			if _, err := c.cluster.Logs(c.ctx, c.args[0], follow, visit); err != nil {
+			if _, err := c.Cluster.Logs(c.Context(), c.Operands[0], follow, visit); err != nil {
 				return err
 			}
 			return printErr
@@ -73,17 +73,17 @@ func newKill() *cobra.Command {
 		Long:    "End a run and print its receipt. A run that has already ended keeps the receipt that it has.",
 		Example: "  branchyard kill fix-parser\n  branchyard kill --tenant red",
 		Args:    cobra.MaximumNArgs(1),
-		RunE: connected(func(c call) error {
-			if (len(c.args) == 0) == (tenant == "") {
-				return usageError("name one run, or give --tenant")
+		RunE: Connected(func(c Call) error {
+			if (len(c.Operands) == 0) == (tenant == "") {
+				return UsageError("name one run, or give --tenant")
 			}
 			if tenant != "" {
-				if err := c.cluster.KillTenant(c.ctx, tenant); err != nil {
+				if err := c.Cluster.KillTenant(c.Context(), tenant); err != nil {
 					return err
 				}
-				return report(c.Command, map[string]any{"tenant": tenant}, func(out io.Writer) { fmt.Fprintf(out, "killed every run of %s\n", tenant) })
+				return Report(c.Command, map[string]any{"tenant": tenant}, func(out io.Writer) { fmt.Fprintf(out, "killed every run of %s\n", tenant) })
 			}
-			receipt, err := c.cluster.Kill(c.ctx, c.args[0])
+			receipt, err := c.Cluster.Kill(c.Context(), c.Operands[0])
 			if err != nil {
 				return err
 			}
@@ -100,15 +100,15 @@ func newReservations() *cobra.Command {
 		Short:   "Show which runs hold what, and which wait",
 		Example: "  branchyard reservations",
 		Args:    cobra.NoArgs,
-		RunE: connected(func(c call) error {
-			reservations, err := c.cluster.Reservations(c.ctx)
+		RunE: Connected(func(c Call) error {
+			reservations, err := c.Cluster.Reservations(c.Context())
 			if err != nil {
 				return err
 			}
-			return report(c.Command, &api.ReservationList{Reservations: reservations}, func(out io.Writer) {
-				row(out, "RUN", "TENANT", "STATE", "AGE", "HOLDS", "WANTS", "WAITS FOR")
+			return Report(c.Command, &api.ReservationList{Reservations: reservations}, func(out io.Writer) {
+				Row(out, "RUN", "TENANT", "STATE", "AGE", "HOLDS", "WANTS", "WAITS FOR")
 				for _, r := range reservations {
-					row(out, r.Run, r.Tenant, reservationState(r), age(r.SinceUnixNs),
+					Row(out, r.Run, r.Tenant, reservationState(r), age(r.SinceUnixNs),
 						some(r.Holds, r.HeldCount), some(r.Wants, r.WantedCount), strings.Join(r.WaitsFor, ", "))
 				}
 			})
@@ -132,5 +132,5 @@ func some(names []string, keys uint32) string {
 	if keys == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%s (%s)", strings.Join(names[:min(len(names), 3)], ", "), count(keys, "key"))
+	return fmt.Sprintf("%s (%s)", strings.Join(names[:min(len(names), 3)], ", "), Count(keys, "key"))
 }

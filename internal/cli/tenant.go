@@ -18,22 +18,22 @@ import (
 )
 
 func newTenant() *cobra.Command {
-	return family("tenant", "Manage tenants, their shares and their tokens",
+	return Family("tenant", "Manage tenants, their shares and their tokens",
 		newTenantSet(),
 		&cobra.Command{
-			Use: "list", Short: "List tenants", Example: "  branchyard tenant list --json", Args: cobra.NoArgs, RunE: connected(listTenants),
+			Use: "list", Short: "List tenants", Example: "  branchyard tenant list --json", Args: cobra.NoArgs, RunE: Connected(listTenants),
 		},
 		&cobra.Command{
 			Use:     "token NAME",
 			Short:   "Print a new token for a tenant; the cluster keeps only its hash",
 			Example: "  BRANCHYARD_TOKEN=$(branchyard tenant token red) branchyard run -- true",
 			Args:    cobra.ExactArgs(1),
-			RunE: connected(func(c call) error {
-				token, err := c.cluster.CreateToken(c.ctx, c.args[0])
+			RunE: Connected(func(c Call) error {
+				token, err := c.Cluster.CreateToken(c.Context(), c.Operands[0])
 				if err != nil {
 					return err
 				}
-				return report(c.Command, map[string]any{"tenant": c.args[0], "token": token}, func(out io.Writer) { row(out, token) })
+				return Report(c.Command, map[string]any{"tenant": c.Operands[0], "token": token}, func(out io.Writer) { Row(out, token) })
 			}),
 		},
 		&cobra.Command{
@@ -41,7 +41,7 @@ func newTenant() *cobra.Command {
 			Short:   "Revoke one of a tenant's tokens, or all of them",
 			Example: "  branchyard tenant revoke red",
 			Args:    cobra.RangeArgs(1, 2),
-			RunE:    connected(func(c call) error { return c.cluster.RevokeTokens(c.ctx, c.args[0], c.arg(1)) }),
+			RunE:    Connected(func(c Call) error { return c.Cluster.RevokeTokens(c.Context(), c.Operands[0], c.arg(1)) }),
 		},
 		newTenantPause("pause", "Refuse a tenant's new runs, and let none of its live ones commit", true),
 		newTenantPause("resume", "Let a paused tenant run again", false),
@@ -83,14 +83,14 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
 	flags.StringVar(&tenant.Rootfs, "rootfs", "", "a folder on every worker to use as the sandbox's root")
 	command.Flags().AddFlagSet(flags)
-	command.RunE = connected(func(c call) (err error) {
+	command.RunE = Connected(func(c Call) (err error) {
 		if tenant.Weight == 0 {
-			return usageError("--weight must be at least 1; `tenant pause` stops a tenant")
+			return UsageError("--weight must be at least 1; `tenant pause` stops a tenant")
 		}
 		if timeout < 0 || timeout > limits.MaxTimeout {
-			return usageError("--max-timeout must be between 0 and %v", limits.MaxTimeout)
+			return UsageError("--max-timeout must be between 0 and %v", limits.MaxTimeout)
 		}
-		tenant.Name, tenant.RequiredCheck, tenant.MaxTimeoutMs = c.args[0], shell(check), uint32(timeout.Milliseconds())
+		tenant.Name, tenant.RequiredCheck, tenant.MaxTimeoutMs = c.Operands[0], shell(check), uint32(timeout.Milliseconds())
 		for _, list := range []*[]string{&tenant.ReadPrefixes, &tenant.WritePrefixes, &tenant.AllowHosts, &tenant.Secrets} {
 			*list = slices.DeleteFunc(*list, func(item string) bool { return item == "" })
 		}
@@ -114,7 +114,7 @@ func fillFromEnvironment(flag string, variables []string) error {
 		if !strings.Contains(variable, "=") {
 			value, set := os.LookupEnv(variable)
 			if !set {
-				return usageError("%s %s: no such variable is set here", flag, variable)
+				return UsageError("%s %s: no such variable is set here", flag, variable)
 			}
 			variables[i] += "=" + value
 		}
@@ -125,30 +125,30 @@ func fillFromEnvironment(flag string, variables []string) error {
 func newTenantPause(name, short string, paused bool) *cobra.Command {
 	return &cobra.Command{
 		Use: name + " NAME", Short: short, Example: "  branchyard tenant " + name + " red", Args: cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
-			return setTenant(c, &api.Tenant{Name: c.args[0], Paused: paused}, "paused")
+		RunE: Connected(func(c Call) error {
+			return setTenant(c, &api.Tenant{Name: c.Operands[0], Paused: paused}, "paused")
 		}),
 	}
 }
 
-func setTenant(c call, tenant *api.Tenant, fields ...string) error {
-	tenant, err := c.cluster.SetTenant(c.ctx, tenant, fields...)
+func setTenant(c Call, tenant *api.Tenant, fields ...string) error {
+	tenant, err := c.Cluster.SetTenant(c.Context(), tenant, fields...)
 	if err != nil {
 		return err
 	}
-	return report(c.Command, tenant, func(out io.Writer) { printTenants(out, tenant) })
+	return Report(c.Command, tenant, func(out io.Writer) { printTenants(out, tenant) })
 }
 
-func listTenants(c call) error {
-	tenants, err := c.cluster.Tenants(c.ctx)
+func listTenants(c Call) error {
+	tenants, err := c.Cluster.Tenants(c.Context())
 	if err != nil {
 		return err
 	}
-	return report(c.Command, &api.TenantList{Tenants: tenants}, func(out io.Writer) { printTenants(out, tenants...) })
+	return Report(c.Command, &api.TenantList{Tenants: tenants}, func(out io.Writer) { printTenants(out, tenants...) })
 }
 
 func printTenants(out io.Writer, tenants ...*api.Tenant) {
-	row(out, "TENANT", "WEIGHT", "STATE", "MAX LIVE RUNS", "MAX READS", "MAX BYTES")
+	Row(out, "TENANT", "WEIGHT", "STATE", "MAX LIVE RUNS", "MAX READS", "MAX BYTES")
 	for _, t := range tenants {
 		state, bytes := "active", "no limit"
 		if t.Paused {
@@ -157,7 +157,7 @@ func printTenants(out io.Writer, tenants ...*api.Tenant) {
 		if t.MaxBytes > 0 {
 			bytes = humanize.IBytes(t.MaxBytes)
 		}
-		row(out, t.Name, t.Weight, state, cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns), cmp.Or(t.MaxReads, limits.DefaultReads), bytes)
+		Row(out, t.Name, t.Weight, state, cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns), cmp.Or(t.MaxReads, limits.DefaultReads), bytes)
 	}
 }
 

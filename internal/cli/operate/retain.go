@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"strconv"
@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli"
 )
 
 func newRetain() *cobra.Command {
@@ -16,14 +17,14 @@ func newRetain() *cobra.Command {
 back. A live branch's snapshot is never collected. A new cluster retains all.`,
 		Example: "  branchyard retain 10000000\n  branchyard retain all",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) (err error) {
+		RunE: cli.Connected(func(c cli.Call) (err error) {
 			var versions uint64
-			if c.args[0] != "all" {
-				if versions, err = strconv.ParseUint(c.args[0], 10, 64); err != nil || versions == 0 {
-					return usageError(`%q is neither a positive number nor "all"`, c.args[0])
+			if c.Operands[0] != "all" {
+				if versions, err = strconv.ParseUint(c.Operands[0], 10, 64); err != nil || versions == 0 {
+					return cli.UsageError(`%q is neither a positive number nor "all"`, c.Operands[0])
 				}
 			}
-			return c.cluster.Configure(c.ctx, &api.ConfigureRequest{KeepVersions: &versions})
+			return c.Cluster.Configure(c.Context(), &api.ConfigureRequest{KeepVersions: &versions})
 		}),
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"fmt"
@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 )
 
@@ -50,10 +51,10 @@ Without --sequencers, the first five hosts of stores, gateways and workers also 
 			if err := folder.Create(cluster); err != nil {
 				return err
 			}
-			return report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
-				row(out, "NODE", "ADDRESS", "HTTP", "FILE")
+			return cli.Report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
+				cli.Row(out, "NODE", "ADDRESS", "HTTP", "FILE")
 				for _, member := range cluster.Members {
-					row(out, member.Name, member.Address, member.HTTPAddress, cluster.SettingsPath(member.Name))
+					cli.Row(out, member.Name, member.Address, member.HTTPAddress, cluster.SettingsPath(member.Name))
 				}
 				fmt.Fprintln(out, "\nOn each machine: branchyard serve --config FILE --data DIR. Give sequencers --bootstrap the first time.")
 			})
@@ -86,12 +87,12 @@ func addMember(cluster *folder.Cluster, role, address string) (folder.Member, er
 	host, port := address, defaultPorts[role]
 	if bare, text, err := net.SplitHostPort(address); err == nil {
 		if port, err = strconv.Atoi(text); err != nil || port < 1 || port > 65534 {
-			return folder.Member{}, usageError("%q does not end in a port from 1 to 65534", address)
+			return folder.Member{}, cli.UsageError("%q does not end in a port from 1 to 65534", address)
 		}
 		host = bare
 	}
 	if host == "" {
-		return folder.Member{}, usageError("the address %q has no host", address)
+		return folder.Member{}, cli.UsageError("the address %q has no host", address)
 	}
 	member := folder.Member{
 		Name: cluster.NewName(role), Role: role,

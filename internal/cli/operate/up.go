@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
@@ -45,9 +46,9 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 			if err := cluster.Up(ctx); err != nil {
 				return err
 			}
-			return report(command, map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways()}, func(out io.Writer) {
+			return cli.Report(command, map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways()}, func(out io.Writer) {
 				fmt.Fprintf(out, "%s serve at %s, with their data in %s\n",
-					count(len(cluster.Members), "node"), strings.Join(cluster.Gateways(), ","), inert(cluster.Dir))
+					cli.Count(len(cluster.Members), "node"), strings.Join(cluster.Gateways(), ","), cli.Inert(cluster.Dir))
 			})
 		},
 	}
@@ -98,7 +99,7 @@ func createLocal(flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, e
 	size := local.Size{}
 	for role, wanted := range sizes {
 		if size[role] = *wanted; *wanted < 1 {
-			return nil, usageError("--%ss must be at least 1", role)
+			return nil, cli.UsageError("--%ss must be at least 1", role)
 		}
 	}
 	return local.Create(dir, size, givenOptions(flags, nil))
@@ -107,7 +108,7 @@ func createLocal(flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, e
 func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]*int) error {
 	options := givenOptions(flags, &cluster.Options)
 	if options.Shards != cluster.Shards {
-		return usageError("the cluster in %s has %d shards, and that cannot change: back it up and restore it into a new one", cluster.Dir, cluster.Shards)
+		return cli.UsageError("the cluster in %s has %d shards, and that cannot change: back it up and restore it into a new one", cluster.Dir, cluster.Shards)
 	}
 	size := local.Size{}
 	for role, wanted := range sizes {
@@ -116,7 +117,7 @@ func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]
 			continue
 		}
 		if *wanted < have || role == folder.Sequencer {
-			return usageError("the cluster in %s has %s: change that with `node add` or `node remove`", cluster.Dir, count(have, role))
+			return cli.UsageError("the cluster in %s has %s: change that with `node add` or `node remove`", cluster.Dir, cli.Count(have, role))
 		}
 		size[role] = *wanted
 	}

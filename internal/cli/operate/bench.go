@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"cmp"
@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/bench"
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/trace"
 	"github.com/branchyard/branchyard/internal/tune"
 )
@@ -101,7 +102,7 @@ func (f *benchFlags) run(command *cobra.Command, args []string) error {
 		f.scenario.Scenario = args[0]
 	}
 	if err := f.settle(command); err != nil {
-		return usageError("%w", err)
+		return cli.UsageError("%w", err)
 	}
 	recording, err := f.readHistories()
 	if err != nil {
@@ -117,12 +118,12 @@ func (f *benchFlags) run(command *cobra.Command, args []string) error {
 			return fmt.Errorf("%s: %w", f.traceFile, err)
 		}
 	} else if b.Source, err = trace.Generate(&f.scenario); err != nil {
-		return usageError("%w", err)
+		return cli.UsageError("%w", err)
 	}
 	if f.writeTrace != "" {
 		return writeTo(f.writeTrace, func(out io.Writer) error { return trace.Write(out, b.Source) })
 	}
-	return connected(func(c call) error { return f.measure(c, recording) })(command, args)
+	return cli.Connected(func(c cli.Call) error { return f.measure(c, recording) })(command, args)
 }
 
 // settle checks the flags, and turns them into the benchmark's settings.
@@ -187,17 +188,17 @@ func (f *benchFlags) readHistories() (*bench.Recording, error) {
 	if scenario := parts[0].Settings.Scenario; scenario != nil {
 		f.scenario, f.traceFile = *scenario, ""
 	} else if f.traceFile == "" {
-		return nil, usageError("the histories are of the trace %s, so give it with --trace", inert(parts[0].Settings.Name))
+		return nil, cli.UsageError("the histories are of the trace %s, so give it with --trace", cli.Inert(parts[0].Settings.Name))
 	}
 	return bench.Merge(parts)
 }
 
 // measure runs the phases that were asked for. A recording means that only the check is left.
-func (f *benchFlags) measure(c call, recording *bench.Recording) (err error) {
+func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error) {
 	b := &f.bench
-	b.Client = c.cluster
+	b.Client = c.Cluster
 	if recording == nil && b.Parts == 0 {
-		if err := b.Load(c.ctx); errors.Is(err, bench.ErrForeignData) {
+		if err := b.Load(c.Context()); errors.Is(err, bench.ErrForeignData) {
 			return fmt.Errorf("%w; start a cluster for it, with another BRANCHYARD_DIR", err)
 		} else if err != nil || f.loadOnly {
 			return err
@@ -206,10 +207,10 @@ func (f *benchFlags) measure(c call, recording *bench.Recording) (err error) {
 	if recording == nil {
 		// The file is made first, so that a bad name does not cost a whole benchmark.
 		err = writeTo(cmp.Or(f.history, os.DevNull), func(out io.Writer) (err error) {
-			offering, offered := context.WithCancel(c.ctx)
+			offering, offered := context.WithCancel(c.Context())
 			defer offered()
 			go tune.FitThreads(offering, 1)
-			if recording, err = b.Offer(c.ctx); err != nil || f.history == "" {
+			if recording, err = b.Offer(c.Context()); err != nil || f.history == "" {
 				return err
 			}
 			return recording.Write(out)
@@ -218,11 +219,11 @@ func (f *benchFlags) measure(c call, recording *bench.Recording) (err error) {
 			return err
 		}
 	}
-	result, err := b.Judge(c.ctx, recording)
+	result, err := b.Judge(c.Context(), recording)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(report(c.Command, result, result.Print), violated(len(result.Violations)))
+	return cmp.Or(cli.Report(c.Command, result, result.Print), violated(len(result.Violations)))
 }
 
 func violated(violations int) error {

@@ -1,10 +1,11 @@
-package cli
+package operate
 
 import (
 	"errors"
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/demo"
 )
 
@@ -15,7 +16,7 @@ func newDemo() *cobra.Command {
 		Example: "  branchyard demo",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if !wantsJSON(command) {
+			if !cli.WantsJSON(command) {
 				_, err := demo.Run(command.Context(), command.OutOrStdout())
 				return err
 			}
@@ -23,7 +24,7 @@ func newDemo() *cobra.Command {
 			if result == nil {
 				return err
 			}
-			return errors.Join(err, printJSON(command, result))
+			return errors.Join(err, cli.PrintJSON(command, result))
 		},
 	}
 }

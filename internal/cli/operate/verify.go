@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"errors"
@@ -6,6 +6,8 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/cli"
 )
 
 func newVerify() *cobra.Command {
@@ -16,22 +18,22 @@ func newVerify() *cobra.Command {
 result with what every replica holds, while the cluster serves. Exits 1 and names the first difference.`,
 		Example: "  branchyard verify",
 		Args:    cobra.NoArgs,
-		RunE: connected(func(c call) error {
-			result, err := c.cluster.Verify(c.ctx)
+		RunE: cli.Connected(func(c cli.Call) error {
+			result, err := c.Cluster.Verify(c.Context())
 			if err != nil {
 				return err
 			}
-			if err := report(c.Command, result, func(out io.Writer) {
+			if err := cli.Report(c.Command, result, func(out io.Writer) {
 				for _, note := range result.Notes {
-					row(out, note)
+					cli.Row(out, note)
 				}
 				if result.Ok {
-					fmt.Fprintf(out, "ok: %s replay to what %s hold at version %d\n", count(result.Commits, "commit"), count(result.Replicas, "replica"), result.Version)
+					fmt.Fprintf(out, "ok: %s replay to what %s hold at version %d\n", cli.Count(result.Commits, "commit"), cli.Count(result.Replicas, "replica"), result.Version)
 				}
 			}); err != nil || result.Ok {
 				return err
 			}
-			return errors.New(inert(result.Problem))
+			return errors.New(cli.Inert(result.Problem))
 		}),
 	}
 }

@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"context"
@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/sleep"
@@ -32,19 +33,19 @@ func newNodeAdd() *cobra.Command {
 new file there and run "branchyard serve". A new store takes over its part of the shards by itself.`,
 		Example: "  branchyard node add worker\n  branchyard node add store s4",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE: connected(func(c call) error {
+		RunE: cli.Connected(func(c cli.Call) error {
 			cluster, err := openFolder()
 			if err != nil {
 				return err
 			}
-			if !slices.Contains(folder.Roles, c.args[0]) {
-				return usageError("%q is not a role: use one of %v", c.args[0], folder.Roles)
+			if !slices.Contains(folder.Roles, c.Operands[0]) {
+				return cli.UsageError("%q is not a role: use one of %v", c.Operands[0], folder.Roles)
 			}
-			switch hasHost := len(c.args) == 2; {
+			switch hasHost := len(c.Operands) == 2; {
 			case cluster.Local && hasHost:
-				return usageError("this cluster's nodes all run on this machine: leave out the host")
+				return cli.UsageError("this cluster's nodes all run on this machine: leave out the host")
 			case !cluster.Local && !hasHost:
-				return usageError("name the host of the new %s", c.args[0])
+				return cli.UsageError("name the host of the new %s", c.Operands[0])
 			}
 			add := addRemote
 			if cluster.Local {
@@ -54,13 +55,13 @@ new file there and run "branchyard serve". A new store takes over its part of th
 			if err != nil {
 				return err
 			}
-			return report(c.Command, member, func(out io.Writer) { row(out, member.Name, member.Address, cluster.SettingsPath(member.Name)) })
+			return cli.Report(c.Command, member, func(out io.Writer) { cli.Row(out, member.Name, member.Address, cluster.SettingsPath(member.Name)) })
 		}),
 	}
 }
 
-func addRemote(c call, cluster *folder.Cluster) (folder.Member, error) {
-	member, err := addMember(cluster, c.args[0], c.args[1])
+func addRemote(c cli.Call, cluster *folder.Cluster) (folder.Member, error) {
+	member, err := addMember(cluster, c.Operands[0], c.Operands[1])
 	if err != nil {
 		return member, err
 	}
@@ -70,19 +71,19 @@ func addRemote(c call, cluster *folder.Cluster) (folder.Member, error) {
 	if member.Role == folder.Sequencer {
 		fmt.Fprintf(c.ErrOrStderr(), "waiting for %s: serve %s on its machine, without --bootstrap\n", member.Name, cluster.SettingsPath(member.Name))
 	}
-	return member, seat(c.ctx, cluster, member)
+	return member, seat(c.Context(), cluster, member)
 }
 
-func addLocal(c call, _ *folder.Cluster) (folder.Member, error) {
+func addLocal(c cli.Call, _ *folder.Cluster) (folder.Member, error) {
 	cluster, err := openLocal()
 	if err != nil {
 		return folder.Member{}, err
 	}
-	member, err := cluster.Add(c.args[0])
+	member, err := cluster.Add(c.Operands[0])
 	if err != nil {
 		return member, err
 	}
-	ctx, cancel := context.WithTimeout(c.ctx, startTimeout)
+	ctx, cancel := context.WithTimeout(c.Context(), startTimeout)
 	defer cancel()
 	if err := cluster.Save(); err != nil {
 		return member, err
@@ -132,7 +133,9 @@ func newNodeDrain() *cobra.Command {
 		Long:    "Start moving a node's work elsewhere, and return. `node remove` drains too, and waits for it.",
 		Example: "  branchyard node drain store-2",
 		Args:    cobra.ExactArgs(1),
-		RunE:    connected(func(c call) error { return c.cluster.Configure(c.ctx, &api.ConfigureRequest{DrainNode: c.args[0]}) }),
+		RunE: cli.Connected(func(c cli.Call) error {
+			return c.Cluster.Configure(c.Context(), &api.ConfigureRequest{DrainNode: c.Operands[0]})
+		}),
 	}
 }
 
@@ -143,16 +146,16 @@ func newNodeRemove() *cobra.Command {
 		Long:    "Drain a node, wait until nothing depends on it, and take it out of the cluster. A local node is stopped; its data folder stays.",
 		Example: "  branchyard node remove store-2",
 		Args:    cobra.ExactArgs(1),
-		RunE:    connected(removeNode),
+		RunE:    cli.Connected(removeNode),
 	}
 }
 
-func removeNode(c call) error {
+func removeNode(c cli.Call) error {
 	cluster, err := openFolder()
 	if err != nil {
 		return err
 	}
-	member, err := cluster.Member(c.args[0])
+	member, err := cluster.Member(c.Operands[0])
 	if err != nil {
 		return err
 	}
@@ -161,7 +164,7 @@ func removeNode(c call) error {
 	}
 	if member.Role == folder.Sequencer {
 		err = withVoters(cluster, func(peers *wire.Pool, voters []string) error {
-			return sequencer.RemoveVoter(c.ctx, peers, voters, member.Name)
+			return sequencer.RemoveVoter(c.Context(), peers, voters, member.Name)
 		})
 	} else {
 		err = drain(c, member)
@@ -174,7 +177,7 @@ func removeNode(c call) error {
 			return err
 		}
 	}
-	if err := c.cluster.Configure(c.ctx, &api.ConfigureRequest{RemoveNode: member.Name}); err != nil {
+	if err := c.Cluster.Configure(c.Context(), &api.ConfigureRequest{RemoveNode: member.Name}); err != nil {
 		return err
 	}
 	cluster.Members = slices.DeleteFunc(cluster.Members, func(m folder.Member) bool { return m == member })
@@ -183,26 +186,26 @@ func removeNode(c call) error {
 }
 
 // drain returns when the member holds no shard and no run.
-func drain(c call, member folder.Member) error {
-	if err := c.cluster.Configure(c.ctx, &api.ConfigureRequest{DrainNode: member.Name}); err != nil {
+func drain(c cli.Call, member folder.Member) error {
+	if err := c.Cluster.Configure(c.Context(), &api.ConfigureRequest{DrainNode: member.Name}); err != nil {
 		return err
 	}
-	meter := newProgress()
-	defer meter.end()
+	meter := cli.NewProgress()
+	defer meter.End()
 	for {
 		shards, runs, err := burden(c, member)
 		if err != nil || shards+runs == 0 {
 			return err
 		}
-		meter.show("draining %s: %s and %s left", member.Name, count(shards, "shard"), count(runs, "run"))
-		if !sleep.For(c.ctx, 500*time.Millisecond) {
-			return c.ctx.Err()
+		meter.Show("draining %s: %s and %s left", member.Name, cli.Count(shards, "shard"), cli.Count(runs, "run"))
+		if !sleep.For(c.Context(), 500*time.Millisecond) {
+			return c.Context().Err()
 		}
 	}
 }
 
-func burden(c call, member folder.Member) (shards, runs int, err error) {
-	status, err := c.cluster.Status(c.ctx)
+func burden(c cli.Call, member folder.Member) (shards, runs int, err error) {
+	status, err := c.Cluster.Status(c.Context())
 	if err != nil {
 		return 0, 0, err
 	}
@@ -212,7 +215,7 @@ func burden(c call, member folder.Member) (shards, runs int, err error) {
 		}
 	}
 	// A draining node gets no new runs, so its own are among the oldest.
-	live, err := c.cluster.Runs(c.ctx, &api.ListRunsRequest{LiveOnly: true, Limit: 100_000})
+	live, err := c.Cluster.Runs(c.Context(), &api.ListRunsRequest{LiveOnly: true, Limit: 100_000})
 	for _, run := range live.GetLive() {
 		if run.Worker == member.Name {
 			runs++

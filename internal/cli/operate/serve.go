@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/gateway"
 	"github.com/branchyard/branchyard/internal/node"
@@ -61,7 +62,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			}
 			defer n.Close()
 			slog.SetDefault(n.Log)
-			n.Log.Info("starting", "role", n.Role, "address", settings.Address, "version", version())
+			n.Log.Info("starting", "role", n.Role, "address", settings.Address, "version", cli.Version())
 			if err := serve(command.Context(), n); err != nil && command.Context().Err() == nil {
 				return err
 			}

@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/sandbox"
 )
 
@@ -24,15 +25,15 @@ func newDoctor() *cobra.Command {
 					verdict = errors.New("this machine cannot run agents yet")
 				}
 			}
-			return errors.Join(verdict, report(command, map[string]any{"ok": verdict == nil, "checks": checks}, func(out io.Writer) {
+			return errors.Join(verdict, cli.Report(command, map[string]any{"ok": verdict == nil, "checks": checks}, func(out io.Writer) {
 				for _, check := range checks {
 					switch {
 					case check.OK:
-						row(out, "ok", check.Name)
+						cli.Row(out, "ok", check.Name)
 					case check.Required:
-						row(out, "MISSING", check.Name, check.Problem)
+						cli.Row(out, "MISSING", check.Name, check.Problem)
 					default:
-						row(out, "limited", check.Name, check.Problem)
+						cli.Row(out, "limited", check.Name, check.Problem)
 					}
 				}
 			}))

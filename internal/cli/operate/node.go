@@ -1,13 +1,15 @@
-package cli
+package operate
 
 import (
 	"context"
 
 	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/cli"
 )
 
 func newNode() *cobra.Command {
-	return family("node", "Start, stop, add and remove nodes", newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove())
+	return cli.Family("node", "Start, stop, add and remove nodes", newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove())
 }
 
 func newNodeStart() *cobra.Command {

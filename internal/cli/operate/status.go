@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
@@ -34,14 +35,14 @@ func newStatus() *cobra.Command {
 		Long:    "Show the head, and the state of every node and shard. Exits 1 if no gateway answers.",
 		Example: "  branchyard status --json",
 		Args:    cobra.NoArgs,
-		RunE: connected(func(c call) error {
-			ctx, cancel := context.WithTimeout(c.ctx, statusTimeout)
+		RunE: cli.Connected(func(c cli.Call) error {
+			ctx, cancel := context.WithTimeout(c.Context(), statusTimeout)
 			defer cancel()
 			cluster, localErr := openLocal()
 			isLocal := localErr == nil && os.Getenv("BRANCHYARD_ADDR") == ""
 			status, err := &api.Status{}, errors.New("no gateway is running: start one with `branchyard up`")
 			if !isLocal || slices.ContainsFunc(cluster.WithRole(folder.Gateway), func(m folder.Member) bool { return cluster.PID(m.Name) != 0 }) {
-				status, err = c.cluster.Status(ctx)
+				status, err = c.Cluster.Status(ctx)
 			}
 			if err != nil && !isLocal {
 				return err
@@ -51,7 +52,7 @@ func newStatus() *cobra.Command {
 				nodes = append(nodes, nodeStatus{NodeStatus: node})
 			}
 			if isLocal {
-				nodes = localNodes(c.ctx, cluster, status.GetNodes())
+				nodes = localNodes(c.Context(), cluster, status.GetNodes())
 			}
 			if err != nil {
 				status = &api.Status{Note: "no gateway answers"}
@@ -88,17 +89,17 @@ func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeSt
 	return nodes
 }
 
-func reportStatus(c call, status *api.Status, nodes []nodeStatus) error {
-	object, listed := fields(status), make([]map[string]any, len(nodes))
+func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
+	object, listed := cli.Fields(status), make([]map[string]any, len(nodes))
 	for i, node := range nodes {
-		listed[i] = fields(node.NodeStatus)
+		listed[i] = cli.Fields(node.NodeStatus)
 		listed[i]["pid"], listed[i]["dir"] = node.pid, node.dir
 	}
 	object["nodes"] = listed
 	if status.Note != "" {
 		object["head"] = nil // only a leader knows it
 	}
-	return report(c.Command, object, func(out io.Writer) {
+	return cli.Report(c.Command, object, func(out io.Writer) {
 		if status.Note != "" {
 			fmt.Fprintf(out, "head: unknown, since %s\n", status.Note)
 		} else {
@@ -107,7 +108,7 @@ func reportStatus(c call, status *api.Status, nodes []nodeStatus) error {
 		}
 		if len(nodes) > 0 {
 			fmt.Fprintln(out)
-			row(out, "NODE", "STATE", "ADDRESS", "HTTP", "NOTE")
+			cli.Row(out, "NODE", "STATE", "ADDRESS", "HTTP", "NOTE")
 		}
 		for _, node := range nodes {
 			state := node.State
@@ -117,7 +118,7 @@ func reportStatus(c call, status *api.Status, nodes []nodeStatus) error {
 			if node.DiskLow {
 				state += ", disk low"
 			}
-			row(out, node.Name, state, node.Address, node.HttpAddress, node.Note)
+			cli.Row(out, node.Name, state, node.Address, node.HttpAddress, node.Note)
 		}
 	})
 }
@@ -135,6 +136,6 @@ func printShards(out io.Writer, shards []*api.ShardStatus) {
 		}
 	}
 	if len(shards) > 0 {
-		fmt.Fprintf(out, "%s with %s, %d being copied; the slowest was %s behind\n", count(len(shards), "shard"), count(replicas, "replica"), moving, count(lag, "version"))
+		fmt.Fprintf(out, "%s with %s, %d being copied; the slowest was %s behind\n", cli.Count(len(shards), "shard"), cli.Count(replicas, "replica"), moving, cli.Count(lag, "version"))
 	}
 }

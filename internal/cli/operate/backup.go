@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/backup"
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 )
 
@@ -20,15 +21,15 @@ func newBackup() *cobra.Command {
 while the cluster serves. History, receipts, tokens and secrets are not saved. FILE appears only when it is whole.`,
 		Example: "  branchyard backup workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
-		RunE: connected(func(c call) error {
-			file, err := renameio.NewPendingFile(c.args[0], renameio.WithPermissions(0o600))
+		RunE: cli.Connected(func(c cli.Call) error {
+			file, err := renameio.NewPendingFile(c.Operands[0], renameio.WithPermissions(0o600))
 			if err != nil {
 				return err
 			}
 			defer file.Cleanup() //nolint:errcheck // only a temporary file is at stake
-			meter := newProgress()
-			summary, err := backup.Write(c.ctx, c.cluster, file, func(s backup.Summary) { meter.show("saving: %d files", s.Files) })
-			meter.end()
+			meter := cli.NewProgress()
+			summary, err := backup.Write(c.Context(), c.Cluster, file, func(s backup.Summary) { meter.Show("saving: %d files", s.Files) })
+			meter.End()
 			if err != nil {
 				return err
 			}
@@ -53,8 +54,8 @@ started there first. Versions count from 1 again, and tenants need new tokens an
 			if err != nil {
 				return err
 			}
-			restore := connected(func(c call) error {
-				if err := saved.Restore(c.ctx, c.cluster); err != nil {
+			restore := cli.Connected(func(c cli.Call) error {
+				if err := saved.Restore(c.Context(), c.Cluster); err != nil {
 					return err
 				}
 				return reportBackup(c, "restored", saved.Summary)
@@ -73,8 +74,8 @@ started there first. Versions count from 1 again, and tenants need new tokens an
 	}
 }
 
-func reportBackup(c call, verb string, summary backup.Summary) error {
-	return report(c.Command, summary, func(out io.Writer) {
-		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, count(summary.Files, "file"), count(summary.Values, "other value"))
+func reportBackup(c cli.Call, verb string, summary backup.Summary) error {
+	return cli.Report(c.Command, summary, func(out io.Writer) {
+		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, cli.Count(summary.Files, "file"), cli.Count(summary.Values, "other value"))
 	})
 }

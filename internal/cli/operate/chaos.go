@@ -1,4 +1,4 @@
-package cli
+package operate
 
 import (
 	"errors"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/chaos"
+	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
@@ -35,26 +36,26 @@ A fault is ACTION:TARGET.
 			options.Size, options.Progress = local.Size{}, command.ErrOrStderr()
 			for role, least := range local.DefaultSize() {
 				if options.Size[role] = *sizes[role]; *sizes[role] < least {
-					return usageError("--%ss must be at least %d, so that one can fail", role, least)
+					return cli.UsageError("--%ss must be at least %d, so that one can fail", role, least)
 				}
 			}
 			switch {
 			case options.Agents != bench.Process && options.Agents != bench.Inline:
-				return usageError("--agents is %q, and must be process or inline", options.Agents)
+				return cli.UsageError("--agents is %q, and must be process or inline", options.Agents)
 			case options.Count < 0 || options.Count > maxFaults:
-				return usageError("--faults must be from 1 to %d", maxFaults)
+				return cli.UsageError("--faults must be from 1 to %d", maxFaults)
 			case !(options.Pace > 0 && options.Pace <= 1), !(options.Scale > 0 && options.Scale <= 1):
-				return usageError("--pace and --scale must be above 0 and at most 1")
+				return cli.UsageError("--pace and --scale must be above 0 and at most 1")
 			}
 			if options.Dir, err = os.MkdirTemp("", "branchyard-chaos-"); err != nil {
 				return err
 			}
 			result, err := chaos.Run(command.Context(), options)
 			if errors.Is(err, chaos.ErrNoSuchFault) {
-				return errors.Join(usageError("%w", err), os.Remove(options.Dir))
+				return errors.Join(cli.UsageError("%w", err), os.Remove(options.Dir))
 			}
 			if result != nil {
-				err = errors.Join(err, report(command, result, result.Print), violated(len(result.Violations)))
+				err = errors.Join(err, cli.Report(command, result, result.Print), violated(len(result.Violations)))
 			}
 			if err != nil && command.Context().Err() == nil {
 				return fmt.Errorf("%w\nThe nodes' logs and disks, and the clients' history, are in %s", err, options.Dir)
