@@ -18,6 +18,7 @@ import (
 	"io/fs"
 	"math/big"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -87,7 +88,8 @@ type Branch struct {
 	sealed   *Effects
 	program  func() string // names whoever makes the current call
 	onChange func(path string)
-	notices  []string // paths to pass to onChange when the current call ends
+	onSync   atomic.Value // func(path string)
+	notices  []string     // paths to pass to onChange when the current call ends
 
 	paths   map[string]*entry
 	entries []*entry // in order of first use, so that effects do not depend on map order
@@ -159,6 +161,18 @@ func (b *Branch) OnChange(changed func(path string)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.onChange = changed
+}
+
+// OnSync replaces the function that writes, through FS, whatever the kernel still holds back of the files at or under
+// a path. It may be nil. It is called with no lock held, before anything but FS reads or changes their content.
+func (b *Branch) OnSync(sync func(path string)) { b.onSync.Store(sync) }
+
+func (b *Branch) sync(paths ...string) {
+	if sync, _ := b.onSync.Load().(func(string)); sync != nil {
+		for _, path := range paths {
+			sync(path)
+		}
+	}
 }
 
 func (b *Branch) notice(path string) {

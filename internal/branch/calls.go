@@ -78,6 +78,7 @@ func (b *Branch) content(e *entry) ([]byte, error) {
 
 // ReadFile implements agent.Calls.
 func (b *Branch) ReadFile(path string) ([]byte, error) {
+	b.sync(path)
 	return call(b, nil, "read", path, func() ([]byte, error) {
 		e, err := b.findTyped(path, strict)
 		if err != nil {
@@ -89,6 +90,7 @@ func (b *Branch) ReadFile(path string) ([]byte, error) {
 
 // ReadFiles implements agent.Calls.
 func (b *Branch) ReadFiles(paths []string) ([]agent.File, error) {
+	b.sync(paths...)
 	if len(paths) == 0 {
 		return nil, nil
 	}
@@ -164,6 +166,7 @@ func (b *Branch) listTyped(dir string) ([]agent.DirEntry, error) {
 
 // WriteFile implements agent.Calls.
 func (b *Branch) WriteFile(path string, data []byte) error {
+	b.sync(path)
 	return b.do(nil, "write", path, func() error {
 		e, err := b.findToWrite(path, strict)
 		if err == nil {
@@ -212,6 +215,7 @@ func (b *Branch) Remove(path string) error {
 
 // Rename implements agent.Calls.
 func (b *Branch) Rename(from, to string) error {
+	b.sync(from, to)
 	return b.do(nil, "rename", from, func() error {
 		source, err := b.findTyped(from, strict)
 		if err != nil {

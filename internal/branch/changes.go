@@ -17,6 +17,7 @@ func (b *Branch) Origin() uint64 { return b.options.Version }
 
 // ChangedFiles lists, in order, the files that differ from the snapshot's, without those that are scratch.
 func (b *Branch) ChangedFiles() ([]string, error) {
+	b.sync("")
 	return call(b, nil, "list the changes in", ".", func() (paths []string, err error) {
 		ignores := gitignore.New(b.peekIgnoreFile)
 		for _, e := range b.entries {
@@ -58,6 +59,7 @@ func (b *Branch) peekIgnoreFile(path string) ([]byte, error) {
 
 // ChangedFile returns a changed file as the snapshot has it and as the branch has it.
 func (b *Branch) ChangedFile(path string) (before, after agent.Side, err error) {
+	b.sync(path)
 	err = b.do(nil, "compare", path, func() (err error) {
 		e := b.paths[path]
 		if e == nil || !e.changed || !b.rules.CanRead(path) {

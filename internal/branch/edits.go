@@ -153,6 +153,7 @@ func (b *Branch) findToEdit(path string) (*file, error) {
 
 // Append implements agent.Calls.
 func (b *Branch) Append(path string, data []byte) error {
+	b.sync(path)
 	return b.do(nil, "append to", path, func() error {
 		f, err := b.findToEdit(path)
 		if err != nil {
@@ -175,6 +176,7 @@ func (b *Branch) Append(path string, data []byte) error {
 
 // Line implements agent.Calls.
 func (b *Branch) Line(path string, number int) (text string, found bool, err error) {
+	b.sync(path)
 	err = b.do(nil, "read a line of", path, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
@@ -190,6 +192,7 @@ func (b *Branch) Line(path string, number int) (text string, found bool, err err
 
 // SetLine implements agent.Calls.
 func (b *Branch) SetLine(path string, number int, text string) error {
+	b.sync(path)
 	return b.do(nil, "set a line of", path, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
@@ -213,6 +216,7 @@ func (b *Branch) SetLine(path string, number int, text string) error {
 
 // Entry implements agent.Calls.
 func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
+	b.sync(path)
 	err = b.do(nil, "read an entry of", path, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
@@ -229,6 +233,7 @@ func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 
 // SetEntry implements agent.Calls.
 func (b *Branch) SetEntry(path, key, value string) error {
+	b.sync(path)
 	return b.do(nil, "set an entry of", path, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
@@ -255,6 +260,7 @@ func (b *Branch) SetEntry(path, key, value string) error {
 
 // EditFile implements agent.Calls.
 func (b *Branch) EditFile(path string, data []byte) error {
+	b.sync(path)
 	return b.do(nil, "edit", path, func() error { return b.editFile(path, data) })
 }
 

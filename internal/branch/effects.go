@@ -45,6 +45,7 @@ type Content struct {
 
 // Seal works out the net effects. The branch then refuses every call until it is repaired.
 func (b *Branch) Seal() (*Effects, error) {
+	b.sync("")
 	defer b.leave()
 	if err := b.enter(nil); err != nil {
 		return nil, err

@@ -7,11 +7,14 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/limits"
 )
 
 const (
@@ -49,6 +52,8 @@ type connection struct {
 
 	// answering is held while requests are answered, and guards the rest.
 	answering sync.Mutex
+	// wanted counts those who wait for that lock, to whom the server gives way.
+	wanted atomic.Int32
 	// resting counts the replies after which the server will not linger, and rest is its next value.
 	resting, rest int
 	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
@@ -82,7 +87,7 @@ func (c *connection) serve() {
 	c.bell.listen(func() bool {
 		c.answering.Lock()
 		defer c.answering.Unlock()
-		return c.answerAll(c.bell.device)
+		return c.answerAll(c.bell.device, func() bool { return c.wanted.Load() == 0 })
 	})
 }
 
@@ -90,21 +95,29 @@ func (c *connection) serve() {
 //
 // A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
 // next one through during each reply, so an empty queue means that all have arrived.
-func (c *connection) between(change func()) {
+func (c *connection) between(change func()) { c.answerQueued(math.MaxInt, change) }
+
+// catchUp waits for those writes too, while programs still run and may never leave the queue empty.
+func (c *connection) catchUp() { c.answerQueued(limits.FileSize/transferBytes, func() {}) }
+
+func (c *connection) answerQueued(most int, change func()) {
+	c.wanted.Add(1)
 	c.answering.Lock()
 	defer c.answering.Unlock()
+	c.wanted.Add(-1)
 	c.resting = math.MaxInt
-	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device)) }) // an ended connection has no requests
+	more := func() bool { most--; return most >= 0 }
+	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
 	c.resting, c.rest = startingRequests, 0
 	change()
 }
 
-// answerAll answers requests until there are none, and reports whether the connection has ended.
-func (c *connection) answerAll(device int) bool {
+// answerAll answers requests until there are none or more says no, and reports whether the connection has ended.
+func (c *connection) answerAll(device int, more func() bool) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
 	var lingering time.Time
-	for {
+	for more() {
 		size, err := syscall.Read(device, b.request[:])
 		switch {
 		case err == nil:
@@ -130,6 +143,7 @@ func (c *connection) answerAll(device int) bool {
 			return false
 		}
 	}
+	return false
 }
 
 func (c *connection) answer(device int, b *buffers, size int) {

@@ -72,6 +72,7 @@ func (d *Device) Serve(b *branch.Branch) *Mount {
 	d.generation++
 	m := newMount(d, b, d.generation)
 	b.OnChange(m.invalidate)
+	b.OnSync(m.sync)
 	d.kernel.between(func() { d.use(m) })
 	return m
 }

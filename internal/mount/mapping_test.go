@@ -43,6 +43,35 @@ func TestMappingThatOutlivesItsDescriptorReachesTheBranch(t *testing.T) {
 	}
 }
 
+func TestTypedCallsComeAfterWritesToAMapping(t *testing.T) {
+	for _, test := range []struct{ call, answer, path, content string }{
+		{"read d/f", "xxxx", "d/f", "xxxx"},
+		{"write d/f typed", "", "d/f", "typed\n"},
+		{"append d/f typed", "", "d/f", "xxxxtyped\n"},
+		{"rename d/f g", "", "g", "xxxx"},
+		{"rename d e", "", "e/f", "xxxx"},
+		{"changed", "d/f", "d/f", "xxxx"},
+		{"seal", "xxxx", "", ""},
+	} {
+		b := branchtest.New(t, map[string]string{"d/f": "old\n"}).Branch(branch.Options{})
+		if got := run(t, b, "branchyard fill d/f "+test.call); got != test.answer {
+			t.Errorf("%s answered %q, want %q", test.call, got, test.answer)
+		}
+		if got, _ := b.ReadFile(test.path); string(got) != test.content {
+			t.Errorf("%s left %q, want %q", test.call, got, test.content)
+		}
+	}
+}
+
+func TestATypedCallIsAnsweredWhileOthersKeepTheMountBusy(t *testing.T) {
+	script := `echo typed >f
+		for p in $(seq 16); do (i=0; while :; do i=$((i+1)); echo $i >busy$p; done) & done
+		branchyard typed read f`
+	if got := run(t, newBranch(t), script); got != "typed" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestMappingThatCannotBeSavedFailsTheBranch(t *testing.T) {
 	w := branchtest.New(t, map[string]string{"f": string(make([]byte, 1<<20))})
 	// The program gets SIGBUS if the kernel writes some pages before it has filled them all.

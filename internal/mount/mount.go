@@ -70,6 +70,7 @@ func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 // process has been waited for. It does not say which files are mapped, but writes a page before it drops it.
 func (m *Mount) Close() {
 	m.branch.OnChange(nil)
+	m.branch.OnSync(nil)
 	for _, n := range m.nodes.files() {
 		m.kernel.dropContent(n)
 	}

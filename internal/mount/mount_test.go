@@ -35,6 +35,9 @@ func TestMain(m *testing.M) {
 		if err := fillMapping(os.Args[2]); err != nil {
 			panic(err)
 		}
+		if len(os.Args) > 3 { // a typed call, made while the mapping is still there
+			os.Exit(askTyped(os.Args[3:]))
+		}
 		return
 	}
 	for _, check := range sandbox.Doctor(context.Background()) {
@@ -86,6 +89,15 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 		entries, err = b.List(words[1])
 		for _, entry := range entries {
 			err = errors.Join(err, b.WriteFile(words[1]+"/"+entry.Name, []byte("new\n")))
+		}
+	case "changed":
+		var paths []string
+		paths, err = b.ChangedFiles()
+		content = []byte(strings.Join(paths, " "))
+	case "seal":
+		var effects *branch.Effects
+		if effects, err = b.Seal(); err == nil && len(effects.Contents) > 0 {
+			content = effects.Contents[0].Data
 		}
 	case "restart":
 		b.Restart(b.Version(), branch.Guard{})
