@@ -43,6 +43,8 @@ type Options struct {
 type Reply struct {
 	To       func(*pb.Response)
 	Response *pb.Response
+	// Timeless marks a verdict that holds for every earlier head too. It may be sent at once in the name of one that is committed.
+	Timeless bool
 }
 
 type call struct {
@@ -234,7 +236,7 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 	}
 	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
 	l.winners.name(response.Stale)
-	l.replies = append(l.replies, Reply{c.reply, response})
+	l.replies = append(l.replies, Reply{c.reply, response, c.request.GetCheck() != nil && response.Status == pb.Response_OK})
 	c.reply = nil
 }
 

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/ledger"
@@ -10,6 +11,9 @@ import (
 // until it lands. A flight with a batch lands when that entry commits in this term. One without lands when
 // a quorum confirms that this node still leads, and the flights before it have landed. Either proves that no
 // other leader had committed anything when the calls arrived.
+//
+// Most calls are checks that find nothing changed. That was as true at the last landing, so they are answered as of
+// then, without a flight. If this node no longer leads, the caller merely stays at an older version.
 //
 // Few flights are allowed, so that under overload calls queue in the ledger, where tenants are told apart.
 const (
@@ -26,7 +30,11 @@ type term struct {
 	flights   []flight
 	bytes     int
 	flushedAt time.Time
+	landed    position // of the last reply that a flight carried; zero before the first
 }
+
+// A position is what a response says about the ledger as a whole.
+type position struct{ index, head, configEpoch uint64 }
 
 type flight struct {
 	index    uint64 // of its batch, or else of the entry before it
@@ -44,7 +52,7 @@ func (c *Core) flush(now time.Time) {
 		return
 	}
 	batch, replies := t.leader.Flush(c.group.Last() + 1)
-	if batch == nil && len(replies) == 0 {
+	if replies = slices.DeleteFunc(replies, c.answerEarly); batch == nil && len(replies) == 0 {
 		return
 	}
 	next := flight{replies: replies}
@@ -64,6 +72,17 @@ func (c *Core) flush(now time.Time) {
 	t.flights, t.bytes, t.flushedAt = append(t.flights, next), t.bytes+next.bytes, now
 }
 
+// answerEarly sends a reply that needs no flight, and reports whether it did.
+func (c *Core) answerEarly(reply ledger.Reply) bool {
+	at := c.term.landed
+	if !reply.Timeless || at == (position{}) {
+		return false
+	}
+	reply.Response.Index, reply.Response.Head, reply.Response.ConfigEpoch = at.index, at.head, at.configEpoch
+	c.replies = append(c.replies, reply)
+	return true
+}
+
 // settle lands the flights that it can, or gives up a term that has ended.
 func (c *Core) settle() {
 	t := c.term
@@ -80,6 +99,10 @@ func (c *Core) settle() {
 		t.flights[0] = flight{}
 		t.flights, t.bytes = t.flights[1:], t.bytes-landed.bytes
 		c.replies = append(c.replies, landed.replies...)
+		if len(landed.replies) > 0 {
+			last := landed.replies[len(landed.replies)-1].Response
+			t.landed = position{last.Index, last.Head, last.ConfigEpoch}
+		}
 		if landed.snapshot != nil {
 			c.snapshot.captured = landed.snapshot
 		}
