@@ -43,7 +43,7 @@ func (n *Node) tickElection() {
 
 func (n *Node) mayCampaign() bool {
 	self := memberByID(n.Membership(), n.id)
-	return self != nil && !self.Learner && !n.election.resigning && !n.election.unprepared && n.caughtUp()
+	return self != nil && !self.Learner && !n.election.resigning && !n.election.unprepared && n.electable(n.Log.Last())
 }
 
 // SetPrepared says whether the owner could serve soon if the node were elected. If not, the node only votes.
@@ -60,7 +60,7 @@ func (n *Node) noteContact(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if message.GetTerm() == n.term() {
-			n.election.heardAt, n.election.leaderTerm = n.ticks, message.GetTerm()
+			n.election.heardAt, n.election.leaderTerm, n.rejoin.holdOutUntil = n.ticks, message.GetTerm(), 0
 			n.postponeCampaign(campaignTicks)
 		}
 	case raftpb.MsgVote:
@@ -76,7 +76,7 @@ func (n *Node) noteRole(role raft.StateType, leader uint64) {
 	}
 	switch {
 	case role == raft.StateLeader:
-		n.election.leaderTerm = n.term()
+		n.election.leaderTerm, n.rejoin.holdOutUntil = n.term(), 0
 	case n.role == raft.StateLeader:
 		n.postponeCampaign(campaignTicks)
 	case role == raft.StateCandidate:

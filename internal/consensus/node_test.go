@@ -91,6 +91,41 @@ func TestAnOldDiskStallsInsteadOfLosingEntries(t *testing.T) {
 	c.awaitCommits()
 }
 
+// Three of five commit entries. One of them then loses its disk, another's disk forgets what it synced, and all restart.
+func TestOneSurvivingCopyWinsWhenAllRestartTogether(t *testing.T) {
+	for seed := range uint64(20) {
+		c := newCluster(t, seed, 5)
+		c.awaitCommits()
+		leader, followers := c.leader(), c.followers()
+		followers[0].Kill()
+		followers[1].Kill()
+		image := followers[2].Disk.Copy()
+		c.awaitCommits()
+		for _, m := range c.members {
+			m.Kill()
+		}
+		leader.Disk.Erase()
+		followers[2].Disk.Restore(image)
+		c.startAll()
+		c.awaitCommits()
+	}
+}
+
+func TestNobodyHoldsOutForLongForALogThatCannotWin(t *testing.T) {
+	c := newCluster(t, 1, 5)
+	c.awaitCommits()
+	longest := c.leader()
+	c.isolate(longest)
+	c.Run(100 * time.Millisecond)
+	for _, m := range c.members {
+		m.Kill()
+	}
+	c.Network.Heal()
+	c.startAll()
+	longest.After(0, func() { longest.node.SetPrepared(false) })
+	c.await("another leader", 3*time.Second, func() bool { return c.leader() != nil && c.leader() != longest })
+}
+
 // One of five acknowledges an entry, and loses it. Its witnesses have not seen the entry, so it rejoins without it.
 // When one of them then acknowledges, the leader has three acknowledgements and only two copies.
 func TestAnEarlierLifesAcknowledgementStopsCounting(t *testing.T) {

@@ -37,6 +37,12 @@ import (
 //
 // The rule withstands one voter at a time losing what it had synced. Its price is that a restarted voter
 // waits for its witnesses even when its disk is fine: with three voters, for both of the others.
+//
+// For slack, a new life at first also holds out for the newest log of any witness. So if a disk has lied about
+// a sync as well, and the voters come back together, one surviving copy of an entry is enough.
+
+// holdOutTicks is how long that lasts when no leader appears. The witness may be unable to win.
+const holdOutTicks = 150
 
 type rejoin struct {
 	witnesses map[string]witness // by name; dropped once the node has caught up
@@ -44,6 +50,9 @@ type rejoin struct {
 	informed  bool               // enough witnesses have testified
 	term      uint64             // an earlier life may have voted in terms up to this
 	floor     wal.Position
+
+	newest       wal.Position // of any witness
+	holdOutUntil int          // in ticks
 
 	livesSeen, round uint64
 	// The term in which a vote for this node was last counted, and the round of its first such vote.
@@ -107,6 +116,10 @@ func (n *Node) takeTestimony(from *peer, testimony *pb.Testimony) {
 		r.heard = testimony.Membership
 		n.meetAll(r.heard)
 	}
+	last := wal.Position{Term: testimony.LastTerm, Index: testimony.LastIndex}
+	if r.newest.Before(last) {
+		r.newest = last
+	}
 	if n.caughtUp() {
 		r.witnesses = nil
 		return
@@ -114,7 +127,6 @@ func (n *Node) takeTestimony(from *peer, testimony *pb.Testimony) {
 	if r.witnesses == nil {
 		r.witnesses = make(map[string]witness)
 	}
-	last := wal.Position{Term: testimony.LastTerm, Index: testimony.LastIndex}
 	if earlier, ok := r.witnesses[from.name]; !ok || last.Before(earlier.last) {
 		r.witnesses[from.name] = witness{testimony.Term, last}
 	}
@@ -169,7 +181,7 @@ func (n *Node) setFloor(witnesses []witness) {
 		}
 		return
 	}
-	r.informed, r.term, r.floor = true, term, floor
+	r.informed, r.term, r.floor, r.holdOutUntil = true, term, floor, n.ticks+holdOutTicks
 	if term > n.term() {
 		// Raft adopts the higher term of any message, and an empty one of this type does nothing else.
 		n.step(&raftpb.Message{Type: raftpb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
@@ -195,6 +207,12 @@ func (n *Node) caughtUp() bool {
 	return n.rejoin.informed && !n.Log.Last().Before(n.rejoin.floor)
 }
 
+// electable reports whether the node may vote for a log that ends at last.
+func (n *Node) electable(last wal.Position) bool {
+	r := &n.rejoin
+	return r.informed && !last.Before(r.floor) && (n.ticks >= r.holdOutUntil || !last.Before(r.newest))
+}
+
 // admit decides whether Raft may see a message.
 func (n *Node) admit(from *peer, stamp *pb.Stamp, message *raftpb.Message) bool {
 	r := &n.rejoin
@@ -205,7 +223,7 @@ func (n *Node) admit(from *peer, stamp *pb.Stamp, message *raftpb.Message) bool 
 		_, _, err := decodeSnapshot(message.Snapshot)
 		return err == nil
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return message.GetTerm() > r.term && !wal.Position{Term: message.GetLogTerm(), Index: message.GetIndex()}.Before(r.floor)
+		return message.GetTerm() > r.term && n.electable(wal.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
