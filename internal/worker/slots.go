@@ -15,6 +15,8 @@ const (
 	// cannot go elsewhere, so a longer queue would have the whole worker to itself when that is drained.
 	queueShares = 2
 	minQueue    = 32
+	// A tenant whose runs last longer than others' may hold this many times its share, to start as many as they do.
+	keepUpShares = 2
 	// At least this many may be pending, which includes those that the sequencer has yet to accept.
 	minPending = 256
 	// specBytes bounds the commands and standard input of one tenant's live runs.
@@ -36,6 +38,10 @@ const (
 // While a flood holds more than its share, the worker delivers more than its capacity, and a share of that is
 // larger too. So a tenant may also draw level with what another holds of the capacity, up to twice the capacity
 // in all. Headroom is never matched in turn, so this drains as well.
+//
+// Shares of slots are rounded, and one tenant's runs may last longer, as when its shard is slow. What is promised
+// is a share of commits. So a tenant that has a queue does not draw level, and takes headroom in its turn: those
+// whose turn comes first start too.
 type slots struct {
 	quota    string // what refusals call it
 	capacity int
@@ -57,6 +63,7 @@ type slotUser struct {
 	running int
 	regular int // of those, how many started within the capacity
 	pending int // admitted or waiting, and not running
+	skipped int // starts out of turn, since its last in turn
 	bytes   int
 }
 
@@ -157,11 +164,13 @@ func (t *ticket) close() {
 
 // hasHeadroom reports whether a tenant may start an attempt without waiting its turn.
 func (s *slots) hasHeadroom(user *slotUser, urgent bool) bool {
-	if urgent || !s.fifo && user.running < s.share(user) {
+	if urgent || s.belowShare(user) {
 		return s.running < 3*s.capacity
 	}
 	return !s.fifo && s.running < 2*s.capacity && s.trails(user)
 }
+
+func (s *slots) belowShare(user *slotUser) bool { return !s.fifo && user.running < s.share(user) }
 
 // trails reports whether another tenant holds more of the capacity, for its weight, than this one would run.
 func (s *slots) trails(user *slotUser) bool {
@@ -171,6 +180,11 @@ func (s *slots) trails(user *slotUser) bool {
 		}
 	}
 	return false
+}
+
+// mayKeepUp reports whether a tenant whose turn it is may start beside another that takes headroom.
+func (s *slots) mayKeepUp(user *slotUser) bool {
+	return !s.fifo && s.running < 2*s.capacity && user.running*s.weight < keepUpShares*s.capacity*user.weight
 }
 
 // An activity is told when a run waits.
@@ -259,16 +273,26 @@ func (s *slots) dispatch(user *slotUser) {
 	if s.held {
 		return
 	}
-	for s.queue.Waiting(user.name) > 0 && s.hasHeadroom(user, false) {
+	for s.queue.Waiting(user.name) > 0 && s.belowShare(user) && s.hasHeadroom(user, false) {
+		if _, next, _ := s.queue.Peek(); next.user == user || s.mayKeepUp(next.user) {
+			grant(s.pop())
+			continue
+		}
+		// It pays for one share's worth of turns at most, or a flood of long runs would build up credit.
+		if user.skipped++; user.skipped <= s.share(user) {
+			s.queue.Charge(user.name, 1)
+		}
 		s.queue.Remove(user.name, grant)
 	}
-	for s.running < s.capacity {
-		_, w, ok := s.queue.Pop()
-		if !ok {
-			return
-		}
-		grant(w)
+	for s.running < s.capacity && s.queue.Len() > 0 {
+		grant(s.pop())
 	}
+}
+
+func (s *slots) pop() *waiter {
+	_, w, _ := s.queue.Pop()
+	w.user.skipped = 0
+	return w
 }
 
 // hold stops waiting attempts from starting, or lets them again.

@@ -2,8 +2,11 @@ package worker
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -155,5 +158,41 @@ func TestTheBalancerFavoursATenantThatIsShortAcrossTheCluster(t *testing.T) {
 	}
 	if fair := 0.75; share < 0.8*fair || share > fair {
 		t.Fatalf("it gets %.2f of this worker, and its share of the cluster is %.2f", share, fair)
+	}
+}
+
+// Rounded shares of what a third tenant leaves are 3 slots and 1, and a slow shard makes runs hold theirs for longer.
+func TestTenantsWithQueuesStartByWeightWhateverSlotsTheyHold(t *testing.T) {
+	for _, c := range []struct {
+		others        int
+		steady, flood time.Duration
+	}{{3, time.Second, time.Second}, {8, time.Second, time.Second}, {3, time.Second, 1600 * time.Millisecond}, {3, 1600 * time.Millisecond, time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSlots("sandboxes", 12, false)
+			s.setWeight("main", 4)
+			s.setWeight("steady", 2)
+			crowd(t.Context(), s, "main", c.others, false)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var steady, flood atomic.Int32
+			var group sync.WaitGroup
+			run := func(tenant string, length time.Duration, started *atomic.Int32) {
+				for ctx.Err() == nil {
+					if leave, err := s.enter(ctx, tenant, false, unwatched{}); err == nil {
+						time.Sleep(length + time.Duration(started.Add(1)%7)*time.Millisecond)
+						leave()
+					}
+				}
+			}
+			for range 30 {
+				group.Go(func() { run("steady", c.steady, &steady) })
+				group.Go(func() { run("flood", c.flood, &flood) })
+				time.Sleep(time.Millisecond)
+			}
+			group.Wait()
+			if ratio := float64(steady.Load()) / float64(flood.Load()); ratio < 1.85 || ratio > 2.15 {
+				t.Errorf("%+v: tenants of weights 2 and 1 started %d and %d runs", c, steady.Load(), flood.Load())
+			}
+		})
 	}
 }
