@@ -50,6 +50,7 @@ type Tenant struct {
 	name, folder string
 	weight       float64
 	charged      atomic.Int64
+	usage        gauge
 	// sandboxes has those that can be evicted, and is guarded by the tree's mutex.
 	sandboxes   map[*Sandbox]struct{}
 	memoryLimit int64
@@ -146,7 +147,7 @@ func (t *Tree) Usage() map[string]time.Duration {
 	for name, tenant := range tenants {
 		used := time.Duration(tenant.charged.Load())
 		if t.Enabled() {
-			units, err := readNumber(tenant.path(cpuacct, t.version.usage), t.version.usageKey)
+			units, err := tenant.usage.read(func() string { return tenant.path(cpuacct, t.version.usage) }, t.version.usageKey)
 			if err != nil {
 				continue
 			}
@@ -159,6 +160,11 @@ func (t *Tree) Usage() map[string]time.Duration {
 
 // Close removes the groups, which must hold no processes.
 func (t *Tree) Close() error {
+	t.mu.Lock()
+	for _, tenant := range t.tenants {
+		tenant.usage.close()
+	}
+	t.mu.Unlock()
 	var err error
 	for _, lock := range t.locks {
 		err = errors.Join(err, removeGroups(lock.Name()), lock.Close())

@@ -8,15 +8,17 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 )
 
 // Sandbox is one sandbox's group.
 type Sandbox struct {
-	tenant      *Tenant
-	folder      string
-	memoryBytes uint64
-	kill        func()
-	evicted     atomic.Bool
+	tenant       *Tenant
+	folder       string
+	memoryBytes  uint64
+	kill         func()
+	evicted      atomic.Bool
+	events, used gauge
 }
 
 // NewSandbox makes a group with the given limits.
@@ -78,7 +80,7 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	if !s.tenant.tree.Enabled() {
 		return false, nil
 	}
-	kills, err := readNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
+	kills, err := s.events.read(func() string { return s.path(memory, s.tenant.tree.version.memoryEvents) }, "oom_kill")
 	return kills > 0 || s.Evicted(), err
 }
 
@@ -88,7 +90,7 @@ func (s *Sandbox) HoldsMemory() bool {
 	if !s.tenant.tree.Enabled() {
 		return false
 	}
-	used, err := readNumber(s.path(memory, s.tenant.tree.version.memoryUsed), "")
+	used, err := s.used.read(func() string { return s.path(memory, s.tenant.tree.version.memoryUsed) }, "")
 	return err != nil || used > s.memoryBytes/16
 }
 
@@ -99,13 +101,26 @@ func (s *Sandbox) Runnable() bool {
 	}
 	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
 	for thread := range strings.FieldsSeq(string(threads)) {
-		// The state follows the thread's name, which is in parentheses and may hold any byte.
-		stat, _ := os.ReadFile("/proc/" + thread + "/task/" + thread + "/stat")
-		if rest := stat[bytes.LastIndexByte(stat, ')')+1:]; bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D")) {
+		if runnable(thread) {
 			return true
 		}
 	}
 	return false
+}
+
+// runnable makes three system calls, where os.ReadFile would make nine.
+func runnable(thread string) bool {
+	fd, err := syscall.Open("/proc/"+thread+"/task/"+thread+"/stat", syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return false
+	}
+	defer syscall.Close(fd)
+	var buffer [64]byte
+	size, _ := syscall.Read(fd, buffer[:]) // a thread that is gone has no state
+	// The state follows the thread's name, which is in parentheses and may hold any 15 bytes.
+	stat := buffer[:max(size, 0)]
+	rest := stat[bytes.LastIndexByte(stat, ')')+1:]
+	return bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D"))
 }
 
 // Remove removes the group, which must hold no processes.
@@ -116,6 +131,8 @@ func (s *Sandbox) Remove() error {
 	if !s.tenant.tree.Enabled() {
 		return nil
 	}
+	s.events.close()
+	s.used.close()
 	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")))
 }
 

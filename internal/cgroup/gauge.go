@@ -1,0 +1,43 @@
+package cgroup
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+)
+
+// A gauge is a small file that is read again and again. It stays open, since opening it costs four times as much as reading.
+type gauge struct {
+	mu   sync.Mutex
+	file *os.File
+}
+
+// read is readNumber. It asks for the file's path the first time.
+func (g *gauge) read(path func() string, key string) (number uint64, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.file == nil {
+		if g.file, err = os.Open(path()); err != nil {
+			return 0, err
+		}
+	}
+	var content [1024]byte
+	size, err := g.file.ReadAt(content[:], 0)
+	if errors.Is(err, io.EOF) {
+		number, err = findNumber(content[:size], key)
+	} else if err == nil {
+		err = io.ErrShortBuffer
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", g.file.Name(), err)
+	}
+	return number, nil
+}
+
+func (g *gauge) close() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.file.Close() // it may never have been opened
+}
