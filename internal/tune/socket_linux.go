@@ -11,25 +11,25 @@ import (
 	"unsafe"
 )
 
-// Socket returns a TCP connection whose reads and writes are hidden from Go's scheduler. Others are left as they are.
+// Socket returns a TCP or Unix connection whose reads and writes are hidden from Go's scheduler. Others are left as they are.
 //
 // Go treats each system call as one that might block, and wakes a monitor thread, which then looks every 20 µs for
 // a processor to take away. A node that sends a batch each millisecond keeps it looking. But Go's sockets never
 // block in the kernel, so there is nothing to find.
 func Socket(conn net.Conn) net.Conn {
-	tcp, ok := conn.(*net.TCPConn)
+	plain, ok := conn.(syscall.Conn)
 	if !ok {
 		return conn
 	}
-	raw, _ := tcp.SyscallConn() // fails only for a zero TCPConn
-	s := &socket{TCPConn: tcp}
+	raw, _ := plain.SyscallConn() // fails only for a zero connection
+	s := &socket{Conn: conn}
 	s.in.prepare("read", syscall.SYS_READ, raw.Read)
 	s.out.prepare("write", syscall.SYS_WRITE, raw.Write)
 	return s
 }
 
 type socket struct {
-	*net.TCPConn
+	net.Conn
 	in, out direction
 }
 
@@ -84,7 +84,7 @@ func (d *direction) transfer(data []byte) (int, error) {
 	case err != nil:
 		return 0, err
 	case d.errno != 0:
-		return 0, &net.OpError{Op: d.verb, Net: "tcp", Err: os.NewSyscallError(d.verb, d.errno)}
+		return 0, &net.OpError{Op: d.verb, Err: os.NewSyscallError(d.verb, d.errno)}
 	}
 	return int(d.moved), nil
 }

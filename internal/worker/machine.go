@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/sandbox"
 	"github.com/branchyard/branchyard/internal/script"
 	"github.com/branchyard/branchyard/internal/socket"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 // machine implements lifecycle.Machine for one run.
@@ -34,7 +35,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	server := &socket.Server{Branch: c.Socket, Memory: m.host.Memory.For(c.Tenant.Name)}
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr,
-		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(connection) },
+		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(tune.Socket(connection)) },
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}

@@ -53,6 +53,9 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 				return err
 			}
 			tune.Memory()
+			if settings.Role == folder.Worker {
+				tune.Timers()
+			}
 			if least := leastThreads[settings.Role]; least > 0 {
 				go tune.FitThreads(command.Context(), least)
 			}

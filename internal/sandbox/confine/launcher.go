@@ -15,8 +15,8 @@ import (
 )
 
 // Go's monitor thread polls every 20 µs while a process is busy. The launcher has no use for it, so it has
-// lazy timers, and gives each init the kernel's default again.
-const launcherTimerSlack, defaultTimerSlack = 5 * time.Millisecond, 50 * time.Microsecond
+// lazy timers, and programs get five times the kernel's default, which spares a short Go program most of that polling.
+const launcherTimerSlack, programTimerSlack = 5 * time.Millisecond, 250 * time.Microsecond
 
 // The launcher is one small thread of control. Each init keeps its heap as it was at the fork, so that stays small too.
 var launcherEnvironment = []string{"GOMAXPROCS=1", "GOGC=50", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}

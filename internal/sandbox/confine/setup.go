@@ -77,7 +77,7 @@ func (p *plan) leaveLauncher(keep []int) {
 	}
 	p.closeRange(first, math.MaxInt32)
 	p.add("name init", unix.SYS_PRCTL, unix.PR_SET_NAME, initName)
-	p.add("set the timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, defaultTimerSlack)
+	p.add("set the timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, programTimerSlack)
 	p.add("umask", unix.SYS_UMASK, 0o022)
 }
 

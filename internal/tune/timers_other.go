@@ -1,0 +1,6 @@
+//go:build !linux
+
+package tune
+
+// Timers does nothing on this system.
+func Timers() {}
