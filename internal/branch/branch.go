@@ -34,6 +34,7 @@ import (
 // Snapshot is the workspace at one version. snapshot.Snapshot implements it, and documents each call.
 type Snapshot interface {
 	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
+	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
 	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
 	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)

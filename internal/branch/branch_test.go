@@ -326,6 +326,25 @@ func TestTheSnapshotAdvancesOnlyPastWhatWasNotServed(t *testing.T) {
 	}
 }
 
+func TestALateReadAsksTheSequencerOnlyIfItsKeyHasChanged(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+	fork := b.Version()
+	land(t, w, all(write("n", "6"), func(b *branch.Branch) error { return b.ContextPut("changed", []byte("new")) }))
+	w.Pass(time.Second)
+	must(t, look("Read", "dir/one")(b))
+	if _, found, err := b.ContextGet("unchanged"); found || err != nil || b.Version() != fork {
+		t.Fatalf("unchanged keys moved it from %d to %d, or gave %v, %v", fork, b.Version(), found, err)
+	}
+	if value, _, err := b.ContextGet("changed"); string(value) != "new" {
+		t.Fatalf("a changed key gave %q, %v", value, err)
+	}
+	land(t, w, all(write("dir/one", "rival"), func(b *branch.Branch) error { return b.ContextPut("unchanged", nil) }))
+	if conflicts := w.Commit(b); len(conflicts) != 2 {
+		t.Errorf("of its two reads, it lost %q", conflicts)
+	}
+}
+
 func TestARepairKeepsWhatIsNotStale(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{})

@@ -164,8 +164,21 @@ func (b *Branch) ContextGet(key string) (value []byte, found bool, err error) {
 			value, found = own[0].Value, own[0].Op == pb.Mutation_PUT_CONTEXT
 			return nil
 		}
-		if err := b.read(keys.Context(key), contextKind+key); err != nil {
+		name := contextKind + key
+		var current []*pb.Entry
+		if _, recorded := b.otherNames[keys.Context(key)]; !recorded {
+			if current, err = b.admitCurrent(pb.Space_CONTEXT, []string{key}, name); current != nil {
+				b.record(keys.Context(key), name)
+			}
+		}
+		if err == nil {
+			err = b.read(keys.Context(key), name)
+		}
+		if err != nil {
 			return err
+		} else if current != nil {
+			value, found = current[0].Content, current[0].Kind == pb.Entry_VALUE
+			return nil
 		}
 		value, found, err = b.snapshot.ContextGet(b.ctx, key)
 		return b.stored(err)

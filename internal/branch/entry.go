@@ -165,16 +165,7 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 	if err := b.checkRoom(); err != nil {
 		return err
 	}
-	err := b.admit(len(unknown), unknown[0], func() (wanted []keys.Key) {
-		for _, path := range unknown {
-			wanted = append(wanted, b.keyToHold(path, level))
-		}
-		return wanted
-	})
-	if err != nil {
-		return err
-	}
-	found, err := b.lookup(unknown)
+	found, err := b.admitAndLookup(unknown, level)
 	if err != nil {
 		return err
 	}
@@ -182,6 +173,24 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 		b.learn(path, found[i], level)
 	}
 	return nil
+}
+
+func (b *Branch) admitAndLookup(paths []string, level reliance) ([]*pb.Entry, error) {
+	if b.ahead[paths[0]] == nil { // or else one check serves for all that was prefetched with it
+		if found, err := b.admitCurrent(pb.Space_PATHS, paths, paths[0]); found != nil || err != nil {
+			return found, err
+		}
+	}
+	err := b.admit(len(paths), paths[0], func() (wanted []keys.Key) {
+		for _, path := range paths {
+			wanted = append(wanted, b.keyToHold(path, level))
+		}
+		return wanted
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b.lookup(paths)
 }
 
 // lookup asks the snapshot. Only then can a reserving attempt know which paths are not files,

@@ -29,7 +29,7 @@ type Judge interface {
 // tell that it did not start there. "Served" is wider than "validated": an excused read of a hot file
 // does not stop the commit, but it does pin the snapshot.
 //
-// An optimistic branch tries to advance before it serves a new key, if it has not lately. A reserving
+// An optimistic branch tries to advance before it serves a new key that may have changed, if it has not lately. A reserving
 // branch holds each key before serving it, and advances if the key changed before it was held. The token
 // holder holds all that it was served, so it can always advance, and so it can never be stale.
 type Guard struct {
@@ -106,13 +106,30 @@ func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
 	if err := b.spend(count, name); err != nil {
 		return err
 	}
-	switch g := &b.guard; {
-	case g.Reserving:
+	switch {
+	case b.guard.Reserving:
 		return b.reserve(wanted(), name)
-	case g.Judge != nil && !g.pinned && b.world.Now().Sub(g.checked) > freshFor:
+	case b.shouldAdvance():
 		return b.check()
 	}
 	return nil
+}
+
+func (b *Branch) shouldAdvance() bool {
+	g := &b.guard
+	return g.Judge != nil && !g.Reserving && !g.pinned && b.world.Now().Sub(g.checked) > freshFor
+}
+
+// admitCurrent stands in for admit and a lookup, unless it returns nothing. It spares a call to the sequencer,
+// because a snapshot need not advance for names that the stores know to be unchanged.
+func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*pb.Entry, error) {
+	if !b.shouldAdvance() {
+		return nil, nil
+	} else if err := b.spend(len(names), name); err != nil {
+		return nil, err
+	}
+	found, err := b.snapshot.Current(b.ctx, space, names)
+	return found, b.stored(err)
 }
 
 func (b *Branch) reserve(wanted []keys.Key, name string) error {

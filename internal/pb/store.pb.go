@@ -603,7 +603,9 @@ type LookupRequest struct {
 	// For each name, the version of the entry that the caller has already, or zero. May be empty.
 	Known []uint64 `protobuf:"varint,5,rep,packed,name=known,proto3" json:"known,omitempty"`
 	// Attach the content of small files.
-	Content       bool `protobuf:"varint,6,opt,name=content,proto3" json:"content,omitempty"`
+	Content bool `protobuf:"varint,6,opt,name=content,proto3" json:"content,omitempty"`
+	// Fail if the replica knows of a change to any of the names after the version.
+	OnlyCurrent   bool `protobuf:"varint,7,opt,name=only_current,json=onlyCurrent,proto3" json:"only_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -676,6 +678,13 @@ func (x *LookupRequest) GetKnown() []uint64 {
 func (x *LookupRequest) GetContent() bool {
 	if x != nil {
 		return x.Content
+	}
+	return false
+}
+
+func (x *LookupRequest) GetOnlyCurrent() bool {
+	if x != nil {
+		return x.OnlyCurrent
 	}
 	return false
 }
@@ -2596,14 +2605,15 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04FILE\x10\x01\x12\r\n" +
 	"\tDIRECTORY\x10\x02\x12\t\n" +
 	"\x05VALUE\x10\x03\x12\v\n" +
-	"\aMAILBOX\x10\x04\"\xb8\x01\n" +
+	"\aMAILBOX\x10\x04\"\xdb\x01\n" +
 	"\rLookupRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
 	"\x05space\x18\x03 \x01(\x0e2\x19.branchyard.cluster.SpaceR\x05space\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x14\n" +
 	"\x05known\x18\x05 \x03(\x04R\x05known\x12\x18\n" +
-	"\acontent\x18\x06 \x01(\bR\acontent\"'\n" +
+	"\acontent\x18\x06 \x01(\bR\acontent\x12!\n" +
+	"\fonly_current\x18\a \x01(\bR\vonlyCurrent\"'\n" +
 	"\vLookupReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\"\xfc\x01\n" +
 	"\vListRequest\x12\x16\n" +

@@ -5,6 +5,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cache"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
 // lookupBatch is how many names are looked for under one hold of the lock.
@@ -88,7 +89,7 @@ func (r *Replica) sight(sightings []sighting) {
 }
 
 // resolve returns what a sighted name stands for at a version that its shard had reached.
-func (r *Replica) resolve(seen *sighting, version uint64) (found current, err error) {
+func (r *Replica) resolve(seen *sighting, version uint64, onlyCurrent bool) (found current, err error) {
 	if found = seen.found; seen.at == nil {
 		return nil, ErrNotHeld
 	} else if seen.at.version < version {
@@ -102,6 +103,8 @@ func (r *Replica) resolve(seen *sighting, version uint64) (found current, err er
 	}
 	if found.version() <= version {
 		return found, nil
+	} else if onlyCurrent {
+		return nil, storeapi.ErrSuperseded
 	}
 	return r.loadCurrent(seen.shard, seen.name, version)
 }
@@ -110,7 +113,7 @@ func (r *Replica) resolve(seen *sighting, version uint64) (found current, err er
 func (r *Replica) find(s *shard, n name, version uint64) (current, error) {
 	sightings := []sighting{sightingOf(s, n)}
 	r.sight(sightings)
-	return r.resolve(&sightings[0], version)
+	return r.resolve(&sightings[0], version, false)
 }
 
 func (r *Replica) loadCurrent(s *shard, n name, version uint64) (current, error) {

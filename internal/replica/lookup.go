@@ -39,7 +39,7 @@ func (r *Replica) LookupWith(scratch *Scratch, request *pb.LookupRequest) (*pb.L
 			r.sight(sightings[i:min(i+lookupBatch, len(sightings))])
 		}
 		s := sightings[i].shard
-		found, err := r.resolve(&sightings[i], request.Version)
+		found, err := r.resolve(&sightings[i], request.Version, request.OnlyCurrent)
 		if err = cmp.Or(s.covers(request.Version, request.Version), err); err != nil {
 			return nil, err
 		}

@@ -132,7 +132,9 @@ type finalState struct {
 	rank int
 }
 
-func (f finalState) at(version uint64) reader { return reader{f.sim.link, version, f.rank} }
+func (f finalState) at(version uint64) reader {
+	return reader{link: f.sim.link, version: version, rank: f.rank}
+}
 
 func (f finalState) Files(version uint64, visit func(path string, content []byte)) error {
 	for dirs := []string{""}; len(dirs) > 0; dirs = dirs[1:] {

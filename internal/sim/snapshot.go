@@ -17,10 +17,11 @@ type reader struct {
 	link    *link
 	version uint64
 	// rank, if not negative, picks the one replica of each shard to ask.
-	rank int
+	rank        int
+	onlyCurrent bool
 }
 
-func (l *link) at(version uint64) reader { return reader{l, version, -1} }
+func (l *link) at(version uint64) reader { return reader{link: l, version: version, rank: -1} }
 
 func (r reader) shards() int { return r.link.sim.shape.shards }
 
@@ -43,7 +44,7 @@ func (r reader) lookup(ctx context.Context, space pb.Space, names []string, cont
 	entries := make([]*pb.Entry, len(names))
 	for first := 0; first >= 0 && len(names) > 0; first = slices.Index(entries, nil) {
 		shard := storeapi.ShardOf(space, names[first], r.shards())
-		request := &pb.LookupRequest{Version: r.version, Space: space, Content: content}
+		request := &pb.LookupRequest{Version: r.version, Space: space, Content: content, OnlyCurrent: r.onlyCurrent}
 		var places []int
 		for place, name := range names {
 			if entries[place] == nil && storeapi.ShardOf(space, name, r.shards()) == shard {
@@ -90,6 +91,11 @@ func (r reader) keys(ctx context.Context, space pb.Space, prefix string, values 
 
 func (r reader) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
 	return r.lookup(ctx, pb.Space_PATHS, paths, content)
+}
+
+func (r reader) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
+	r.onlyCurrent = true
+	return storeapi.UnlessSuperseded(r.lookup(ctx, space, names, true))
 }
 
 func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {

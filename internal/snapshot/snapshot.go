@@ -22,10 +22,14 @@ type Snapshot struct {
 	client  *Client
 	Tenant  string
 	Version uint64
+
+	onlyCurrent bool
 }
 
 // At returns a snapshot. It costs nothing.
-func (c *Client) At(tenant string, version uint64) Snapshot { return Snapshot{c, tenant, version} }
+func (c *Client) At(tenant string, version uint64) Snapshot {
+	return Snapshot{client: c, Tenant: tenant, Version: version}
+}
 
 func (c *Client) shardOf(ctx context.Context, space pb.Space, name string) (int, error) {
 	r, err := c.placed(ctx)
@@ -39,6 +43,12 @@ func (c *Client) shardOf(ctx context.Context, space pb.Space, name string) (int,
 // With content set, small files come with their bytes: see Entry.HasContent.
 func (s Snapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
 	return s.lookup(ctx, pb.Space_PATHS, paths, content)
+}
+
+// Current looks up paths or context keys with their content. It returns nothing if a store knows of a later change to one.
+func (s Snapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
+	s.onlyCurrent = true
+	return storeapi.UnlessSuperseded(s.lookup(ctx, space, names, true))
 }
 
 // A lookup is the names of one call that have no entry yet, and that one group of stores holds.
@@ -95,7 +105,8 @@ func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, conten
 			s.client.files.recall(asked)
 		}
 		request := &pb.LookupRequest{
-			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, Names: make([]string, len(asked)), Known: make([]uint64, len(asked)),
+			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, OnlyCurrent: s.onlyCurrent,
+			Names: make([]string, len(asked)), Known: make([]uint64, len(asked)),
 		}
 		for i, w := range asked {
 			request.Names[i], request.Known[i] = w.name, w.known.version()

@@ -120,6 +120,23 @@ func TestEveryVersionReadsAsItWas(t *testing.T) {
 	checkReplicas(t, c, 12)
 }
 
+func TestOnlyUnchangedPathsAreCurrent(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 3)
+	for _, path := range []string{"kept", "changed", "changed", "created"} {
+		c.Publish(c.Log.AddFile(path, []byte(path)))
+	}
+	for store := range 3 {
+		c.AwaitShards(store, storetest.Shards)
+	}
+	for path, want := range map[string]int{"kept": 2, "never": 2, "changed": 0, "created": 0} {
+		entries, err := c.Client.At("tenant", 2).Current(c.Context, pb.Space_PATHS, []string{"kept", path})
+		if ok(t, err); len(entries) != want || want > 0 && string(entries[0].Content) != "kept" {
+			t.Errorf("with %q, it gives %v", path, entries)
+		}
+	}
+}
+
 func TestNewRunsWaitForStoresThatHaveABacklog(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 8)

@@ -41,23 +41,32 @@ var (
 	Ended    = wire.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
 )
 
-// Errors that no other replica would answer differently.
+// Errors after which no other replica need be asked.
 var (
-	ErrCollected = errors.New("that version is older than the history that the cluster keeps")
-	ErrInvalid   = errors.New("invalid request to a store")
+	ErrCollected  = errors.New("that version is older than the history that the cluster keeps")
+	ErrInvalid    = errors.New("invalid request to a store")
+	ErrSuperseded = errors.New("a name has changed since that version")
 )
 
 // Final returns the error that a failed call ends with if asking another replica is pointless, or else nil.
 func Final(err error) error {
 	var remote wire.RemoteError
 	if errors.As(err, &remote) {
-		for _, final := range []error{ErrCollected, ErrInvalid} {
+		for _, final := range []error{ErrCollected, ErrInvalid, ErrSuperseded} {
 			if detail, ok := strings.CutPrefix(string(remote), final.Error()); ok {
 				return &detailed{final, detail}
 			}
 		}
 	}
 	return nil
+}
+
+// UnlessSuperseded returns the result of a lookup for only current entries, which is nothing if one was not.
+func UnlessSuperseded(entries []*pb.Entry, err error) ([]*pb.Entry, error) {
+	if errors.Is(err, ErrSuperseded) {
+		return nil, nil
+	}
+	return entries, err
 }
 
 type detailed struct {

@@ -81,6 +81,12 @@ func (s meteredSnapshot) Lookup(ctx context.Context, paths []string, content boo
 	return s.charged(s.Snapshot.Lookup(ctx, paths, content))
 }
 
+func (s meteredSnapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
+	s.admission.Busy()
+	defer s.admission.Idle()
+	return s.charged(s.Snapshot.Current(ctx, space, names))
+}
+
 func (s meteredSnapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
 	s.admission.Busy()
 	defer s.admission.Idle()

@@ -196,7 +196,34 @@ func (w *Workspace) state(version uint64) *state {
 }
 
 // At implements branch.World.
-func (w *Workspace) At(version uint64) branch.Snapshot { return w.state(version) }
+func (w *Workspace) At(version uint64) branch.Snapshot { return snapshot{w.state(version), w, version} }
+
+type snapshot struct {
+	*state
+	workspace *Workspace
+	version   uint64
+}
+
+func (s snapshot) Current(ctx context.Context, space pb.Space, names []string) (found []*pb.Entry, err error) {
+	var read []keys.Key
+	for _, name := range names {
+		if space == pb.Space_PATHS {
+			read = append(read, keys.File(name), keys.Dir(name))
+			continue
+		}
+		entry := &pb.Entry{}
+		if value, ok := s.context[name]; ok {
+			entry.Kind, entry.Content = pb.Entry_VALUE, value
+		}
+		read, found = append(read, keys.Context(name)), append(found, entry)
+	}
+	if _, stale, _ := s.workspace.Check(ctx, s.version, read); len(stale) > 0 {
+		return nil, nil
+	} else if space == pb.Space_PATHS {
+		return s.Lookup(ctx, names, true)
+	}
+	return found, nil
+}
 
 // Settings implements branch.World.
 func (w *Workspace) Settings() *branch.Settings {

@@ -13,7 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/rope"
 )
 
-// state is one version. It implements branch.Snapshot.
+// state is one version.
 type state struct {
 	files     map[string]*pb.Entry
 	context   map[string][]byte
