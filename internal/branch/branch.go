@@ -36,6 +36,7 @@ type Snapshot interface {
 	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
 	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
 	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
+	Listed(path string, listed *pb.Entry) *pb.Entry
 	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
 	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
 	ContextGet(ctx context.Context, key string) ([]byte, bool, error)

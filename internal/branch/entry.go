@@ -43,6 +43,7 @@ type entry struct {
 	reliance           reliance
 	dirRead, namesRead bool
 	listing            []*pb.Entry
+	listedAt           uint64 // the version at which the listing was fetched
 
 	// Once changed is set, file and dir override the base. Until then, file may wrap it.
 	changed bool
@@ -135,11 +136,18 @@ func (b *Branch) retain(e *entry) {
 			continue
 		}
 		b.space.retained -= int64(len(old.base.Content))
-		slim := old.base.CloneVT()
-		slim.Content, slim.HasContent = nil, false
+		slim := withoutContent(old.base)
 		if old.base = slim; old.file != nil && old.file.draft == nil {
 			old.file.origin.stored = slim
 		}
+	}
+}
+
+// withoutContent shares no memory with file, whose parts may all lie in one block.
+func withoutContent(file *pb.Entry) *pb.Entry {
+	return &pb.Entry{
+		Kind: file.Kind, Version: file.Version, Mode: file.Mode, MtimeNs: file.MtimeNs, Size: file.Size,
+		Body: file.Body.CloneVT(), BaseVersion: file.BaseVersion, Edits: file.Edits,
 	}
 }
 
@@ -298,7 +306,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 		if err != nil {
 			return nil, b.fail(err)
 		}
-		e.listing, e.namesRead = listing, true
+		e.listing, e.listedAt, e.namesRead = listing, b.version, true
 		b.readCount++
 	}
 	delete(b.owed, dir+"/")

@@ -3,6 +3,7 @@ package branch
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -17,7 +18,7 @@ func (f FS) Prefetch(paths []string) {
 	b := f.Branch
 	// Whoever needs one of the entries will meet the error again.
 	_ = b.do(nil, "prefetch", "", func() error {
-		paths = slices.DeleteFunc(paths, func(path string) bool { return b.ahead[path] != nil || !b.needsLookup(path) })
+		paths = slices.DeleteFunc(paths, func(path string) bool { return !b.needsLookup(path) || b.atHand(path) != nil })
 		if len(paths) == 0 {
 			return nil
 		}
@@ -36,12 +37,37 @@ func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
 	}
 }
 
-// Peek returns the content that was prefetched for a path, if any. It records nothing, and the branch may
-// have other content there, so no program may see it unless a read has given the same bytes.
+// atHand returns what the snapshot would say of a path, if that takes no round trip. It records nothing.
+func (b *Branch) atHand(path string) *pb.Entry {
+	if found := b.ahead[path]; found != nil {
+		return found
+	}
+	// A file may have changed since an older listing, which is a read only of its name.
+	dir := b.paths[keys.Parent(path)]
+	if dir == nil || !dir.namesRead || dir.listedAt != b.version {
+		return nil
+	}
+	at, listed := slices.BinarySearchFunc(dir.listing, baseName(path), func(e *pb.Entry, name string) int { return strings.Compare(e.Name, name) })
+	if !listed {
+		return missing
+	}
+	return b.snapshot.Listed(path, dir.listing[at])
+}
+
+// Peek returns the content of a file that the branch has not changed, if it is at hand. It records nothing,
+// so no program may see the content unless Peek gives the same again after a Stat.
 func (f FS) Peek(path string) []byte {
-	f.Branch.mu.Lock()
-	defer f.Branch.mu.Unlock()
-	return f.Branch.ahead[path].GetContent()
+	b := f.Branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch e := b.paths[path]; {
+	case b.needsLookup(path):
+		return b.atHand(path).GetContent()
+	case e == nil || e.changed:
+		return nil
+	default:
+		return e.base.GetContent()
+	}
 }
 
 // scouted is a directory that was fetched at the branch's version, and not yet served.
@@ -62,7 +88,9 @@ func (f FS) Scout(ctx context.Context, dir string, entries int) {
 	listing, err := snapshot.List(ctx, dir, false)
 	result := scouted{dir: dir, listing: listing}
 	for _, entry := range listing[:min(len(listing), entries)] {
-		result.paths = append(result.paths, keys.Child(dir, entry.Name))
+		if path := keys.Child(dir, entry.Name); snapshot.Listed(path, entry) == nil {
+			result.paths = append(result.paths, path)
+		}
 	}
 	if err == nil && len(result.paths) > 0 {
 		result.found, err = snapshot.Lookup(ctx, result.paths, true)
@@ -96,11 +124,13 @@ func (b *Branch) takeHanded() {
 	}
 }
 
-// ask asks the snapshot about paths, unless it is one that was prefetched.
+// ask asks the snapshot about paths, unless it is one that is at hand.
 func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
-	if entry := b.ahead[paths[0]]; entry != nil && len(paths) == 1 {
-		delete(b.ahead, paths[0])
-		return []*pb.Entry{entry}, nil
+	if len(paths) == 1 {
+		if entry := b.atHand(paths[0]); entry != nil {
+			delete(b.ahead, paths[0])
+			return []*pb.Entry{entry}, nil
+		}
 	}
 	return b.snapshot.Lookup(b.ctx, paths, true)
 }

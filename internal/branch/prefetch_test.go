@@ -1,10 +1,13 @@
 package branch_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/pb"
 )
 
 func TestWhatWasScoutedIsForgottenWhenTheSnapshotMoves(t *testing.T) {
@@ -25,5 +28,45 @@ func TestWhatWasScoutedIsForgottenWhenTheSnapshotMoves(t *testing.T) {
 	}
 	if content, err := walker.ReadFile("d/a"); err != nil || string(content) != "new" {
 		t.Errorf("the file holds %q (%v)", content, err)
+	}
+}
+
+// counting counts the lookups that reach a workspace's snapshots.
+type counting struct {
+	*branchtest.Workspace
+	lookups int
+}
+
+type countedSnapshot struct {
+	branch.Snapshot
+	world *counting
+}
+
+func (c *counting) At(version uint64) branch.Snapshot {
+	return countedSnapshot{c.Workspace.At(version), c}
+}
+
+func (s countedSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
+	s.world.lookups++
+	return s.Snapshot.Lookup(ctx, paths, content)
+}
+
+func TestAListingAnswersLookupsUntilTheSnapshotMoves(t *testing.T) {
+	world := &counting{Workspace: branchtest.New(t, map[string]string{"a": "old\n", "b": "old\n", "d/c": "old\n"})}
+	b := branch.New(t.Context(), world, branch.Options{Version: world.Head(), Guard: branch.Guard{Judge: world}})
+	defer b.Close()
+	fs := branch.FS{Branch: b}
+	if _, err := fs.List(""); err != nil {
+		t.Fatal(err)
+	}
+	for path, exists := range map[string]bool{"a": true, "d": true, "c": false} {
+		if _, err := fs.Stat(path); (err == nil) != exists || world.lookups > 0 {
+			t.Errorf("%s: %v, after %d lookups", path, err, world.lookups)
+		}
+	}
+	land(t, world.Workspace, write("b", "new\n"))
+	world.Pass(time.Second)
+	if content, err := b.ReadFile("b"); string(content) != "new\n" || b.Version() != world.Head() {
+		t.Errorf("at version %d the file holds %q (%v)", b.Version(), content, err)
 	}
 }

@@ -20,12 +20,12 @@ type primer struct {
 
 // planPrime is called when a name in a directory has been looked up.
 func (m *Mount) planPrime(dir request, n *node) {
-	inOrder := n == m.primer.next
-	next, name := m.nodes.placeholderAfter(dir.node, n)
-	if m.primer = (primer{next: next}); !inOrder || next == nil || m.appetite.left <= 0 {
-		return
-	}
 	m.kernel.afterReply = func() {
+		inOrder := n == m.primer.next
+		next, name := m.nodes.placeholderAfter(dir.node, n)
+		if m.primer = (primer{next: next}); !inOrder || next == nil || m.appetite.left <= 0 {
+			return
+		}
 		content := dir.fs.Peek(keys.Child(dir.path, name))
 		if len(content) == 0 || len(content) > transferBytes {
 			return
@@ -58,12 +58,8 @@ func (m *Mount) keepPrimed(r request, size int64) bool {
 		return false
 	}
 	r.node.primed = false
-	if content := m.primer.content; r.node == m.primer.next && size > 0 && size == int64(len(content)) {
-		spare := spareBuffers.Get().(*buffers)
-		defer spareBuffers.Put(spare)
-		if count, err := r.fs.ReadAt(r.path, spare.reply[:size+1], 0); err == nil && bytes.Equal(spare.reply[:count], content) {
-			return true
-		}
+	if content := m.primer.content; r.node == m.primer.next && size > 0 && size == int64(len(content)) && bytes.Equal(r.fs.Peek(r.path), content) {
+		return true
 	}
 	m.kernel.dropContent(r.node)
 	return false

@@ -102,6 +102,13 @@ func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry
 	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
 }
 
+func (reader) Listed(_ string, listed *pb.Entry) *pb.Entry {
+	if listed.Kind == pb.Entry_DIRECTORY {
+		return listed
+	}
+	return nil
+}
+
 // ReadRange relies on the workload's files being smaller than a page.
 func (r reader) ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
 	start := min(uint64(offset), file.Size)

@@ -157,6 +157,19 @@ func (s Snapshot) List(ctx context.Context, dir string, content bool) ([]*pb.Ent
 	return entries, err
 }
 
+// Listed returns what Lookup would, with content, for an entry of this snapshot's List. It is nil if that
+// takes a round trip: for a file that has edits, or a small one whose listed version is not cached.
+func (s Snapshot) Listed(path string, listed *pb.Entry) *pb.Entry {
+	if listed.Kind == pb.Entry_DIRECTORY || listed.Size > storeapi.SmallFile && listed.Edits == 0 {
+		return listed
+	}
+	asked := []wanted{{name: path}}
+	if s.client.files.recall(asked); asked[0].known == nil || asked[0].known.version() != listed.Version {
+		return nil
+	}
+	return &asked[0].known.entry
+}
+
 // ContextGet returns the value of a context key, and whether it exists.
 func (s Snapshot) ContextGet(ctx context.Context, key string) ([]byte, bool, error) {
 	entries, err := s.lookup(ctx, pb.Space_CONTEXT, []string{key}, true)

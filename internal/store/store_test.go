@@ -47,6 +47,7 @@ func checkVersion(t *testing.T, c *storetest.Cluster, version uint64) {
 		}
 	}
 	for _, dir := range append(paths, "") {
+		checkListed(t, c, at, dir)
 		var names, listed []string
 		for _, path := range slices.Concat(slices.Collect(maps.Keys(want.Files)), slices.Collect(maps.Keys(dirs))) {
 			if keys.Parent(path) == dir {
@@ -83,6 +84,23 @@ func checkVersion(t *testing.T, c *storetest.Cluster, version uint64) {
 			return e.Name == name && bytes.Equal(e.Content, want.Context[name])
 		}) {
 			t.Fatalf("version %d: the context under %q is %v, not %q", version, key, listed, under)
+		}
+	}
+}
+
+// checkListed compares what a listing and the cache say of each name with what a lookup does.
+func checkListed(t *testing.T, c *storetest.Cluster, at snapshot.Snapshot, dir string) {
+	t.Helper()
+	entries, err := at.List(c.Context, dir, false)
+	ok(t, err)
+	for _, entry := range entries {
+		path := keys.Child(dir, entry.Name)
+		if got := at.Listed(path, entry).CloneVT(); got != nil {
+			want, err := at.Lookup(c.Context, []string{path}, true)
+			ok(t, err)
+			if got.Name = ""; !got.EqualVT(want[0]) {
+				t.Fatalf("version %d: %q is listed as %v, and looked up as %v", at.Version, path, got, want[0])
+			}
 		}
 	}
 }

@@ -96,12 +96,21 @@ func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error)
 	for path, file := range s.files {
 		if rest, inside := strings.CutPrefix("/"+path, strings.TrimSuffix("/"+dir, "/")+"/"); inside {
 			name, _, deeper := strings.Cut(rest, "/")
-			if byName[name] = (&pb.Entry{Name: name, Kind: pb.Entry_FILE, Mode: file.Mode}); deeper {
-				byName[name] = &pb.Entry{Name: name, Kind: pb.Entry_DIRECTORY}
+			if byName[name] = file.CloneVT(); deeper {
+				byName[name] = &pb.Entry{Kind: pb.Entry_DIRECTORY}
 			}
+			byName[name].Name = name
 		}
 	}
 	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+// Listed acts as if files of odd sizes were not cached, so that tests take both ways.
+func (s *state) Listed(_ string, listed *pb.Entry) *pb.Entry {
+	if listed.Size%2 == 1 {
+		return nil
+	}
+	return listed
 }
 
 func (s *state) ReadRange(_ context.Context, _ string, file *pb.Entry, offset int64, length int) ([]byte, error) {
