@@ -33,7 +33,7 @@ const (
 	minPushes, maxPushes = 32, 512
 )
 
-// fetchAhead is called before a name is looked up.
+// fetchAhead is called before a name is looked up whose content is not at hand.
 func (m *Mount) fetchAhead(r request, name string) {
 	after, window := fetchAfter, fetchWindow
 	if m.appetite.reading() && m.appetite.granted > minPushes {

@@ -19,7 +19,9 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err != nil {
 			return err
 		}
-		m.fetchAhead(r, name)
+		if r.fs.Peek(path) == nil {
+			m.fetchAhead(r, name)
+		}
 		info, err := r.fs.Stat(path)
 		if errors.Is(err, syscall.ENOENT) {
 			m.nodes.remove(r.node, name, nil)
@@ -161,7 +163,7 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 				return err
 			}
 			m.nodes.setListing(r.node, entries)
-			m.scout(r)
+			m.kernel.afterReply = func() { m.scout(r) }
 			rest, _ = m.nodes.listingAfter(r.node, in.Offset)
 		}
 		for _, entry := range rest {

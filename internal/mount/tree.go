@@ -109,9 +109,10 @@ func (t *tree) reference(dir *node, name string, kind uint32) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.child(dir, name, kind)
-	n.references++
+	if n.references++; n.references == 1 {
+		t.byID[n.kernelID()] = n
+	}
 	delete(dir.absent, name)
-	t.byID[n.kernelID()] = n
 	return n
 }
 
