@@ -26,4 +26,7 @@ func TestManyWorkersReachTheLeaderThroughGateways(t *testing.T) {
 	c.sh("echo landed > other")
 	held.open(t)
 	eventually(t, "the run that was live lands", func() bool { return c.try("cat", "file").stdout == "landed\n" })
+
+	c.ok("node", "start", gateways[0].Name)
+	relays(gateways[0])
 }

@@ -137,8 +137,9 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	l.use.Store(&response.Use)
 	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {
-		l.adopt(response.Config)
+		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
 	}
+	l.tryOwnGateway()
 	if beat.First {
 		close(current.granted)
 	}
@@ -174,17 +175,6 @@ func (l *Link) renew(lost *lease) {
 		lost.incarnation = incarnation
 	}
 	l.mutex.Unlock()
-}
-
-func (l *Link) adopt(config *pb.Config) {
-	close(l.view.Swap(&view{config, make(chan struct{})}).replaced)
-	// A worker that went to a sequencer moves to a gateway as soon as it should and can.
-	target := l.target.Load()
-	if l.relayed() && !slices.ContainsFunc(config.Nodes, func(n *pb.Node) bool {
-		return n.Role == folder.Gateway && n.Address == target.Address()
-	}) {
-		l.replace(target)
-	}
 }
 
 func join(problem, note string) string {

@@ -8,10 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
 )
+
+var getHead = &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}
 
 // replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
 func (l *Link) replace(failed *route) <-chan struct{} {
@@ -60,7 +64,7 @@ func (l *Link) find() *route {
 		if _, waiting := asked.LoadOrStore(way, true); waiting {
 			return
 		}
-		way.method().Go(way.Client, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
+		way.method().Go(way.Client, getHead, func(response *pb.Response, err error) {
 			asked.Delete(way)
 			switch {
 			case err != nil:
@@ -96,28 +100,50 @@ func (l *Link) find() *route {
 	}
 }
 
-// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, chosen at
-// random so that workers spread evenly, and goes to the sequencers only while it knows no live gateway.
+// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, first its own and
+// then any, and goes to the sequencers only while it knows no live gateway.
 // Any other worker asks a gateway too, once it has searched for a while.
 func (l *Link) candidates(searched time.Duration) []string {
 	sequencers := l.node.Sequencers(l.Config())
-	var gateways []string
-	for _, known := range l.Config().Nodes {
-		if known.Role == folder.Gateway && !known.Lost {
-			gateways = append(gateways, known.Address)
-		}
-	}
 	if l.node.Role != folder.Worker || !l.relayed() && searched < patience {
 		return sequencers
 	}
-	gateways = slices.DeleteFunc(gateways, func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
-	if len(gateways) == 0 {
+	gateways := slices.DeleteFunc(l.gateways(), func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
+	switch {
+	case len(gateways) == 0:
 		return sequencers
+	case !l.relayed():
+		return append(sequencers, gateways[rand.IntN(len(gateways))])
+	case searched < patience/3:
+		return gateways[:1]
 	}
-	if l.relayed() {
-		sequencers = nil
+	return []string{gateways[rand.IntN(len(gateways))]}
+}
+
+// tryOwnGateway moves a relayed worker to its own gateway, if it is elsewhere and that one reaches the leader.
+func (l *Link) tryOwnGateway() {
+	target, gateways := l.target.Load(), l.gateways()
+	if !l.relayed() || len(gateways) == 0 || target.Address() == gateways[0] {
+		return
 	}
-	return append(sequencers, gateways[rand.IntN(len(gateways))])
+	Sequence.Go(l.node.Peers.To(gateways[0]), getHead, func(response *pb.Response, err error) {
+		if err == nil && response.Status == pb.Response_OK {
+			l.replace(target)
+		}
+	})
+}
+
+// gateways returns the addresses of the live ones, in an order of this node's own. So workers spread
+// evenly whichever gateway came first, and few move when one comes or goes.
+func (l *Link) gateways() (addresses []string) {
+	for _, known := range l.Config().Nodes {
+		if known.Role == folder.Gateway && !known.Lost {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	rank := func(address string) uint64 { return xxhash.Sum64String(l.node.Name + " " + address) }
+	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	return addresses
 }
 
 // relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
