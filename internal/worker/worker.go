@@ -71,7 +71,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	defer w.runner.Close()
 	memoryBytes := w.runner.Groups().MemoryBytes()
-	w.admission = admit.New(runtime.GOMAXPROCS(0), n.Settings.FIFO)
+	// A busy run mostly waits for other nodes, and that takes no less time on a small worker.
+	w.admission = admit.New(max(runtime.GOMAXPROCS(0), 4), n.Settings.FIFO)
 	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes)), n.Settings.FIFO)
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
