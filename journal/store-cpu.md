@@ -75,7 +75,16 @@ With all three slow, 2,000 runs a second that only add to counters were offered 
 | they also start only 256 at a time | 721 to 2,540 throughout |
 
 The leader could refuse runs instead, but only a tenant that is over its share may be refused. The brake sees only the
-quickest replica. Two slow ones still let the log grow until a disk is low.
+quickest replica. Two slow ones let the log grow until a disk was low, so for that case the leader does refuse, beginning with the tenants that commit
+most for their weight. It counts bytes and not seconds: a lag in time goes on growing while runs are refused, which would make outages of minutes.
+Two stores were given 3% of a core each, under a flood of 24 MB/s and a quiet tenant, for 80 s on 4 cores:
+
+| rule | a sequencer's folder | the quiet tenant's refusals |
+| --- | --- | --- |
+| a store that copies is always excused | 1.9 GB, with nothing refused: slow stores copy | 0 |
+| and only one that came back; but a late heartbeat excuses too | 734 MB, and growing | 0 |
+| lag as of the heartbeat | 559 MB | 304 of 794: once the flood had been refused for 30 s, it was the heaviest |
+| a refused tenant keeps its load | 627 MB | 0 of 794 |
 
 ## What is left
 

@@ -79,6 +79,8 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history, and may add %d", t.Name, t.bytes, t.MaxBytes))
 	case l.diskLow != "":
 		return refuse(t, "disk", 10*time.Second, l.diskLow)
+	case !killed && l.mustWaitForStores(t):
+		return refuse(t, "store_lag", time.Second, l.lag.describe())
 	}
 	return nil
 }

@@ -37,6 +37,8 @@ type Options struct {
 	// RememberedKeys bounds the validator's table, at up to 64 bytes a key. Past it, the oldest optimistic
 	// attempts conflict whatever they read. Zero means 16 million.
 	RememberedKeys int
+	// LagBytes is how much ground a majority of a shard's replicas may lose before new runs are refused. Zero means 512 MiB.
+	LagBytes uint64
 }
 
 // A Reply is a response that may be sent once its batch and all before it are committed.
@@ -81,6 +83,7 @@ type Leader struct {
 
 	members     map[string]*member
 	diskLow     string // why new runs are refused
+	lag         lag
 	moves       map[int]move
 	past        []moment
 	use         *tenantUse
@@ -93,6 +96,7 @@ type Leader struct {
 // Every earlier batch must have been applied to state.
 func NewLeader(state *State, now time.Time, options Options) *Leader {
 	options.RememberedKeys = cmp.Or(options.RememberedKeys, 16<<20)
+	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
 	l := &Leader{
 		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, timersDue: timerPeriod,
 		queue:   fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
@@ -172,6 +176,7 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	var batch *pb.Batch
 	if len(l.records) > 0 {
 		s.seal(index)
+		l.lag.logged += uint64(l.logged + recordBytes*len(l.records))
 		batch = &pb.Batch{Records: l.records, Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon}
 	}
 	replies := l.replies

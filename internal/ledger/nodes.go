@@ -35,10 +35,11 @@ const (
 
 // A member is what the leader has heard from a node.
 type member struct {
-	heard     time.Duration
-	heartbeat *pb.Heartbeat     // nil until the first of this term
-	cpuUs     map[string]uint64 // a worker's totals, by tenant
-	knowsUse  bool              // none is missing from those
+	heard        time.Duration
+	heardAtIndex uint64
+	heartbeat    *pb.Heartbeat     // nil until the first of this term
+	cpuUs        map[string]uint64 // a worker's totals, by tenant
+	knowsUse     bool              // none is missing from those
 }
 
 func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
@@ -74,7 +75,7 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	}
 	m := l.members[node.Name]
 	l.countCPU(m, beat)
-	m.heard, m.heartbeat = l.clock, beat
+	m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat
 	response := &pb.Response{KnowsUse: m.knowsUse}
 	switch node.Role {
 	case roleWorker:

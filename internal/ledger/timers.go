@@ -41,6 +41,7 @@ func (l *Leader) runTimers() {
 		l.logMarks(l.sweepRuns(elapsed))
 		l.tendShards()
 		l.diskLow = l.findLowDisks()
+		l.measureLag(elapsed)
 	}
 }
 
