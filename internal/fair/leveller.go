@@ -129,14 +129,22 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 	}
 	a.length += (length - a.length) / 16
 	a.allowance = min(a.allowance+catchUp, mostAllowance)
-	if !a.yields(now) || a.length < shortestHold || !l.saturated() || len(a.held) == 0 && !l.blocked(now) {
+	if !a.yields(now) || a.length < shortestHold || !l.Saturated(now) || len(a.held) == 0 && !l.blocked(now) {
 		return false
 	}
 	a.held = append(a.held, hold[T]{item, now + min(a.length, longestHold)})
 	return true
 }
 
-func (l *Leveller[T]) saturated() bool { return l.wait >= saturatedWait }
+// Saturated reports whether some tenants have a backlog, and their runs wait long to start.
+func (l *Leveller[T]) Saturated(now time.Duration) bool {
+	return now < l.until && l.wait >= saturatedWait
+}
+
+// Backlogged reports whether a tenant's runs have lately had to wait to start.
+func (l *Leveller[T]) Backlogged(now time.Duration, tenant string) bool {
+	return l.account(tenant).backlogged(now)
+}
 
 func (l *Leveller[T]) blocked(now time.Duration) bool {
 	return slices.ContainsFunc(l.active, func(a *account[T]) bool {
@@ -163,7 +171,7 @@ func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
 	for _, a := range l.active {
 		switch {
 		case len(a.held) == 0:
-		case a.held[0].due <= now || !a.yields(now) || !l.saturated():
+		case a.held[0].due <= now || !a.yields(now) || !l.Saturated(now):
 			return a
 		case a.allowance < 1 && a.arrears < a.cost/2:
 		case neediest == nil || a.arrears > neediest.arrears:

@@ -144,6 +144,22 @@ func TestAWideWriterTakesItsFilesOnlyWhenItNeedsThem(t *testing.T) {
 	rival.retry("path0", wide, wide).waits() // without a sandbox, since it lost the same path twice
 }
 
+func TestAWideWriterThatWaitsClosesItsFilesToAllButItsLike(t *testing.T) {
+	c := newCluster(t, Options{})
+	wide := func(id string, paths []keys.Key) *answer {
+		a := c.start(id)
+		return a.began(a.retry("lost", paths, paths)).reserve(paths, paths)
+	}
+	long := c.start("long").holding(append(manyFiles("read"), keys.File("f0")), nil)
+	first := wide("first", append(manyFiles("f"), keys.File("both"))).waits()
+	small := c.start("small").retry("", files("f7"), nil).waits()
+	wide("second", append(manyFiles("g"), keys.File("both"))).ok()
+	c.start("second").submit(nil).commits()
+	long.submit(nil).commits()
+	first.ok()
+	small.waits()
+}
+
 func TestBroadReadersAndWritersTakeTurns(t *testing.T) {
 	c := newCluster(t, Options{})
 	popular := manyFiles("f")

@@ -35,6 +35,7 @@ type run struct {
 	wait     *wait
 	levelled uint32 // the last attempt that the leveller saw
 	yielding bool   // the leveller holds that attempt's commit
+	promoted bool   // its commit is large, and waits for no holder
 	watchers []*call
 	imported map[keys.Key]bool
 }
@@ -48,7 +49,7 @@ func (r *run) reserver() *reserve.Owner {
 	if r.owner == nil {
 		r.owner = &reserve.Owner{Serial: r.Serial}
 	}
-	r.owner.Aborts = r.aborts
+	r.owner.Aborts, r.owner.Defers = r.aborts, r.began.GetDefers() && !r.between()
 	return r.owner
 }
 

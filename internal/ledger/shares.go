@@ -104,9 +104,10 @@ func (l *Leader) guardShares() {
 		t := l.state.tenants[settings.Name]
 		t.debt = max(0, t.debt-(l.allCommits-t.pace.commits)*float64(elapsed)/float64(shareWindow))
 	}
-	if l.clock < warmUp {
+	if l.noteSaturation(); l.clock < warmUp {
 		return
 	}
+	l.promoteLargeCommits()
 	for _, g := range l.grievances() {
 		if (g.costsAShare() || g.culprit.Paused) && g.worst.owner.Count() > 0 {
 			g.culprit.barredUntil = l.clock + shareWindow

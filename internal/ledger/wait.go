@@ -24,6 +24,7 @@ type wait struct {
 	call      *call
 	since     time.Duration
 	levelled  time.Duration // how long the leveller held its commit
+	cost      float64       // of its commit
 	place     int           // in Leader.waiting
 	suspended bool          // it waits for its tenant, not for a reservation
 }
@@ -56,7 +57,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		return
 	}
 	if r.wait == nil {
-		r.wait = &wait{since: l.clock, place: len(l.waiting)}
+		r.wait = &wait{since: l.clock, cost: waitingCost(c.request), place: len(l.waiting)}
 		l.waiting = append(l.waiting, r)
 	}
 	r.wait.suspended = !r.owner.Waits()
@@ -72,6 +73,9 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		if previous == nil && r.yielding {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
 		}
+	}
+	if r.promoted {
+		l.makeWay(r)
 	}
 }
 

@@ -33,15 +33,17 @@ type cohort struct {
 func (o *Owner) broad() bool { return len(o.shared) >= BroadKeys }
 
 // passes reports whether a waiter may ignore another's fence.
-func (t *Table) passes(w *wait, broad bool, fencer *wait) bool {
-	switch {
+func (t *Table) passes(o *Owner, broad bool, fencer *wait) bool {
+	switch w := o.wait; {
 	case t.now-fencer.since > patience:
 		return false
+	case o.Defers: // it holds many keys only briefly, and lines of such runs would stall each other
+		return true
 	case broad:
 		return w.passFences || w.purpose == Extend && t.policy.Cohorts
 	}
 	// The fence's owner has a long wait ahead anyway. Once that is over, its fence holds again.
-	return t.policy.Backfill && fencer.behindBroad
+	return t.policy.Backfill && fencer.behindBroad && !fencer.closesAll
 }
 
 // joinCohort reports whether a broad request now waits for its cohort.

@@ -29,13 +29,18 @@ func (t *Table) breakCycle(o *Owner) bool {
 		x, y := a.wait.blocker, b.wait.blocker
 		return cmp.Or(cmp.Compare(a.wait.harm(), b.wait.harm()), cmp.Compare(x.Aborts, y.Aborts), cmp.Compare(y.Serial, x.Serial))
 	})
-	if w := passer.wait; w.fence {
+	t.LetPass(passer)
+	return true
+}
+
+// LetPass lets a waiter past the holder that it sleeps on, which must not have the token, or else past all fences.
+func (t *Table) LetPass(o *Owner) {
+	if w := o.wait; w.fence {
 		w.barges = true
 	} else {
 		w.overrides = append(w.overrides, w.blocker)
 	}
-	t.wake(passer)
-	return true
+	t.wake(o)
 }
 
 // harm ranks what letting a waiter past its obstacle would cost. One that waits to start holds nothing, so

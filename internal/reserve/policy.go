@@ -33,11 +33,13 @@ type Policy struct {
 	Backfill bool
 	// Defer lets a run that writes many keys take them only when it first needs one.
 	Defer bool
+	// CloseAll has such a run fence all that it writes while it waits, even against backfill.
+	CloseAll bool
 }
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 3, Backfill: true, Defer: true}
+	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, Backfill: true, Defer: true, CloseAll: true}
 }
 
 // A Loser describes a run that is about to try again.

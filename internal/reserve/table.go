@@ -26,6 +26,8 @@ type Owner struct {
 	Serial uint64
 	// Aborts decides who gives way in a deadlock.
 	Aborts uint32
+	// Defers says that its attempt takes its footprint late. See Policy.Defers.
+	Defers bool
 
 	shared, exclusive []keys.Key
 	token             bool

@@ -121,3 +121,19 @@ func TestAReleaseWakesOneOfALongLine(t *testing.T) {
 		t.Errorf("%d turns took %d tries", length, asked)
 	}
 }
+
+func TestLeaveToPassAHolderEndsWhenThatTakesTheToken(t *testing.T) {
+	table, commit := NewTable(), Request{Purpose: Commit, Exclusive: []keys.Key{7, 8}}
+	passed, other, waiter := &Owner{Serial: 1}, &Owner{Serial: 2}, &Owner{Serial: 3}
+	table.Hold(passed, []keys.Key{7}, nil)
+	table.Hold(other, []keys.Key{8}, nil)
+	table.Acquire(waiter, commit)
+	table.LetPass(waiter)
+	table.Acquire(waiter, commit)
+	table.Release(passed)
+	table.Hold(passed, []keys.Key{7}, []keys.Key{TokenKey})
+	table.Release(other)
+	if table.Acquire(waiter, commit) {
+		t.Fatal("a commit overrode the token's holder")
+	}
+}

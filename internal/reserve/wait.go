@@ -16,6 +16,7 @@ import (
 //
 // A waiter fences each key that has blocked it. Fences pile up until nothing younger can get in its way, so
 // everyone is served in the end. Keys that never blocked it stay open, which keeps one long wait from spreading.
+// But some of a wide writer's keys would always be taken again before the rest came free, so it fences them all.
 
 // A Purpose says what a request is for.
 type Purpose uint8
@@ -43,6 +44,7 @@ type wait struct {
 	obstacle
 	place       int // among its blocker's dependents
 	ready       bool
+	closesAll   bool     // it fences every key that it would write
 	behindBroad bool     // it cannot go before some broad holder ends
 	inCohort    bool     // it waits for its cohort to start
 	passFences  bool     // its cohort has started
@@ -84,6 +86,12 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		return true
 	}
 	t.sleep(o, found, exclusive)
+	if t.policy.CloseAll && o.Defers && !o.wait.closesAll && len(request.Exclusive) >= BroadKeys {
+		o.wait.closesAll = true
+		for _, key := range request.Exclusive {
+			t.fence(o, key, true)
+		}
+	}
 	// Callers ask again every few seconds, and only a new link can close a cycle.
 	if found == previous || !t.breakCycle(o) {
 		t.noteBroad(o)
@@ -133,6 +141,14 @@ func (o *Owner) Blocker() (*Owner, keys.Key) {
 	return o.wait.blocker, o.wait.key
 }
 
+// Obstacle returns whom a waiter sleeps on, if anyone, and whether that is only another waiter's fence.
+func (o *Owner) Obstacle() (blocker *Owner, isFence bool) {
+	if !o.Waits() {
+		return nil, false
+	}
+	return o.wait.blocker, o.wait.fence
+}
+
 func (t *Table) firstObstacle(o *Owner, request Request, broad bool) (found obstacle, exclusive bool) {
 	for _, key := range request.Shared {
 		if found = t.obstacleAt(o, key, false, broad); found.blocker != nil {
@@ -155,14 +171,14 @@ func (t *Table) obstacleAt(o *Owner, key keys.Key, exclusive, broad bool) obstac
 	}
 	if w := o.wait; w.purpose != Commit && !w.barges {
 		for _, c := range slices.Backward(l.fences[:l.place(o)]) {
-			if (exclusive || c.exclusive) && !t.passes(w, broad, c.owner.wait) {
+			if (exclusive || c.exclusive) && !t.passes(o, broad, c.owner.wait) {
 				return obstacle{c.owner, key, true}
 			}
 		}
 	}
 	var holder *Owner
 	for _, c := range slices.Backward(l.holders) {
-		if c.owner == o || !exclusive && !c.exclusive || slices.Contains(o.wait.overrides, c.owner) {
+		if c.owner == o || !exclusive && !c.exclusive || !c.owner.token && slices.Contains(o.wait.overrides, c.owner) {
 			continue
 		}
 		if c.owner.broad() {
@@ -185,10 +201,14 @@ func (t *Table) sleep(o *Owner, found obstacle, exclusive bool) {
 	w, blocker := o.wait, found.blocker
 	w.obstacle, w.place = found, len(blocker.dependents)
 	blocker.dependents = append(blocker.dependents, o)
-	l := t.locks[found.key]
+	t.fence(o, found.key, exclusive)
+}
+
+func (t *Table) fence(o *Owner, key keys.Key, exclusive bool) {
+	w, l := o.wait, t.lock(key)
 	if i := l.place(o); i == len(l.fences) || l.fences[i].owner != o {
 		l.fences = slices.Insert(l.fences, i, claim{o, exclusive})
-		w.fenced = append(w.fenced, found.key)
+		w.fenced = append(w.fenced, key)
 	}
 }
 

@@ -70,6 +70,7 @@ func main() {
 	flag.BoolVar(&s.policy.Backfill, "backfill", s.policy.Backfill, "small requests pass those that wait for a broad holder")
 	flag.BoolVar(&s.goOn, "go-on", s.goOn, "a large attempt that is doomed goes on while it finds new keys")
 	flag.BoolVar(&s.policy.Defer, "defer", s.policy.Defer, "hold many written files only from when the attempt first touches one")
+	flag.BoolVar(&s.policy.CloseAll, "close-all", s.policy.CloseAll, "a wide writer that waits closes all its files to small requests")
 	flag.Parse()
 	s.policy.ReserveAfter = uint32(reserveAfter)
 	newWorld(s).play().print(os.Stdout)

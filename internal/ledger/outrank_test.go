@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// backlog has a tenant's runs start after long waits, for a while.
+func (c *cluster) backlog(tenant string) {
+	for i := range 40 {
+		request := c.acceptance(tenant, fmt.Sprint("late", i))
+		request.GetAccept().BacklogMs = 5000
+		c.send(request).ok()
+	}
+	c.pass(lastingSaturation + 2*guardPeriod)
+}
+
+func largeCommit() (mutations []*pb.Mutation) {
+	for i := range 200 {
+		mutations = append(mutations, create(fmt.Sprint("f", i)))
+	}
+	return mutations
+}
+
+func TestALargeCommitPassesHoldersOnceTheClusterIsSaturated(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	fresh, worn, last := c.start("fresh").holding(files("f0"), nil), c.start("worn").losing(4), c.start("last").losing(5)
+	worn.reserve(files("f1"), nil).ok()
+	last.reserve(files("f2"), nil).ok()
+	c.start("bystander").holding(files("x"), nil)
+	large, small := c.start("large").submit(nil, largeCommit()...), c.start("small").submit(nil, create("x"))
+	c.pass(time.Second / 4)
+	large.waits()
+
+	c.backlog("flood")
+	large.commits()
+	small.waits()
+	same(t, fresh.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
+	same(t, fmt.Sprint(c.reason("worn"), " ", c.reason("last"), " ", c.reason("bystander")), "fairness fairness ")
+}
+
+func TestALargeFootprintIsTakenAndLandedPastHolders(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	holder, wide, all := c.start("holder").holding(files("f0"), nil), c.start("wide"), manyFiles("f")
+	turn := wide.began(wide.retry("f1", all, all)).reserve(all, all).waits()
+	c.backlog("flood")
+	turn.ok()
+	holder.check().ok()
+	c.pass(time.Minute) // the saturation is over, but it must not now wait with all its files held
+	wide.submit(all, largeCommit()...).commits()
+	holder.check().is(pb.Response_CONFLICT)
+}
+
+func TestALargeCommitWaitsIfItsTenantLosesNoShareByThat(t *testing.T) {
+	for name, setUp := range map[string]func(*cluster){
+		"no saturation":         func(c *cluster) { c.pass(1500 * time.Millisecond) },
+		"its own tenant floods": func(c *cluster) { c.backlog(api.DefaultTenant) },
+		"its tenant lands plenty": func(c *cluster) {
+			for i := range 1000 {
+				c.start(fmt.Sprint("other", i)).submit(nil).commits()
+			}
+			c.backlog("flood")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, Options{})
+			c.setTenant(&api.Tenant{Name: "flood"})
+			c.start("holder").holding(files("f0"), nil)
+			large := c.start("large").submit(nil, largeCommit()...)
+			setUp(c)
+			large.waits()
+		})
+	}
+}
