@@ -8,6 +8,7 @@
 package cgroup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type Tree struct {
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
 	tenants   map[string]*Tenant
+	// weights has the CPU weights of the tenants that have no group yet.
+	weights map[string]float64
 	// halvings is how often every weight is halved to fit the kernel's range.
 	halvings int
 }
@@ -66,7 +69,7 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 	if tenant, ok := t.tenants[name]; ok {
 		return tenant, nil
 	}
-	tenant := &Tenant{tree: t, name: name, folder: FolderName(name), weight: 1, sandboxes: map[*Sandbox]struct{}{}, memoryLimit: unlimited}
+	tenant := &Tenant{tree: t, name: name, folder: FolderName(name), weight: cmp.Or(t.weights[name], 1), sandboxes: map[*Sandbox]struct{}{}, memoryLimit: unlimited}
 	if t.Enabled() {
 		if err := tenant.create(); err != nil {
 			return nil, err
@@ -76,7 +79,8 @@ func (t *Tree) Tenant(name string) (*Tenant, error) {
 		t.tenants = map[string]*Tenant{}
 	}
 	t.tenants[name] = tenant
-	return tenant, nil
+	delete(t.weights, name)
+	return tenant, t.applyWeights(tenant)
 }
 
 func (t *Tenant) create() error {
@@ -92,20 +96,31 @@ func (t *Tenant) create() error {
 		// Groups inherit oom_kill_disable, under which a program at its limit would hang instead of dying.
 		err = write(t.path(memory, version1.memoryEvents), "0")
 	}
-	return errors.Join(err, writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks), t.applyWeight())
+	return errors.Join(err, writeNumber(t.path(pids, pidsLimit), t.tree.tenantTasks))
 }
 
 // SetWeight sets a tenant's CPU weight, also while it runs. The default is 1. Only ratios matter. The kernel
 // takes whole numbers, so it blurs those that are under a thousandth of the largest.
 func (t *Tree) SetWeight(name string, weight float64) error {
-	tenant, err := t.Tenant(name)
-	if err != nil || !t.Enabled() {
-		return err
-	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tenant.weight = weight
-	halvings := halvingsFor(weight)
+	if tenant := t.tenants[name]; tenant != nil {
+		tenant.weight = weight
+		return t.applyWeights(tenant)
+	}
+	if t.weights == nil {
+		t.weights = map[string]float64{}
+	}
+	t.weights[name] = weight
+	return nil
+}
+
+// applyWeights gives the kernel a tenant's new weight, and all others too if that changes their scale.
+func (t *Tree) applyWeights(tenant *Tenant) (err error) {
+	if !t.Enabled() {
+		return nil
+	}
+	halvings := halvingsFor(tenant.weight)
 	if t.halvings > halvings {
 		for _, other := range t.tenants {
 			halvings = max(halvings, halvingsFor(other.weight))

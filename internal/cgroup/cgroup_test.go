@@ -125,6 +125,14 @@ func TestRealGroups(t *testing.T) {
 		must(t, err)
 		return float64(got)
 	}
+	must(t, tree.SetWeight("c", 2))
+	if _, err := os.Stat(filepath.Join(tree.tops[cpu], FolderName("c"))); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("a tenant that has run nothing has a group: %v", err)
+	}
+	for _, name := range []string{"a/b", "c"} {
+		_, err := tree.Tenant(name)
+		must(t, err)
+	}
 	// A weight that is too large for the kernel must not blur the small ones once it is gone.
 	for _, weights := range [][2]float64{{8, 800}, {400, 40_000}, {1, 3}} {
 		must(t, errors.Join(tree.SetWeight("a/b", weights[0]), tree.SetWeight("c", weights[1])))
