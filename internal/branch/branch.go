@@ -7,7 +7,7 @@
 // The invariant is that everything served so far is true at Version, and is proved by a recorded key.
 // That is what makes validation sound, and what lets the snapshot advance.
 //
-// One lock covers each whole call, store reads included, so no call sees the snapshot move under it.
+// One lock covers each whole call that serves anything, store reads included, so none sees the snapshot move under it.
 // The package starts no goroutine and reads no clock of its own.
 package branch
 

@@ -9,23 +9,46 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// These bound the prefetched entries and the scouted directories that a branch holds.
-const maxAhead, maxScouted = 512, 6
+// These bound what a branch holds unasked: prefetched entries, scouted listings, and those of them that have entries too.
+const maxAhead, maxScouted, maxScoutedEntries = 512, 32, 6
 
 // Prefetch fetches, in one round trip, paths that are likely to be looked up soon. It serves nothing and
-// records nothing: each is admitted and recorded if it is asked for, like any other.
+// records nothing: each is admitted and recorded if it is asked for, like any other. The branch goes on meanwhile.
 func (f FS) Prefetch(paths []string) {
 	b := f.Branch
-	// Whoever needs one of the entries will meet the error again.
-	_ = b.do(nil, "prefetch", "", func() error {
-		paths = slices.DeleteFunc(paths, func(path string) bool { return !b.needsLookup(path) || b.atHand(path) != nil })
-		if len(paths) == 0 {
-			return nil
-		}
-		found, err := b.snapshot.Lookup(b.ctx, paths, true)
+	b.mu.Lock()
+	version, snapshot := b.version, b.snapshot
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !b.wouldAsk(path) })
+	b.mu.Unlock()
+	if len(paths) == 0 {
+		return
+	}
+	found, err := snapshot.Lookup(b.ctx, paths, true) // whoever needs one of the entries will meet an error again
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil && b.version == version {
 		b.keepAhead(paths, found)
-		return err
-	})
+	}
+}
+
+// StatWouldAsk reports whether a Stat would wait for the stores.
+func (f FS) StatWouldAsk(path string) bool {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	return f.Branch.wouldAsk(path)
+}
+
+func (b *Branch) wouldAsk(path string) bool {
+	return b.failure == nil && b.needsLookup(path) && b.atHand(path) == nil && b.checkPath(path) == nil
+}
+
+// ListWouldAsk reports whether a List would wait for the stores.
+func (f FS) ListWouldAsk(dir string) bool {
+	b := f.Branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.paths[dir]
+	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findScouted(dir) < 0
 }
 
 func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
@@ -78,13 +101,15 @@ type scouted struct {
 	found   []*pb.Entry
 }
 
-// Scout prefetches a directory's listing, and up to this many of its first entries. Unlike any other call,
-// it lets the branch go on meanwhile. It gives up when ctx ends.
+// Scout is Prefetch for a directory's listing, and up to this many of its first entries. It also gives up when ctx ends.
 func (f FS) Scout(ctx context.Context, dir string, entries int) {
 	b := f.Branch
 	b.mu.Lock()
 	version, snapshot := b.version, b.snapshot
 	b.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(b.ctx, cancel)()
 	listing, err := snapshot.List(ctx, dir, false)
 	result := scouted{dir: dir, listing: listing}
 	for _, entry := range listing[:min(len(listing), entries)] {
@@ -97,14 +122,22 @@ func (f FS) Scout(ctx context.Context, dir string, entries int) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if err == nil && b.version == version {
-		b.scouted = append(slices.Delete(b.scouted, 0, max(0, len(b.scouted)+1-maxScouted)), result)
+	if err != nil || b.version != version {
+		return
 	}
+	b.scouted = append(slices.Delete(b.scouted, 0, max(0, len(b.scouted)+1-maxScouted)), result)
+	if old := len(b.scouted) - 1 - maxScoutedEntries; old >= 0 {
+		b.scouted[old].paths, b.scouted[old].found = nil, nil
+	}
+}
+
+func (b *Branch) findScouted(dir string) int {
+	return slices.IndexFunc(b.scouted, func(s scouted) bool { return s.dir == dir })
 }
 
 // askNames asks the snapshot for a listing, unless it was scouted.
 func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
-	at := slices.IndexFunc(b.scouted, func(s scouted) bool { return s.dir == dir })
+	at := b.findScouted(dir)
 	if at < 0 {
 		return b.snapshot.List(b.ctx, dir, false)
 	}

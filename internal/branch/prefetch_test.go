@@ -51,6 +51,11 @@ func (s countedSnapshot) Lookup(ctx context.Context, paths []string, content boo
 	return s.Snapshot.Lookup(ctx, paths, content)
 }
 
+func (s countedSnapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
+	s.world.lookups++
+	return s.Snapshot.Current(ctx, space, names)
+}
+
 func TestAListingAnswersLookupsUntilTheSnapshotMoves(t *testing.T) {
 	world := &counting{Workspace: branchtest.New(t, map[string]string{"a": "old\n", "b": "old\n", "d/c": "old\n"})}
 	b := branch.New(t.Context(), world, branch.Options{Version: world.Head(), Guard: branch.Guard{Judge: world}})
@@ -59,6 +64,7 @@ func TestAListingAnswersLookupsUntilTheSnapshotMoves(t *testing.T) {
 	if _, err := fs.List(""); err != nil {
 		t.Fatal(err)
 	}
+	world.Pass(time.Second)
 	for path, exists := range map[string]bool{"a": true, "d": true, "c": false} {
 		if _, err := fs.Stat(path); (err == nil) != exists || world.lookups > 0 {
 			t.Errorf("%s: %v, after %d lookups", path, err, world.lookups)

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/limits"
 )
@@ -61,6 +60,7 @@ type connection struct {
 	beforeReply func()
 	// afterReply, if the request in progress sets it, runs once its reply is on its way.
 	afterReply func()
+	batch      batch
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
@@ -116,6 +116,7 @@ func (c *connection) answerQueued(most int, change func()) {
 func (c *connection) answerAll(device int, more func() bool) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
+	defer c.answerPostponed(device, b)
 	var lingering time.Time
 	for more() {
 		size, err := syscall.Read(device, b.request[:])
@@ -126,7 +127,9 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 				cost, c.rest = max(cost, time.Since(lingering)), 0
 			}
 			c.charge(cost)
-			c.answer(device, b, size)
+			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
+				c.answerPostponed(device, b)
+			}
 			if lingering = (time.Time{}); c.resting > 0 {
 				c.resting--
 			} else {
@@ -135,6 +138,10 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 		case errors.Is(err, syscall.EINTR), errors.Is(err, syscall.ENOENT): // ENOENT is a withdrawn request
 		case !errors.Is(err, syscall.EAGAIN):
 			return true
+		case len(c.batch.requests) > 0:
+			if c.answerPostponed(device, b); !lingering.IsZero() {
+				lingering = time.Now()
+			}
 		case lingering.IsZero():
 			return false
 		case time.Since(lingering) > linger:
@@ -146,10 +153,17 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 	return false
 }
 
-func (c *connection) answer(device int, b *buffers, size int) {
-	size, status := c.protocol.HandleRequest([][]byte{b.request[:size]}, [][]byte{b.reply[:]})
+func (c *connection) answerPostponed(device int, b *buffers) {
+	c.batch.finish(func(request []byte) { c.answer(device, b, request) })
+}
+
+func (c *connection) answer(device int, b *buffers, request []byte) {
+	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
+	if c.batch.take(request) {
+		return
+	}
 	if !status.Ok() {
-		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(b.request[8:])}
+		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(request[8:])}
 		size, _ = binary.Encode(b.reply[:], binary.NativeEndian, header) // there is room
 	}
 	if before := c.beforeReply; before != nil {
@@ -175,37 +189,3 @@ func (c *connection) close() {
 }
 
 const outHeaderBytes = 16
-
-// dropEntry makes the kernel forget a name.
-func (c *connection) dropEntry(dir *node, name string) {
-	c.notify(fuse.NOTIFY_INVAL_ENTRY, fuse.NotifyInvalEntryOut{Parent: dir.kernelID(), NameLen: uint32(len(name))}, []byte(name+"\x00"))
-}
-
-// dropContent makes the kernel forget a node's attributes and pages.
-func (c *connection) dropContent(n *node) {
-	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID()}, nil)
-}
-
-// dropFirst is dropContent for only the pages that hold a file's first bytes.
-func (c *connection) dropFirst(n *node, bytes int64) {
-	if bytes > 0 { // to the kernel, none means all
-		c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Length: bytes}, nil)
-	}
-}
-
-// storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
-func (c *connection) storeContent(n *node, offset int64, content []byte) {
-	c.notify(fuse.NOTIFY_STORE_CACHE, fuse.NotifyStoreOut{Nodeid: n.kernelID(), Offset: uint64(offset), Size: uint32(len(content))}, content)
-}
-
-// notify sends a message that has no reply. It fails only if the kernel no longer knows the subject.
-func (c *connection) notify(code int32, body any, payload []byte) {
-	message, _ := binary.Append(make([]byte, outHeaderBytes, 64), binary.NativeEndian, body) // every body has a fixed size
-	binary.NativeEndian.PutUint32(message, uint32(len(message)+len(payload)))
-	binary.NativeEndian.PutUint32(message[4:], uint32(-code))
-	c.send(message, payload)
-}
-
-func (c *connection) send(parts ...[]byte) {
-	_ = c.raw.Control(func(device uintptr) { _, _ = unix.Writev(int(device), parts) })
-}

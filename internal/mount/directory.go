@@ -19,8 +19,8 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err != nil {
 			return err
 		}
-		if r.fs.Peek(path) == nil {
-			m.fetchAhead(r, name)
+		if err := m.awaitEntry(r, name, path); err != nil {
+			return err
 		}
 		info, err := r.fs.Stat(path)
 		if errors.Is(err, syscall.ENOENT) {
@@ -158,6 +158,9 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 		}
 		rest, listed := m.nodes.listingAfter(r.node, in.Offset)
 		if in.Offset == 0 || !listed {
+			if err := m.awaitListing(r); err != nil {
+				return err
+			}
 			entries, err := r.fs.List(r.path)
 			if err != nil {
 				return err

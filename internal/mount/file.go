@@ -85,7 +85,7 @@ func (m *Mount) describe(r request, out *fuse.AttrOut) error {
 func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	return m.dispatch(&in.InHeader, func(r request) error {
 		if r.node.pushBytes > 0 && !r.removed {
-			m.push(r, 0)
+			m.push(r, nil)
 		}
 		err := m.describe(r, out)
 		if err == nil {

@@ -4,7 +4,6 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
@@ -42,7 +41,7 @@ func (m *Mount) invalidateListing(dir *node) {
 // invalidateName drops one name, unless it was a directory and still is. It then returns that directory,
 // since dropping it would break getcwd for the processes inside.
 func (m *Mount) invalidateName(dir *node, name, path string) *node {
-	fs, n := branch.FS{Branch: m.branch}, m.nodes.referenced(dir, name)
+	n := m.nodes.referenced(dir, name)
 	if n == nil || n.kind != agent.ModeDir {
 		m.kernel.dropEntry(dir, name)
 		if n = m.nodes.referenced(dir, name); n == nil {
@@ -50,12 +49,12 @@ func (m *Mount) invalidateName(dir *node, name, path string) *node {
 		}
 	}
 	if n.kind != agent.ModeDir {
-		size, last := fs.WrittenEnd(path)
+		size, last := m.fs.WrittenEnd(path)
 		m.resize(n, size, last)
 		return nil
 	}
 	// The kernel goes on relying on the answer, so it is right that this counts as a read.
-	if info, err := fs.Stat(path); err == nil && info.IsDir() {
+	if info, err := m.fs.Stat(path); err == nil && info.IsDir() {
 		return n
 	}
 	m.nodes.remove(dir, name, nil)

@@ -44,11 +44,12 @@ type Mount struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
 
 	device  *Device
-	branch  *branch.Branch
+	fs      branch.FS
 	options Options
 	kernel  *connection
 	nodes   *tree
 
+	needs    needs
 	appetite appetite
 	primer   primer
 	scouts   *scouts
@@ -58,7 +59,7 @@ type Mount struct {
 
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 	return &Mount{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, branch: b, options: d.options, kernel: d.kernel,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, fs: branch.FS{Branch: b}, options: d.options, kernel: d.kernel,
 		nodes: newTree(generation), scouts: newScouts(),
 	}
 }
@@ -69,8 +70,8 @@ func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 // Mapped pages are written when a process's memory is freed, which the kernel may put off until after the
 // process has been waited for. It does not say which files are mapped, but writes a page before it drops it.
 func (m *Mount) Close() {
-	m.branch.OnChange(nil)
-	m.branch.OnSync(nil)
+	m.fs.Branch.OnChange(nil)
+	m.fs.Branch.OnSync(nil)
 	for _, n := range m.nodes.files() {
 		m.kernel.dropContent(n)
 	}
@@ -91,7 +92,7 @@ type request struct {
 // dispatch finds a request's node, and turns the outcome of serving it into a status.
 func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
 	pid := header.Pid
-	r := request{fs: branch.FS{Branch: m.branch, Program: func() string { return m.options.Program(pid) }}}
+	r := request{fs: branch.FS{Branch: m.fs.Branch, Program: func() string { return m.options.Program(pid) }}}
 	if r.node, r.path, r.removed = m.nodes.resolve(header.NodeId); r.node == nil {
 		return fuse.Status(syscall.ESTALE)
 	}

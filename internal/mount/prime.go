@@ -30,12 +30,8 @@ func (m *Mount) planPrime(dir request, n *node) {
 		if len(content) == 0 || len(content) > transferBytes {
 			return
 		}
-		spare := spareBuffers.Get().(*buffers)
-		defer spareBuffers.Put(spare)
-		padded := spare.reply[:len(content)+padding(len(content))]
-		clear(padded[copy(padded, content):])
 		next.primed, m.primer.content = true, content
-		m.kernel.storeContent(next, 0, padded)
+		m.kernel.storeContent(next, 0, content, padding(len(content)))
 	}
 }
 

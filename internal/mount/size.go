@@ -19,7 +19,7 @@ import (
 func (m *Mount) resize(n *node, size int64, last byte) {
 	m.kernel.dropContent(n)
 	if n.kind == agent.ModeFile && size > n.size.Load() {
-		m.kernel.storeContent(n, size-1, []byte{last})
+		m.kernel.storeContent(n, size-1, []byte{last}, nil)
 		m.kernel.dropContent(n) // the byte may have changed by now
 	}
 	n.size.Store(size)
