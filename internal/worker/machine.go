@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/lifecycle"
@@ -66,15 +65,4 @@ func (m machine) ScriptClock(ctx context.Context) script.Clock {
 	return inlineClock{script.RealClock{Context: ctx}, m.cpu, m.run.spec.Tenant, m.run.admission}
 }
 
-// NewSpill removes the file's name at once, so that a crash leaves nothing behind.
-func (m machine) NewSpill() (branch.Spill, error) {
-	file, err := os.CreateTemp(m.spillDir, "")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.Remove(file.Name()); err != nil {
-		file.Close()
-		return nil, err
-	}
-	return file, nil
-}
+func (m machine) NewSpill() (branch.Spill, error) { return m.spills.open(m.run.spec.Tenant) }

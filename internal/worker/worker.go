@@ -38,7 +38,7 @@ type worker struct {
 	sequencer *sequencer
 	host      lifecycle.Host
 	runner    *sandbox.Runner
-	spillDir  string
+	spills    spills
 	admission *admit.Controller
 	queue     runQueue
 	sandboxes *slots
@@ -60,8 +60,9 @@ type worker struct {
 
 // Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
-	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}, spillDir: filepath.Join(n.Dir, "spill")}
-	if err := os.MkdirAll(w.spillDir, 0o700); err != nil {
+	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}}
+	w.spills.dir, w.spills.fs = filepath.Join(n.Dir, "spill"), vfs.Default
+	if err := os.MkdirAll(w.spills.dir, 0o700); err != nil {
 		return err
 	}
 	var err error

@@ -1,0 +1,73 @@
+package worker
+
+import (
+	"fmt"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/disk"
+)
+
+const (
+	// A tenant's branches may hold this many times what is still free on the disk. So a lone one gets two thirds
+	// of it, and however many are greedy, there is room for one that holds less.
+	spilledPerFree = 2
+	// spillStep is how much a file grows between looks at the disk.
+	spillStep = 1 << 20
+)
+
+// spills makes the temporary files in which branches keep large writes.
+type spills struct {
+	dir  string
+	fs   vfs.FS
+	held sync.Map // of *atomic.Int64, by tenant
+}
+
+// open removes the file's name at once, so that a crash leaves nothing behind.
+func (s *spills) open(tenant string) (branch.Spill, error) {
+	file, err := os.CreateTemp(s.dir, "")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	held, _ := s.held.LoadOrStore(tenant, new(atomic.Int64))
+	return &spill{File: file, spills: s, held: held.(*atomic.Int64)}, nil
+}
+
+// A spill is one branch's file, which that branch's lock guards.
+type spill struct {
+	*os.File
+	spills  *spills
+	held    *atomic.Int64
+	counted int64
+}
+
+func (s *spill) WriteAt(p []byte, offset int64) (int, error) {
+	if end := offset + int64(len(p)); end > s.counted {
+		more := (end - s.counted + spillStep - 1) / spillStep * spillStep
+		_, free, err := disk.Measure(s.spills.fs, s.spills.dir)
+		if err != nil {
+			return 0, err
+		}
+		if held := s.held.Add(more); held > spilledPerFree*int64(free) {
+			s.held.Add(-more)
+			return 0, fmt.Errorf("this tenant's runs hold %d MiB of it, and %d MiB are left for others: %w", (held-more)>>20, free>>20, syscall.ENOSPC)
+		}
+		s.counted += more
+	}
+	return s.File.WriteAt(p, offset)
+}
+
+func (s *spill) Close() error {
+	s.held.Add(-s.counted)
+	s.counted = 0
+	return s.File.Close()
+}
