@@ -2,9 +2,11 @@ package sandbox
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -52,14 +54,14 @@ func openCaches(dir string, limit int64) (*caches, error) {
 
 // folder returns a tenant's cache, which it makes if need be.
 func (c *caches) folder(tenant string) (string, error) {
-	path := filepath.Join(c.dir, cgroup.FolderName(tenant))
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	folder := filepath.Join(c.dir, cgroup.FolderName(tenant))
+	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return "", err
 	}
 	if os.Geteuid() != 0 {
-		return path, nil
+		return folder, nil
 	}
-	return path, os.Chown(path, confine.NobodyID, confine.NobodyID)
+	return folder, os.Chown(folder, confine.NobodyID, confine.NobodyID)
 }
 
 // trimIfGrown calls trim if a cache may have grown by an eighth of its limit.
@@ -125,20 +127,41 @@ func (c *caches) measure(dir *os.Root, depth int) int64 {
 	return total
 }
 
-// empty removes what a folder holds, read-only folders such as Go's modules included.
-func empty(dir *os.Root) error {
-	entries, err := fs.ReadDir(dir.FS(), ".")
-	for _, entry := range entries {
-		name := entry.Name()
-		if entry.IsDir() && dir.Chmod(name, 0o700) == nil {
+// empty removes what a cache holds, read-only folders such as Go's modules included.
+//
+// Each open folder takes a descriptor and a copy of its whole path, so a folder deeper than maxDepth is moved to
+// the top, and removed from there.
+func empty(top *os.Root) error {
+	var hoisted []string
+	var remove func(dir *os.Root, within, name string, depth int) error
+	removeAll := func(dir *os.Root, within string, depth int) error {
+		entries, err := fs.ReadDir(dir.FS(), ".")
+		for _, entry := range entries {
+			err = cmp.Or(err, remove(dir, within, entry.Name(), depth))
+		}
+		return err
+	}
+	remove = func(dir *os.Root, within, name string, depth int) (err error) {
+		if info, statErr := dir.Lstat(name); statErr == nil && info.IsDir() && dir.Chmod(name, 0o700) == nil {
+			if depth == maxDepth {
+				hoisted = append(hoisted, rand.Text())
+				return top.Rename(path.Join(within, name), hoisted[len(hoisted)-1])
+			}
 			if child, openErr := openFolder(dir, name); openErr == nil {
-				err = cmp.Or(err, empty(child))
+				err = removeAll(child, path.Join(within, name), depth+1)
 				child.Close()
 			}
 		}
 		if removeErr := dir.Remove(name); !errors.Is(removeErr, fs.ErrNotExist) {
 			err = cmp.Or(err, removeErr)
 		}
+		return err
+	}
+	err := removeAll(top, ".", 0)
+	for len(hoisted) > 0 {
+		name := hoisted[0]
+		hoisted = hoisted[1:]
+		err = cmp.Or(err, remove(top, ".", name, 0))
 	}
 	return err
 }

@@ -10,10 +10,13 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/proxy"
@@ -199,6 +202,34 @@ func TestCacheIsKeptPerTenantAndBounded(t *testing.T) {
 	expect(t, runner, shell("ls -A /cache"), "")
 	if _, err := os.Stat(outside); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAVeryDeepCacheCostsTheWorkerLittle(t *testing.T) {
+	const depth = 2000
+	runner := newRunner(t, Options{})
+	runner.close() // it would trim too
+	runner.sweeper.Wait()
+	folder, err := runner.caches.folder("test")
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir, err := unix.Open(folder, unix.O_CLOEXEC, 0)
+	for name, level := strings.Repeat("d", 255), 0; level < depth && err == nil; level++ {
+		parent := dir
+		if err = unix.Mkdirat(parent, name, 0o700); err == nil {
+			dir, err = unix.Openat(parent, name, unix.O_CLOEXEC, 0)
+			unix.Close(parent)
+		}
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if err := errors.Join(err, unix.Close(dir), runner.caches.trim()); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	if left, err := os.ReadDir(folder); len(left) > 0 || after.TotalAlloc-before.TotalAlloc > depth*100<<10 {
+		t.Errorf("%d entries are left (%v), after %d MiB were allocated", len(left), err, (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
 
