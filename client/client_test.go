@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -230,6 +231,17 @@ func TestAnInterruptedReadGivesEachByteOnce(t *testing.T) {
 	c := connectTo(t, Options{}, serve(t, &fake{failures: []error{errDown}, files: []*api.File{start, {Data: []byte(", world")}}}))
 	if got, err := c.ReadFile(t.Context(), "a", nil); err != nil || string(got) != "hello, world" {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestExportDoesNotWriteThroughALinkWithinItsFolder(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.MkdirAll(dir+"/real/deep", 0o755), os.Symlink("real", dir+"/link")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := connectTo(t, Options{}, serve(t, &fake{files: []*api.File{file("link/deep/x", 0o644, "x")}})).ExportDir(t.Context(), dir, ExportOptions{})
+	if misplaced, _ := os.ReadDir(dir + "/real/deep"); len(misplaced) > 0 || err == nil || !strings.Contains(err.Error(), "is a link") {
+		t.Errorf("wrote %v, and returned %v", misplaced, err)
 	}
 }
 

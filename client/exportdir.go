@@ -43,7 +43,7 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 		return nil, err
 	}
 	defer root.Close()
-	e := &exporter{root: root, options: options, written: map[string]bool{}, small: map[string][]*api.File{}}
+	e := &exporter{root: root, options: options, written: map[string]bool{}, checked: map[string]bool{".": true, "/": true}, small: map[string][]*api.File{}}
 	var writing context.Context
 	e.writers, writing = errgroup.WithContext(ctx)
 	e.writers.SetLimit(diskParallelism)
@@ -65,6 +65,7 @@ type exporter struct {
 	writers *errgroup.Group
 	report  ExportReport
 	written map[string]bool // a stream that is started again repeats them
+	checked map[string]bool // directories that are not links, and whether they were there already
 
 	small map[string][]*api.File // by directory, with only their names as paths
 	bytes int
@@ -91,6 +92,9 @@ func (e *exporter) receive(file *api.File) error {
 	} else if e.options.Path != "" {
 		name = strings.TrimPrefix(name, e.options.Path+"/")
 	}
+	if _, err := e.checkDir(path.Dir(name)); err != nil {
+		return err
+	}
 	repeated := e.written[name]
 	if !repeated {
 		e.written[name] = true
@@ -112,6 +116,22 @@ func (e *exporter) receive(file *api.File) error {
 		}
 	}
 	return nil
+}
+
+// checkDir fails if the folder has a link where the snapshot has this directory or one above it. Files would land wherever that leads.
+func (e *exporter) checkDir(dir string) (existed bool, err error) {
+	existed, known := e.checked[dir]
+	if known {
+		return existed, nil
+	}
+	if existed, err = e.checkDir(path.Dir(dir)); existed {
+		info, statErr := e.root.Lstat(dir)
+		if existed = statErr == nil; existed && info.Mode()&fs.ModeSymlink != 0 {
+			return true, fmt.Errorf("%q is a link, and a directory in the workspace: remove it, or export to a new folder", path.Join(e.root.Name(), dir))
+		}
+	}
+	e.checked[dir] = existed
+	return existed, err
 }
 
 func (e *exporter) flush() {
