@@ -1,0 +1,104 @@
+package sequencer_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/consensus"
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/ledger"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/sequencer"
+	"github.com/branchyard/branchyard/internal/wal"
+)
+
+// lone is a sequencer with no peers, whose disk works only when the test lets it.
+type lone struct {
+	consensus.Host
+	core *sequencer.Core
+	now  time.Time
+	jobs []func()
+}
+
+func (l *lone) Go(work func() error, done func()) {
+	l.jobs = append(l.jobs, func() { must(0, work()); done() })
+}
+
+func (*lone) Reply(replies []ledger.Reply) {
+	for _, reply := range replies {
+		reply.To(reply.Response)
+	}
+}
+
+func (l *lone) tick() {
+	l.now = l.now.Add(consensus.TickInterval)
+	l.core.Tick(l.now)
+	l.core.Advance(l.now)
+}
+
+// ask returns where the answer will appear.
+func (l *lone) ask(request *pb.Request) chan *pb.Response {
+	answer := make(chan *pb.Response, 1)
+	l.core.Handle(l.now, request, func(response *pb.Response) { answer <- response })
+	l.tick()
+	return answer
+}
+
+func (l *lone) work() {
+	for ; len(l.jobs) > 0; l.jobs = l.jobs[1:] {
+		l.jobs[0]()
+	}
+	l.tick()
+}
+
+func (l *lone) await(answer chan *pb.Response) *pb.Response {
+	for len(answer) == 0 {
+		l.work()
+	}
+	return <-answer
+}
+
+func TestOnlyACleanCheckIsAnsweredAheadOfTheLog(t *testing.T) {
+	l, self := &lone{}, &pb.Member{Name: "only", Address: "here"}
+	l.core = must(sequencer.Open(sequencer.Config{
+		Self: self, Seeds: []*pb.Member{self}, Bootstrap: true, Life: 1, Shards: 1, FS: vfs.NewMem(), Dir: "log",
+		WAL: wal.DefaultOptions(1), SnapshotBytes: 1 << 20, Host: l, Logger: slog.New(slog.DiscardHandler),
+	}))
+	beat := &pb.Heartbeat{Node: &pb.Node{Name: "worker", Role: folder.Worker, Incarnation: 1}, First: true, Ready: true}
+	for l.await(l.ask(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})).Status != pb.Response_OK {
+		l.work()
+	}
+	start := func(id string) *pb.Attempt {
+		accept := &pb.Accept{Run: id, Node: "worker", Incarnation: 1, AbsentAtIndex: 1 << 62, Nonce: 1}
+		accepted := l.await(l.ask(&pb.Request{Tenant: api.DefaultTenant, Call: &pb.Request_Accept{Accept: accept}}))
+		return &pb.Attempt{Run: id, Serial: accepted.Start.GetSerial(), Number: 1, Incarnation: 1}
+	}
+	write := func(path string, by *pb.Attempt) chan *pb.Response {
+		file := &pb.Mutation{Key: path, Creates: true, Mode: 0o100644, Body: &pb.Body{Sha256: make([]byte, 32)}}
+		submit := &pb.Submit{Commit: &pb.Commit{Mutations: []*pb.Mutation{file}}}
+		return l.ask(&pb.Request{Tenant: api.DefaultTenant, Attempt: by, Call: &pb.Request_Submit{Submit: submit}})
+	}
+	reader, writer := start("reader"), start("writer")
+	check := func(path string) chan *pb.Response {
+		call := &pb.Request_Check{Check: &pb.Check{Keys: []keys.Key{keys.File(path)}}}
+		return l.ask(&pb.Request{Tenant: api.DefaultTenant, Attempt: reader, Call: call})
+	}
+	landed := l.await(write("landed", start("first")))
+
+	written := write("unsynced", writer)
+	clean, stale := check("other"), check("unsynced")
+	if len(written) > 0 || len(clean) == 0 || len(stale) > 0 {
+		t.Fatalf("before the sync, answers to the commit, the clean check and the stale one: %d, %d, %d", len(written), len(clean), len(stale))
+	}
+	if answer := <-clean; answer.Status != pb.Response_OK || answer.Head != landed.Head || landed.Head != 1 {
+		t.Errorf("with version %d committed, the clean check was answered %v", landed.Head, answer)
+	}
+	if answer := l.await(stale); answer.Status != pb.Response_CONFLICT || answer.Head != 2 {
+		t.Errorf("the stale check was answered %v", answer)
+	}
+}
