@@ -23,15 +23,18 @@ const (
 	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
 	backlogWait   = 200 * time.Millisecond
 	backlogMemory = 10 * time.Second
-	// Commits are held only while backlogged tenants' runs wait this long on average, which a few slow workers cannot cause.
-	saturatedWait = 600 * time.Millisecond
+	// When most tenants are backlogged, one that waits this long is at the edge of its share, and soon will be too.
+	crowdedWait = 50 * time.Millisecond
+	// Commits are held once backlogged tenants' runs wait this long on average, which a few slow workers cannot cause,
+	// and until the wait has fallen to easedWait. Each break in between would let all that are held land at once.
+	saturatedWait, easedWait = 600 * time.Millisecond, 100 * time.Millisecond
 
 	owedPart = 0.9
 	// A tenant is behind once its arrears reach this part of its commits in a window, and this many of its usual commits.
 	toleratedPart, fewestBehind = 0.06, 2
 	window                      = 10 * time.Second
 	// Arrears, in multiples of that tolerance.
-	outOfReach, mostArrears = 4, 12
+	outOfReach, mostArrears = 8, 12
 
 	// Held commits land at most this many times as fast as new ones come, or they would overrun a later window.
 	catchUp, mostAllowance = 1.25, 4
@@ -47,7 +50,9 @@ type Leveller[T any] struct {
 	// active has the tenants that are backlogged or have commits held, in a fixed order.
 	active []*account[T]
 	// wait is the usual wait of backlogged tenants' runs. Nothing is held once it is short again.
-	wait time.Duration
+	wait      time.Duration
+	saturated bool
+	held      int // commits
 	// until is when the last backlog ends.
 	until time.Duration
 }
@@ -103,8 +108,10 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	// Long waits are clipped, so that one slow start makes no backlog, and a few prompt ones stop renewing it.
 	if a.backlogged(now) {
 		l.wait += (min(waited, 2*saturatedWait) - l.wait) / 16
+		l.saturated = l.wait >= saturatedWait || l.saturated && l.wait >= easedWait
 	}
-	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
+	a.wait += (min(waited, 3*backlogWait) - a.wait) / 4
+	if crowded := l.saturated && 2*len(l.active) > len(l.accounts); a.wait < crowdedWait || a.wait < backlogWait && !crowded {
 		return
 	}
 	a.until, l.until = now+backlogMemory, now+backlogMemory
@@ -115,7 +122,7 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 
 // forget drops the waits of an overload that is over, which no prompt starts may have followed.
 func (l *Leveller[T]) forget() {
-	l.wait, l.until = 0, 0
+	l.wait, l.until, l.saturated = 0, 0, false
 	for _, a := range l.accounts {
 		a.wait = 0
 	}
@@ -132,13 +139,14 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 	if !a.yields(now) || a.length < shortestHold || !l.Saturated(now) || len(a.held) == 0 && !l.blocked(now) {
 		return false
 	}
+	l.held++
 	a.held = append(a.held, hold[T]{item, now + min(a.length, longestHold)})
 	return true
 }
 
 // Saturated reports whether some tenants have a backlog, and their runs wait long to start.
 func (l *Leveller[T]) Saturated(now time.Duration) bool {
-	return now < l.until && l.wait >= saturatedWait
+	return now < l.until && l.saturated
 }
 
 // Backlogged reports whether a tenant's runs have lately had to wait to start.
@@ -161,13 +169,16 @@ func (l *Leveller[T]) Next(now time.Duration) (item T, ok bool) {
 	if a == nil {
 		return item, false
 	}
-	item = a.held[0].item
+	item, l.held = a.held[0].item, l.held-1
 	a.held[0], a.held = hold[T]{}, a.held[1:]
 	a.allowance = max(a.allowance-1, 0)
 	return item, true
 }
 
 func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
+	if l.held == 0 {
+		return nil
+	}
 	for _, a := range l.active {
 		switch {
 		case len(a.held) == 0:
