@@ -23,18 +23,15 @@ const (
 	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
 	backlogWait   = 200 * time.Millisecond
 	backlogMemory = 10 * time.Second
-	// When most tenants are backlogged, one that waits this long is at the edge of its share, and soon will be too.
-	crowdedWait = 50 * time.Millisecond
-	// Commits are held once backlogged tenants' runs wait this long on average, which a few slow workers cannot cause,
-	// and until the wait has fallen to easedWait. Each break in between would let all that are held land at once.
-	saturatedWait, easedWait = 600 * time.Millisecond, 100 * time.Millisecond
+	// Commits are held only while backlogged tenants' runs wait this long on average, which a few slow workers cannot cause.
+	saturatedWait = 600 * time.Millisecond
 
 	owedPart = 0.9
 	// A tenant is behind once its arrears reach this part of its commits in a window, and this many of its usual commits.
 	toleratedPart, fewestBehind = 0.06, 2
 	window                      = 10 * time.Second
 	// Arrears, in multiples of that tolerance.
-	outOfReach, mostArrears = 8, 12
+	outOfReach, mostArrears = 4, 12
 
 	// Held commits land at most this many times as fast as new ones come, or they would overrun a later window.
 	catchUp, mostAllowance = 1.25, 4
@@ -50,11 +47,10 @@ type Leveller[T any] struct {
 	// active has the tenants that are backlogged or have commits held, in a fixed order.
 	active []*account[T]
 	// wait is the usual wait of backlogged tenants' runs. Nothing is held once it is short again.
-	wait      time.Duration
-	saturated bool
-	held      int // commits
+	wait time.Duration
 	// until is when the last backlog ends.
 	until time.Duration
+	held  int // commits
 }
 
 type account[T any] struct {
@@ -108,10 +104,8 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	// Long waits are clipped, so that one slow start makes no backlog, and a few prompt ones stop renewing it.
 	if a.backlogged(now) {
 		l.wait += (min(waited, 2*saturatedWait) - l.wait) / 16
-		l.saturated = l.wait >= saturatedWait || l.saturated && l.wait >= easedWait
 	}
-	a.wait += (min(waited, 3*backlogWait) - a.wait) / 4
-	if crowded := l.saturated && 2*len(l.active) > len(l.accounts); a.wait < crowdedWait || a.wait < backlogWait && !crowded {
+	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
 		return
 	}
 	a.until, l.until = now+backlogMemory, now+backlogMemory
@@ -122,7 +116,7 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 
 // forget drops the waits of an overload that is over, which no prompt starts may have followed.
 func (l *Leveller[T]) forget() {
-	l.wait, l.until, l.saturated = 0, 0, false
+	l.wait, l.until = 0, 0
 	for _, a := range l.accounts {
 		a.wait = 0
 	}
@@ -146,7 +140,7 @@ func (l *Leveller[T]) Hold(now time.Duration, tenant string, length time.Duratio
 
 // Saturated reports whether some tenants have a backlog, and their runs wait long to start.
 func (l *Leveller[T]) Saturated(now time.Duration) bool {
-	return now < l.until && l.saturated
+	return now < l.until && l.wait >= saturatedWait
 }
 
 // Backlogged reports whether a tenant's runs have lately had to wait to start.

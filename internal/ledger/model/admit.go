@@ -9,7 +9,6 @@ import (
 const (
 	floodTenant = "flood"
 	floodWeight = 4
-	runCost     = 1 << 10
 	// longestQueue is how long a tenant's runs may wait to start before its new ones are refused.
 	longestQueue = 10 * time.Second
 )
@@ -26,7 +25,7 @@ func (w *world) offer(a *agent) {
 		return
 	}
 	w.live[a.id] = a
-	_ = w.queue.Push(a.tenant, runCost, a) // it has no bound
+	_ = w.queue.Push(a.tenant, 1<<10, a) // it has no bound
 }
 
 func (w *world) admit() {

@@ -23,7 +23,6 @@ type settings struct {
 	duration, drain      time.Duration
 	longShare, wideShare float64
 	capacity, flood      float64
-	burst                float64
 	spell                time.Duration
 	shares               bool
 	redraw               float64
@@ -52,7 +51,6 @@ func main() {
 	flag.Float64Var(&s.longShare, "long", s.longShare, "share of long runs")
 	flag.Float64Var(&s.wideShare, "wide", s.wideShare, "share of wide runs")
 	flag.Float64Var(&s.capacity, "capacity", 0, "runs that can start, as a multiple of the mix's rate; 0 is no limit")
-	flag.Float64Var(&s.burst, "burst", 0, "runs that a tenant which was idle may start out of turn")
 	flag.DurationVar(&s.spell, "spell", 0, "for this long in each minute, the capacity is a quarter")
 	flag.Float64Var(&s.flood, "flood", 0, "one more tenant offers short runs, at this multiple of the mix's rate")
 	flag.BoolVar(&s.shares, "shares", false, "judge fair shares of commits, as the benchmark does")
