@@ -97,7 +97,7 @@ Storing no bytes at the new end looked like the way to raise a size. The kernel 
 
 | what is so | why it stays |
 | --- | --- |
-| A write to a mapped page during a typed change to that page can undo the change | The kernel writes whole pages. Earlier writes were once lost too, even by `submit`. Each typed call now has the kernel write the files that it names first, and `submit` all of them |
+| A write to a mapped page during a typed change to that page can undo the change | The kernel writes whole pages. Earlier writes were once lost too, even by `submit`. Each typed call now has the kernel write the files that it names first, and `submit` and `git status` all of them. That drops their cached pages: with 10,000 files read, `git status` went from 30 to 80 ms, and the next `grep -r` from 0.12 s to about 0.9 s, like the first |
 | `oom_kill` counts kills by any limit, so a run can end with `memory_limit` because others filled the worker. A program can also lower its `oom_score_adj` from 1000 to 0, since a floor needs a capability on the host | Reserving each run's limit would leave most memory idle. The receipt names both causes |
 | Version 1 does not charge TCP buffers to a group | Its setting for that is deprecated |
 | Version 2's weights are whole numbers up to 10,000 | Only weights under a thousandth of the largest are blurred much |

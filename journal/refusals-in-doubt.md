@@ -19,3 +19,9 @@ for acceptance. So a refusal does not wait for a store to catch up.
 | --- | --- | --- | --- | --- | --- | --- |
 | before | 1 | 515 | 96% | 42 to 47 ms | 149 to 170 ms | 11.9, 27.6, 17.3 |
 | after | 1 | 529 | 96% | 39 to 55 ms | 191 to 263 ms | 11.2, 25.5, 16.0 |
+| before | 2 | 525 | 97% | 41 to 50 ms | 160 to 191 ms | 11.3, 25.8, 16.1 |
+| after | 2 | 563 | 96% | 38 to 45 ms | 117 to 132 ms | 11.0, 25.2, 16.4 |
+| before | 3 | 584 | 96% | 34 to 38 ms | 122 to 137 ms | 10.5, 24.4, 14.5 |
+| after | 3 | 679 | 97% | 24 to 26 ms | 82 to 96 ms | 9.3, 21.4, 11.9 |
+
+Other work on the machine moved these more than the change did.

@@ -221,6 +221,14 @@ func TestMemoryIsLimited(t *testing.T) {
 	}
 }
 
+func TestASandboxThatHasNoRoomIsOutOfMemory(t *testing.T) {
+	runner := newRunner(t, Options{})
+	runner.pool.create = func(shape) (*sandbox, error) { return nil, &os.PathError{Op: "mkdir", Err: syscall.ENOMEM} }
+	if result, _ := run(t, runner, shell("true")); !result.OutOfMemory {
+		t.Errorf("got %+v", result)
+	}
+}
+
 func TestProgramsCannotHideFromTheKernelWhenMemoryRunsOut(t *testing.T) {
 	expect(t, newRunner(t, Options{}), shell(`for f in oom_score_adj oom_adj; do (echo 0 >/proc/$$/$f) 2>/dev/null; done
 		cat /proc/$$/oom_score_adj >/dev/stdout`), "1000")

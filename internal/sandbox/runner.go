@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
@@ -101,7 +102,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return killed, nil
-	case errors.Is(err, errStarved):
+	case errors.Is(err, syscall.ENOMEM):
 		return Result{ExitCode: killed.ExitCode, OutOfMemory: true}, nil
 	case err != nil:
 		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)

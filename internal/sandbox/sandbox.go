@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
@@ -50,10 +51,7 @@ type sandbox struct {
 	createdAt   time.Time
 }
 
-// errStarved says that a sandbox was killed for lack of memory while it was being made.
-var errStarved = errors.New("out of memory")
-
-// create makes a sandbox and waits until it is ready.
+// create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
 		Mount: shape.mount, Proxy: shape.proxy,
@@ -90,7 +88,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	}
 	if err := s.setUp(); err != nil {
 		if starved, _ := s.group.OutOfMemory(); starved { // if that cannot be read, the error stands
-			err = errStarved
+			err = syscall.ENOMEM
 		}
 		r.discard(s)
 		return nil, err
