@@ -43,6 +43,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [full-disks](full-disks.md) | What does a node do when its disk is really full? |
 | [commit-path-speed](commit-path-speed.md) | What made the commit path faster, and what did not? |
 | [waking-threads](waking-threads.md) | Why do busy nodes give up processors, and how did the commit path reach twice PostgreSQL? |
+| [a-thousand-workers](a-thousand-workers.md) | What does not scale to 1,000 workers, and why is three times PostgreSQL still out of reach? |
+| [late-reads](late-reads.md) | When must an attempt ask the leader for a newer snapshot? |
 | [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |
