@@ -56,10 +56,13 @@ func (b *Branch) checkPath(path string) error {
 	return nil
 }
 
+func (b *Branch) canSpend(count int) bool {
+	return b.options.MaxReads == 0 || b.readCount+count <= b.options.MaxReads
+}
+
 // spend fails the branch if count more keys would pass the read quota.
 func (b *Branch) spend(count int, name string) error {
-	limit := b.options.MaxReads
-	if limit == 0 || b.readCount+count <= limit {
+	if b.canSpend(count) {
 		return nil
 	}
 	reader := "the agent"
@@ -67,5 +70,5 @@ func (b *Branch) spend(count int, name string) error {
 		reader = fmt.Sprintf("%q", b.program())
 	}
 	return b.fail(withErrno(fmt.Errorf("%w: %s read %q, which passes the %d keys that one attempt of tenant %s may read",
-		ErrReadQuota, reader, name, limit, b.options.Tenant.GetName()), syscall.EDQUOT))
+		ErrReadQuota, reader, name, b.options.MaxReads, b.options.Tenant.GetName()), syscall.EDQUOT))
 }

@@ -287,9 +287,13 @@ func (b *Branch) info(e *entry) (agent.Info, error) {
 	case e.file != nil && e.changed:
 		return e.file.info(), nil
 	case e.isFile():
-		return agent.Info{Mode: e.base.Mode, Size: int64(e.base.Size), MtimeNs: e.base.MtimeNs}, nil
+		return storedInfo(e.base), nil
 	}
 	return agent.Info{}, syscall.ENOENT
+}
+
+func storedInfo(file *pb.Entry) agent.Info {
+	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: file.MtimeNs}
 }
 
 // names returns what is directly under a path, hidden names included, and records the read.

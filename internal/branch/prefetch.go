@@ -77,22 +77,6 @@ func (b *Branch) atHand(path string) *pb.Entry {
 	return b.snapshot.Listed(path, dir.listing[at])
 }
 
-// Peek returns the content of a file that the branch has not changed, if it is at hand. It records nothing,
-// so no program may see the content unless Peek gives the same again after a Stat.
-func (f FS) Peek(path string) []byte {
-	b := f.Branch
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	switch e := b.paths[path]; {
-	case b.needsLookup(path):
-		return b.atHand(path).GetContent()
-	case e == nil || e.changed:
-		return nil
-	default:
-		return e.base.GetContent()
-	}
-}
-
 // scouted is a directory that was fetched at the branch's version, and not yet served.
 type scouted struct {
 	dir     string

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
 	"errors"
 	"math"
 	"os"
@@ -60,7 +59,9 @@ type connection struct {
 	beforeReply func()
 	// afterReply, if the request in progress sets it, runs once its reply is on its way.
 	afterReply func()
-	batch      batch
+	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
+	shortcut func(device int, request []byte) bool
+	batch    batch
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
@@ -108,7 +109,7 @@ func (c *connection) answerQueued(most int, change func()) {
 	c.resting = math.MaxInt
 	more := func() bool { most--; return most >= 0 }
 	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
-	c.resting, c.rest = startingRequests, 0
+	c.resting, c.rest, c.shortcut = startingRequests, 0, nil
 	change()
 }
 
@@ -118,25 +119,24 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 	defer spareBuffers.Put(b)
 	defer c.answerPostponed(device, b)
 	var lingering time.Time
+	var lingered time.Duration
 	for more() {
-		size, err := syscall.Read(device, b.request[:])
-		switch {
-		case err == nil:
-			cost := requestCost
-			if !lingering.IsZero() {
-				cost, c.rest = max(cost, time.Since(lingering)), 0
-			}
-			c.charge(cost)
+		switch size, errno := transfer(syscall.SYS_READ, device, b.request[:]); {
+		case errno == 0:
 			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
 				c.answerPostponed(device, b)
 			}
-			if lingering = (time.Time{}); c.resting > 0 {
+			c.charge(max(requestCost, lingered))
+			if !lingering.IsZero() {
+				c.rest = 0
+			}
+			if lingering, lingered = (time.Time{}), 0; c.resting > 0 {
 				c.resting--
 			} else {
 				lingering = time.Now()
 			}
-		case errors.Is(err, syscall.EINTR), errors.Is(err, syscall.ENOENT): // ENOENT is a withdrawn request
-		case !errors.Is(err, syscall.EAGAIN):
+		case errno == syscall.EINTR, errno == syscall.ENOENT: // ENOENT is a withdrawn request
+		case errno != syscall.EAGAIN:
 			return true
 		case len(c.batch.requests) > 0:
 			if c.answerPostponed(device, b); !lingering.IsZero() {
@@ -144,10 +144,12 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 			}
 		case lingering.IsZero():
 			return false
-		case time.Since(lingering) > linger:
-			c.charge(linger)
-			c.resting, c.rest = c.rest, min(2*c.rest+1, maxRest)
-			return false
+		default:
+			if lingered = time.Since(lingering); lingered > linger {
+				c.charge(linger)
+				c.resting, c.rest = c.rest, min(2*c.rest+1, maxRest)
+				return false
+			}
 		}
 	}
 	return false
@@ -158,13 +160,18 @@ func (c *connection) answerPostponed(device int, b *buffers) {
 }
 
 func (c *connection) answer(device int, b *buffers, request []byte) {
+	if shortcut := c.shortcut; shortcut != nil {
+		if c.shortcut = nil; shortcut(device, request) {
+			return
+		}
+	}
 	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
 	if c.batch.take(request) {
 		return
 	}
 	if !status.Ok() {
-		header := fuse.OutHeader{Length: outHeaderBytes, Status: -int32(status), Unique: binary.NativeEndian.Uint64(request[8:])}
-		size, _ = binary.Encode(b.reply[:], binary.NativeEndian, header) // there is room
+		size = copy(b.reply[:], encodeMessage(int32(status), struct{}{}, 0))
+		copy(unique(b.reply[:]), unique(request))
 	}
 	if before := c.beforeReply; before != nil {
 		c.beforeReply = nil
@@ -187,5 +194,3 @@ func (c *connection) close() {
 	c.bell.Close()
 	<-c.done
 }
-
-const outHeaderBytes = 16

@@ -29,7 +29,8 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 			return nil
 		}
 		if err == nil {
-			m.planPrime(r, m.enter(r, name, info, out))
+			n := m.enter(r, name, info, out)
+			m.kernel.afterReply = func() { m.primeAfter(r, n) }
 		}
 		return err
 	})
@@ -40,7 +41,7 @@ func (m *Mount) Forget(id, references uint64) { m.nodes.forget(id, references) }
 
 func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.EntryOut) *node {
 	n := m.nodes.reference(dir.node, name, info.Mode&agent.ModeType)
-	*out = fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+	*out = m.entry(n, info)
 	r := request{fs: dir.fs, node: n, path: keys.Child(dir.path, name)}
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0
@@ -48,6 +49,10 @@ func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.Entry
 	m.tellSize(r, info.Size)
 	n.seen = true
 	return n
+}
+
+func (m *Mount) entry(n *node, info agent.Info) fuse.EntryOut {
+	return fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
 }
 
 // create adds a name to a directory, with a new node.

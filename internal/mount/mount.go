@@ -51,8 +51,9 @@ type Mount struct {
 
 	needs    needs
 	appetite appetite
-	primer   primer
-	scouts   *scouts
+	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
+	nextInOrder *node
+	scouts      *scouts
 	// changes counts the invalidations begun.
 	changes atomic.Uint64
 }

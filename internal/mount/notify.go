@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"encoding/binary"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -32,14 +30,11 @@ func (c *connection) storeContent(n *node, offset int64, content, padding []byte
 
 // notify sends a message that has no reply. It fails only if the kernel no longer knows the subject.
 func (c *connection) notify(code int32, body any, payload ...[]byte) {
-	message, _ := binary.Append(make([]byte, outHeaderBytes, 64), binary.NativeEndian, body) // every body has a fixed size
-	size := len(message)
+	size := 0
 	for _, part := range payload {
 		size += len(part)
 	}
-	binary.NativeEndian.PutUint32(message, uint32(size))
-	binary.NativeEndian.PutUint32(message[4:], uint32(-code))
-	c.send(append([][]byte{message}, payload...)...)
+	c.send(append([][]byte{encodeMessage(code, body, size)}, payload...)...)
 }
 
 func (c *connection) send(parts ...[]byte) {

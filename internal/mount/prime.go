@@ -1,37 +1,47 @@
 package mount
 
 import (
-	"bytes"
+	"syscall"
 
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
-// primer takes the push out of a lookup's round trip. After a reply the server has nothing to do until the
-// program has woken, read the file and asked for the next. So while lookups follow a listing's order, it uses
-// that time to put the next file's prefetched content in its placeholder.
+// Priming takes all the work out of a lookup's round trip. After a reply the server has nothing to do until the
+// program has woken, read the file and asked for the next. So while lookups follow a listing's order, it uses that
+// time to put the next file's content in its placeholder, and to encode the reply. A reply that comes within a
+// microsecond or so often finds the program's CPU still awake, which saves ten more.
 //
-// That content is not recorded, and may not even be the branch's. No path leads to it but through the file's
-// lookup, which records the file, reads it, and drops the content unless it is the same.
-type primer struct {
-	// next is the placeholder that follows the last lookup, and content is what it was primed with.
-	next    *node
-	content []byte
-}
+// None of that is recorded, and it may not even be true by then. No path leads to the content but through the
+// file's lookup. If that is the very next request, and the branch confirms its forecast, it gets the ready reply.
+// Otherwise it takes the usual way, and replaces or drops the content.
 
-// planPrime is called when a name in a directory has been looked up.
-func (m *Mount) planPrime(dir request, n *node) {
-	m.kernel.afterReply = func() {
-		inOrder := n == m.primer.next
-		next, name := m.nodes.placeholderAfter(dir.node, n)
-		if m.primer = (primer{next: next}); !inOrder || next == nil || m.appetite.left <= 0 {
-			return
+// primeAfter is called once the lookup of a name in a directory has been answered.
+func (m *Mount) primeAfter(dir request, n *node) {
+	inOrder := n == m.nextInOrder
+	next, name := m.nodes.placeholderAfter(dir.node, n)
+	if m.nextInOrder = next; !inOrder || next == nil || m.appetite.left <= 0 {
+		return
+	}
+	forecast := m.fs.Forecast(keys.Child(dir.path, name))
+	if forecast == nil || !pushable(forecast.Info) {
+		return
+	}
+	next.primed = true
+	m.kernel.storeContent(next, 0, forecast.Content, padding(len(forecast.Content)))
+	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
+	m.kernel.shortcut = func(device int, request []byte) bool {
+		if !isLookup(request, dir.node, name) || !m.fs.Confirm(forecast, func() {
+			next.size.Store(forecast.Info.Size)
+			copy(unique(reply), unique(request))
+			_, _ = transfer(syscall.SYS_WRITE, device, reply) // it fails if the caller has died
+		}) {
+			return false
 		}
-		content := dir.fs.Peek(keys.Child(dir.path, name))
-		if len(content) == 0 || len(content) > transferBytes {
-			return
-		}
-		next.primed, m.primer.content = true, content
-		m.kernel.storeContent(next, 0, content, padding(len(content)))
+		m.nodes.reference(dir.node, name, next.kind)
+		next.primed, next.seen = false, true
+		m.appetite.take()
+		m.primeAfter(dir, next)
+		return true
 	}
 }
 
@@ -45,18 +55,4 @@ func (t *tree) placeholderAfter(dir, n *node) (next *node, name string) {
 		}
 	}
 	return nil, ""
-}
-
-// keepPrimed reports whether a file that has been looked up already holds its true content.
-// If it holds any other, that is dropped.
-func (m *Mount) keepPrimed(r request, size int64) bool {
-	if !r.node.primed {
-		return false
-	}
-	r.node.primed = false
-	if content := m.primer.content; r.node == m.primer.next && size > 0 && size == int64(len(content)) && bytes.Equal(r.fs.Peek(r.path), content) {
-		return true
-	}
-	m.kernel.dropContent(r.node)
-	return false
 }

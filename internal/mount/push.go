@@ -48,13 +48,19 @@ func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) *node {
 func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
 	n.pushBytes = 0
-	wanted := !n.seen && n.kind == agent.ModeFile && info.Size > 0 && info.Size <= transferBytes && m.appetite.take()
-	if m.keepPrimed(r, info.Size) || !wanted {
-		return
+	if !n.seen && pushable(info) && (m.appetite.take() || n.primed) {
+		if n.pushBytes = int(info.Size); n.placeholder {
+			m.push(r, padding(n.pushBytes))
+		}
 	}
-	if n.pushBytes = int(info.Size); n.placeholder {
-		m.push(r, padding(n.pushBytes))
+	if n.primed {
+		n.primed = false
+		m.kernel.dropContent(n)
 	}
+}
+
+func pushable(info agent.Info) bool {
+	return info.Mode&agent.ModeType == agent.ModeFile && info.Size > 0 && info.Size <= transferBytes
 }
 
 var zeroPage = make([]byte, os.Getpagesize())
@@ -74,6 +80,7 @@ func (m *Mount) push(r request, padding []byte) {
 		return
 	}
 	m.kernel.storeContent(r.node, 0, spare.reply[:size], padding)
+	r.node.primed = false
 	if m.changes.Load() != changes {
 		m.kernel.dropContent(r.node) // an invalidation may have overtaken the content
 	}
