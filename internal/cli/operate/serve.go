@@ -89,6 +89,6 @@ func require(command *cobra.Command, flags ...string) {
 	}
 }
 
-// leastThreads lists the roles that mostly pass messages on. A sequencer's second thread works while the first syncs.
-// A store also writes tables in the background.
-var leastThreads = map[string]int{folder.Gateway: 1, folder.Sequencer: 2, folder.Store: 3}
+// leastThreads lists the roles that mostly pass messages on. With fewer threads, messages wait behind
+// a sync, a collection or a store's background work.
+var leastThreads = map[string]int{folder.Gateway: 3, folder.Sequencer: 3, folder.Store: 3}
