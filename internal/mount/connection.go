@@ -20,13 +20,6 @@ const (
 	transferBytes = 128 << 10
 	// messageBytes leaves room for the headers too.
 	messageBytes = transferBytes + 4096
-
-	// linger is how long the server keeps asking for the next request before it sleeps.
-	linger = 100 * time.Microsecond
-	// maxRest is the most requests for which it gives up lingering.
-	maxRest = 64
-	// startingRequests is how many come before a program runs, or after it has ended, with no other close behind.
-	startingRequests = 4
 )
 
 // buffers are held only while a mount is busy.
@@ -35,25 +28,19 @@ type buffers struct{ request, reply [messageBytes]byte }
 var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // connection answers the kernel's requests, one at a time. A branch serves one call at a time anyway.
-//
-// A program that walks a tree sends each request a few microseconds after the last reply, and waking a
-// sleeping thread for it costs ten times as much as answering. So the server lingers after a reply. When
-// that does not pay, because the program is computing or waiting for a core, it lingers ever more rarely.
 // An idle connection holds no thread and no buffer.
 type connection struct {
 	device   *os.File
 	raw      syscall.RawConn
 	bell     *bell
 	protocol *fuse.ProtocolServer
-	charge   func(time.Duration)
 	done     chan struct{}
 
 	// answering is held while requests are answered, and guards the rest.
 	answering sync.Mutex
 	// wanted counts those who wait for that lock, to whom the server gives way.
-	wanted atomic.Int32
-	// resting counts the replies after which the server will not linger, and rest is its next value.
-	resting, rest int
+	wanted   atomic.Int32
+	lingerer lingerer
 	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
 	// answered meanwhile, so it may send notifications that wait for them.
 	beforeReply func()
@@ -66,7 +53,7 @@ type connection struct {
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
 	// The device still blocks, so NewFile keeps it out of Go's poller.
-	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, charge: charge, done: make(chan struct{})}
+	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, lingerer: newLingerer(charge, startingRequests), done: make(chan struct{})}
 	err := syscall.SetNonblock(device, true)
 	if err == nil {
 		c.raw, err = c.device.SyscallConn()
@@ -77,7 +64,6 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 	if err != nil {
 		return nil, errors.Join(err, c.device.Close())
 	}
-	c.resting = startingRequests
 	return c, nil
 }
 
@@ -106,10 +92,10 @@ func (c *connection) answerQueued(most int, change func()) {
 	c.answering.Lock()
 	defer c.answering.Unlock()
 	c.wanted.Add(-1)
-	c.resting = math.MaxInt
+	c.lingerer = newLingerer(c.lingerer.charge, math.MaxInt)
 	more := func() bool { most--; return most >= 0 }
 	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
-	c.resting, c.rest, c.shortcut = startingRequests, 0, nil
+	c.lingerer, c.shortcut = newLingerer(c.lingerer.charge, startingRequests), nil
 	change()
 }
 
@@ -118,38 +104,21 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 	b := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(b)
 	defer c.answerPostponed(device, b)
-	var lingering time.Time
-	var lingered time.Duration
 	for more() {
 		switch size, errno := transfer(syscall.SYS_READ, device, b.request[:]); {
 		case errno == 0:
 			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
 				c.answerPostponed(device, b)
 			}
-			c.charge(max(requestCost, lingered))
-			if !lingering.IsZero() {
-				c.rest = 0
-			}
-			if lingering, lingered = (time.Time{}), 0; c.resting > 0 {
-				c.resting--
-			} else {
-				lingering = time.Now()
-			}
+			c.lingerer.answered()
 		case errno == syscall.EINTR, errno == syscall.ENOENT: // ENOENT is a withdrawn request
 		case errno != syscall.EAGAIN:
 			return true
 		case len(c.batch.requests) > 0:
-			if c.answerPostponed(device, b); !lingering.IsZero() {
-				lingering = time.Now()
-			}
-		case lingering.IsZero():
+			c.answerPostponed(device, b)
+			c.lingerer.startOver()
+		case !c.lingerer.stay():
 			return false
-		default:
-			if lingered = time.Since(lingering); lingered > linger {
-				c.charge(linger)
-				c.resting, c.rest = c.rest, min(2*c.rest+1, maxRest)
-				return false
-			}
 		}
 	}
 	return false

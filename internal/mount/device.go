@@ -17,6 +17,18 @@ import (
 // backgroundRequests is how many reads ahead and mapped pages the kernel may queue.
 const backgroundRequests = 16
 
+// Options describes the sandbox that a device serves.
+type Options struct {
+	// Name is the branch's in the device's top folder.
+	Name string
+	// Owner is the user and group id of every file.
+	Owner uint32
+	// Program names a process, given its id in the sandbox.
+	Program func(pid uint32) string
+	// Charge hears of the CPU that serving costs.
+	Charge func(time.Duration)
+}
+
 // Device is a sandbox's FUSE connection, which serves one branch after another.
 //
 // Making and removing a FUSE file system takes locks that the whole machine shares, so a sandbox keeps one.
@@ -89,6 +101,8 @@ func (d *Device) Sweep() {
 // Close ends the connection.
 func (d *Device) Close() { d.kernel.close() }
 
+func (d *Device) owner() fuse.Owner { return fuse.Owner{Uid: d.options.Owner, Gid: d.options.Owner} }
+
 // Lookup answers for the top folder, and leaves the others to the branch.
 func (d *Device) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	if header.NodeId != top.id {
@@ -109,7 +123,6 @@ func (d *Device) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.A
 	if in.NodeId != top.id {
 		return d.serving.GetAttr(cancel, in, out)
 	}
-	owner := fuse.Owner{Uid: d.options.Owner, Gid: d.options.Owner}
-	*out = fuse.AttrOut{AttrValid: forever, Attr: fuse.Attr{Ino: top.id, Mode: agent.ModeDir | 0o555, Nlink: 1, Owner: owner}}
+	*out = fuse.AttrOut{AttrValid: forever, Attr: fuse.Attr{Ino: top.id, Mode: agent.ModeDir | 0o555, Nlink: 1, Owner: d.owner()}}
 	return fuse.OK
 }

@@ -51,10 +51,6 @@ func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.Entry
 	return n
 }
 
-func (m *Mount) entry(n *node, info agent.Info) fuse.EntryOut {
-	return fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
-}
-
 // create adds a name to a directory, with a new node.
 func (m *Mount) create(header *fuse.InHeader, name string, out *fuse.EntryOut, add func(branch.FS, string) (agent.Info, error)) fuse.Status {
 	return m.dispatch(header, func(r request) error {
@@ -153,34 +149,4 @@ func (m *Mount) displace(r request, name string, change func(path string) error)
 	m.nodes.remove(r.node, name, handle)
 	m.nodes.touch(r.node)
 	return nil
-}
-
-// ReadDirPlus lists names and types. It gives no true attributes, since nobody has recorded them.
-func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return m.dispatch(&in.InHeader, func(r request) error {
-		if r.removed {
-			return syscall.ENOENT
-		}
-		rest, listed := m.nodes.listingAfter(r.node, in.Offset)
-		if in.Offset == 0 || !listed {
-			if err := m.awaitListing(r); err != nil {
-				return err
-			}
-			entries, err := r.fs.List(r.path)
-			if err != nil {
-				return err
-			}
-			m.nodes.setListing(r.node, entries)
-			m.kernel.afterReply = func() { m.scout(r) }
-			rest, _ = m.nodes.listingAfter(r.node, in.Offset)
-		}
-		for _, entry := range rest {
-			place := out.AddDirLookupEntry(entry)
-			if place == nil {
-				break
-			}
-			m.offerPlaceholder(r.node, entry, place)
-		}
-		return nil
-	})
 }

@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"strings"
-
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/keys"
 )
@@ -18,7 +16,7 @@ import (
 func (m *Mount) invalidate(path string) {
 	m.changes.Add(1)
 	dir, walked := m.nodes.root, ""
-	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
+	for name := range namesIn(path) {
 		walked = keys.Child(walked, name)
 		child := m.invalidateName(dir, name, walked)
 		m.invalidateListing(dir)

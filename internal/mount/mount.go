@@ -7,12 +7,14 @@
 // that nobody recorded. Writes go straight through to the branch, except those to mapped pages, and
 // locks stay in the kernel.
 // Changes that do not come through the mount are pushed to the kernel as invalidations.
+//
+// A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,
+// scout, push, prime and linger are there only for speed, and none of them changes what is recorded.
 package mount
 
 import (
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -20,34 +22,17 @@ import (
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
-const (
-	// forever is how long the kernel may cache, in seconds.
-	forever = 1 << 30
-	// requestCost is about what one request costs the worker in CPU.
-	requestCost = 20 * time.Microsecond
-)
-
-// Options describes the sandbox that a mount serves.
-type Options struct {
-	// Name is the branch's in the device's top folder.
-	Name string
-	// Owner is the user and group id of every file.
-	Owner uint32
-	// Program names a process, given its id in the sandbox.
-	Program func(pid uint32) string
-	// Charge hears of the CPU that serving costs.
-	Charge func(time.Duration)
-}
+// forever is how long the kernel may cache, in seconds.
+const forever = 1 << 30
 
 // Mount is one branch's file system.
 type Mount struct {
 	fuse.RawFileSystem // answers ENOSYS, after which the kernel stops asking
 
-	device  *Device
-	fs      branch.FS
-	options Options
-	kernel  *connection
-	nodes   *tree
+	device *Device
+	fs     branch.FS
+	kernel *connection
+	nodes  *tree
 
 	needs    needs
 	appetite appetite
@@ -60,13 +45,12 @@ type Mount struct {
 
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 	return &Mount{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, fs: branch.FS{Branch: b}, options: d.options, kernel: d.kernel,
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, fs: branch.FS{Branch: b}, kernel: d.kernel,
 		nodes: newTree(generation), scouts: newScouts(),
 	}
 }
 
-// Close takes the last writes, and then never touches the branch again. Call it once the processes are gone,
-// and before unmounting.
+// Close takes the last writes, and then never touches the branch again. Call it once the processes are gone.
 //
 // Mapped pages are written when a process's memory is freed, which the kernel may put off until after the
 // process has been waited for. It does not say which files are mapped, but writes a page before it drops it.
@@ -93,7 +77,7 @@ type request struct {
 // dispatch finds a request's node, and turns the outcome of serving it into a status.
 func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
 	pid := header.Pid
-	r := request{fs: branch.FS{Branch: m.fs.Branch, Program: func() string { return m.options.Program(pid) }}}
+	r := request{fs: branch.FS{Branch: m.fs.Branch, Program: func() string { return m.device.options.Program(pid) }}}
 	if r.node, r.path, r.removed = m.nodes.resolve(header.NodeId); r.node == nil {
 		return fuse.Status(syscall.ESTALE)
 	}

@@ -1,10 +1,6 @@
 package mount
 
-import (
-	"strings"
-
-	"github.com/branchyard/branchyard/agent"
-)
+import "github.com/branchyard/branchyard/agent"
 
 // sync brings the branch the pages that programs have written through mappings of the files at or under a path.
 //
@@ -25,7 +21,7 @@ func (t *tree) filesUnder(path string) []*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.root
-	for name := range strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' }) {
+	for name := range namesIn(path) {
 		if n = n.children[name]; n == nil {
 			return nil
 		}

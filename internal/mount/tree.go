@@ -1,63 +1,15 @@
 package mount
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
 )
-
-// node is one inode. Its id, generation and kind never change; the tree's lock guards the rest.
-type node struct {
-	// id is the inode number that programs see, and generation tells the branch from the device's others.
-	id, generation uint64
-	kind           uint32 // agent.ModeFile, agent.ModeLink or agent.ModeDir
-
-	parent *node // nil for the root and once removed
-	name   string
-	// references counts the lookups that the kernel has not yet forgotten.
-	references uint64
-
-	children map[string]*node
-	// absent holds the names that the kernel may remember as missing.
-	absent map[string]struct{}
-	// listing is the directory as its latest reader found it, in order of id.
-	listing []fuse.DirEntry
-	// changedNs is when a name in the directory last changed. Programs cache listings by that time.
-	changedNs int64
-
-	// lookups counts those of a directory's listed names, and fetched is set on a name that was fetched ahead.
-	lookups int
-	fetched bool
-
-	// Only the goroutine that serves requests uses these. placeholder is set once a listing has made the
-	// inode, seen once the kernel has looked it up, and pushBytes is the size of a push that is planned.
-	placeholder, seen bool
-	pushBytes         int
-
-	// It alone uses these too. A placeholder is primed while it holds content that nobody has checked.
-	// A directory is expected once a walk may come to it next, and scouted once it has been fetched for that.
-	primed, expected, scouted bool
-
-	// size is a file's, as the kernel was last told it. None of its cached pages is from a shorter file.
-	size atomic.Int64
-
-	// handle keeps a removed file's content for as long as a process may have it open.
-	handle *branch.Handle
-}
-
-// kernelID is the node's name in requests and notifications.
-func (n *node) kernelID() uint64 { return n.generation<<idBits | n.id }
-
-// idBits is room for more nodes than a command has time to make, and more commands than a sandbox has time to run.
-const idBits = 40
 
 // tree maps inode numbers to paths. A name keeps its number until it is removed.
 type tree struct {
@@ -104,6 +56,11 @@ func (t *tree) locate(n *node) (path string, removed bool) {
 	return strings.Join(names, "/"), false
 }
 
+// namesIn yields the names that make up a path. The root's has none.
+func namesIn(path string) iter.Seq[string] {
+	return strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' })
+}
+
 // reference returns the node of a name that the kernel is about to be told of.
 func (t *tree) reference(dir *node, name string, kind uint32) *node {
 	t.mu.Lock()
@@ -134,23 +91,6 @@ func (t *tree) child(dir *node, name string, kind uint32) *node {
 		dir.attach(name, n)
 	}
 	return n
-}
-
-func (n *node) attach(name string, child *node) {
-	n.detach(name)
-	if n.children == nil {
-		n.children = map[string]*node{}
-	}
-	n.children[name], child.parent, child.name = child, n, name
-}
-
-func (n *node) detach(name string) *node {
-	child := n.children[name]
-	if child != nil {
-		child.parent = nil
-		delete(n.children, name)
-	}
-	return child
 }
 
 // forget drops references. Only the kernel's request for a node that it has forgotten would find none.
@@ -188,13 +128,6 @@ func (t *tree) move(from *node, fromName string, to *node, toName string) {
 	}
 }
 
-func (n *node) noteAbsent(name string) {
-	if n.absent == nil {
-		n.absent = map[string]struct{}{}
-	}
-	n.absent[name] = struct{}{}
-}
-
 // takeAbsent returns the names that were missing from a directory, and forgets them.
 func (t *tree) takeAbsent(dir *node) map[string]struct{} {
 	t.mu.Lock()
@@ -230,13 +163,6 @@ func (t *tree) closeHandles() {
 	}
 }
 
-func (n *node) closeHandle() {
-	if n.handle != nil {
-		n.handle.Close()
-		n.handle = nil
-	}
-}
-
 // touch notes that a name in a directory has changed.
 func (t *tree) touch(dir *node) {
 	t.mu.Lock()
@@ -248,35 +174,4 @@ func (t *tree) changedNs(dir *node) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return dir.changedNs
-}
-
-// setListing replaces a directory's listing. An entry's offset is its id, so a reader that is part of
-// the way through neither misses nor repeats a name when others come and go.
-func (t *tree) setListing(dir *node, entries []branch.Entry) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	listing := make([]fuse.DirEntry, 0, len(entries)+2)
-	listing = append(listing,
-		fuse.DirEntry{Name: ".", Mode: agent.ModeDir, Ino: dir.id, Off: 1},
-		fuse.DirEntry{Name: "..", Mode: agent.ModeDir, Ino: cmp.Or(dir.parent, dir).id, Off: 2})
-	for _, entry := range entries {
-		id := t.child(dir, entry.Name, entry.Type).id
-		listing = append(listing, fuse.DirEntry{Name: entry.Name, Mode: entry.Type, Ino: id, Off: id})
-	}
-	slices.SortFunc(listing, func(a, b fuse.DirEntry) int { return cmp.Compare(a.Off, b.Off) })
-	dir.listing = listing
-}
-
-// listingAfter returns the entries past an offset, and whether the directory has a listing at all.
-func (t *tree) listingAfter(dir *node, offset uint64) ([]fuse.DirEntry, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return dir.listingAfter(offset), dir.listing != nil
-}
-
-func (n *node) listingAfter(offset uint64) []fuse.DirEntry {
-	first, _ := slices.BinarySearchFunc(n.listing, offset+1, func(entry fuse.DirEntry, offset uint64) int {
-		return cmp.Compare(entry.Off, offset)
-	})
-	return n.listing[first:]
 }
