@@ -45,6 +45,20 @@ Without bundles (88ce670) the stores had 25.9, in one run. At this rate a bundle
 With the relay forced on for two workers, `chaos` found no violation in ten faults of gateways and leaders. Commits resumed
 0.43 s after the leader was killed.
 
+## A gateway's packets
+
+Relayed calls took 8 ms through a quiet gateway, and 30 ms through one with 42,000 packets a second. Under `tidewater`, runs wait on
+every connection from a gateway to a worker, so each was pinged ten times a second. A gateway now trusts a worker for 5 ms for each
+worker in the cluster, up to a second. Below 20 workers nothing changes. Polls fall on a beat of 500 ms, where it was 125.
+
+Packets a commit, in one run each of `tidewater --scale 0.1 --rate 530 --agents inline` with 100 workers and one gateway:
+
+| | the gateway's, in all | on its connections to workers | on theirs to it |
+| --- | ---: | ---: | ---: |
+| before | 28.5 | 11.2 | 12.4 |
+| with trust | 19.2 | 3.2 | 11.0 |
+| and the slower beat | 19.2 | 3.8 | 9.8 |
+
 ## What was not gained
 
 The default cluster is no faster: 4,148, 4,676 and 4,799 commits/s before on those cores, and 4,360, 4,429 and 5,040 after.

@@ -19,6 +19,9 @@ const (
 	workerRest = 500 * time.Millisecond
 	// A worker's word that it is behind holds for this long, or until its next answer.
 	behindFor = time.Second
+	// Runs wait on every worker all the time, and probing hundreds would be a fifth of a gateway's packets. So each
+	// is trusted for longer the more there are. One that dies unheard still draws fewer runs than one of few.
+	trustPerWorker, longestTrust = 5 * time.Millisecond, time.Second
 )
 
 // A placer spreads each tenant's runs over all workers in proportion to their cores.
@@ -74,6 +77,9 @@ func (p *placer) update(config *pb.Config) {
 			known[n.Name] = &load{byTenant: map[string]int{}}
 		}
 		p.workers = append(p.workers, &worker{name: n.Name, cores: int(max(n.Cores, 1)), client: p.peers.To(n.Address), load: known[n.Name]})
+	}
+	for _, w := range p.workers {
+		w.client.Trust(min(trustPerWorker*time.Duration(len(p.workers)), longestTrust))
 	}
 	p.bundler.update(config, p.self, p.workers)
 	// Gateways go round in different orders, so that they do not arrive together.

@@ -17,7 +17,7 @@ const (
 	minPollInterval = time.Second
 	maxPollInterval = 4 * time.Second
 	// A worker's polls fall on a common beat, and so share their wake-ups and packets, which are most of their cost.
-	pollBeat = 125 * time.Millisecond
+	pollBeat = 500 * time.Millisecond
 )
 
 // A watch enforces an attempt's time limit, and polls the sequencer while the agent works.

@@ -85,6 +85,7 @@ func (p *Pool) Close() {
 type Client struct {
 	pool    *Pool
 	address string
+	trust   atomic.Int32 // ticks after a sign of life in which the node is not probed
 
 	mutex    sync.Mutex
 	session  *session
@@ -95,10 +96,11 @@ type Client struct {
 
 // A session is one connection and the calls that wait on it.
 type session struct {
-	out    *outbox
-	calls  map[uint64]func([]byte, error) // guarded by the client's mutex
-	silent atomic.Int32                   // ticks spent waiting since the last byte arrived
-	hangUp context.CancelFunc
+	out     *outbox
+	calls   map[uint64]func([]byte, error) // guarded by the client's mutex
+	silent  atomic.Int32                   // ticks spent waiting since the last byte arrived
+	trusted atomic.Int32                   // what is left of the client's trust
+	hangUp  context.CancelFunc
 }
 
 // Address returns where the client calls.
@@ -120,6 +122,9 @@ func (c *Client) Silence() time.Duration {
 	}
 	return time.Duration(max(0, s.silent.Load()-1)) * tick
 }
+
+// Trust spares the node probes for this long after each sign of life. Its silence shows that much later.
+func (c *Client) Trust(length time.Duration) { c.trust.Store(int32(length / tick)) }
 
 // Gather lets the next few calls leave together, unless the first would wait for longer than patience.
 func (c *Client) Gather(calls int, patience time.Duration) {
@@ -187,11 +192,7 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	c.mutex.Unlock()
 	s.silent.Store(0)
 	go func() { c.fail(s, s.out.writeTo(conn)) }()
-	heard := func(int) {
-		s.out.sent.Store(false)
-		s.silent.Store(0)
-	}
-	c.fail(s, readFrames(progressReader{conn, heard}, func(h header, payload []byte) {
+	c.fail(s, readFrames(progressReader{conn, func(int) { c.heard(s) }}, func(h header, payload []byte) {
 		if h.kind == kindPong {
 			return
 		}
@@ -205,14 +206,23 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	}))
 }
 
+func (c *Client) heard(s *session) {
+	s.out.sent.Store(false)
+	s.trusted.Store(c.trust.Load())
+	s.silent.Store(0)
+}
+
 // probe is called at each tick. A connection whose calls have all been answered costs nothing.
 func (c *Client) probe() {
 	c.mutex.Lock()
 	s := c.session
 	waiting := s != nil && len(s.calls) > 0
 	c.mutex.Unlock()
+	if s == nil || s.trusted.Load() > 0 && s.trusted.Add(-1) >= 0 {
+		return
+	}
 	// Calls that gave up leave the count running, so that short deadlines still expose a dead peer.
-	if s == nil || !s.out.sent.Swap(false) && !waiting && s.silent.Load() == 0 {
+	if !s.out.sent.Swap(false) && !waiting && s.silent.Load() == 0 {
 		return
 	}
 	switch s.silent.Add(1) {
