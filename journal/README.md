@@ -30,6 +30,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
+| [one-mount-a-sandbox](one-mount-a-sandbox.md) | How can a FUSE mount be used again with empty caches, and where does a run's CPU go? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
 | **Merging** | |

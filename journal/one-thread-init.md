@@ -67,7 +67,7 @@ Six workers on 32 quiet cores, `bench tidewater --seed 4217` for 20 to 35 s, one
 Other changes to admission and the commit path lie between those commits. The reasons of the failed checks were not kept. The workers' threads were fitted to their load only for those two runs: inline scripts share them, and fairness was not judged that way.
 
 ## What is left
-One machine now stops between 520 and 800 runs a second, short of its CPU. At 800, 195 of 240 sampled waits were for one lock in the kernel's power management, taken to remove the device that each FUSE mount registers. Only reusing a mount would avoid it, and a new mount is what guarantees that the kernel's caches start empty. Counting the sandboxes being cleaned did not raise that limit.
+One machine now stops between 520 and 800 runs a second, short of its CPU. At 800, 195 of 240 sampled waits were for one lock in the kernel's power management, taken to remove the device that each FUSE mount registers. Only reusing a mount would avoid it, and a new mount is what guarantees that the kernel's caches start empty. Counting the sandboxes being cleaned did not raise that limit. [A later entry](one-mount-a-sandbox.md) removed it.
 
 Below it, the profile is flat. Of an agent's 5.6 ms, 2 are its script's and about 3 are Go's start and exit. The worker's own cost is mostly waking threads: a run that thinks is some dozens of separate events, and on this virtual machine each wake-up takes 10 µs or more of the waker's time alone.
 
