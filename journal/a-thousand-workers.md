@@ -15,6 +15,7 @@ times the stores each get 0.91 calls a commit in place of 1.33, and a cluster th
 | Heartbeats carried every tenant both ways | 800,000 totals a second on the deciding thread | Only those that changed go up. A new leader asks for all |
 | A sequencer decoded each batch for each store | 15% of the sequencers' CPU with 12 stores, and every store got every end | The cut reads the encoded batch, and drops ends that change nothing there |
 | Each connection had a ticker, and a ping at each tick after any call | A quarter of the stores' packets | One ticker. A connection that owes no answer gets no ping |
+| Workers connected to a store at their first read | With 39 one-core stores, the first load began 39,000 handshakes, and some stores fell 2.5 s behind | Each heartbeat connects to one more store |
 | Every run went to another worker | 22 messages a commit at the stores | Bundles |
 
 ## Bundles

@@ -140,11 +140,21 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
 	}
 	l.tryOwnGateway()
+	l.connectAhead()
 	if beat.First {
 		close(current.granted)
 	}
 	l.node.SetHealth(beat.Ready, beat.Note)
 	return beat.Ready
+}
+
+// connectAhead connects one of many workers to one more store. The first load would otherwise start the
+// handshakes of all workers at once, which can hold a store up for seconds.
+func (l *Link) connectAhead() {
+	stores := slices.DeleteFunc(slices.Clone(l.Config().Nodes), func(n *pb.Node) bool { return n.Role != folder.Store || n.Lost })
+	if l.turn++; l.relayed() && len(stores) > 0 {
+		l.node.Peers.To(stores[(l.node.Incarnation>>1+l.turn)%uint64(len(stores))].Address).Connect()
+	}
 }
 
 // noteTold remembers which totals the leader has. A new leader says that it lacks some, and is then sent all.

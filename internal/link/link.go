@@ -42,6 +42,7 @@ type Link struct {
 	view   atomic.Pointer[view]
 	use    atomic.Pointer[[]*pb.TenantUse]
 	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
+	turn   uint64            // of connectAhead
 
 	mutex  sync.Mutex
 	search chan struct{} // closed when the search under way finds a target

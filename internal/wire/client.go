@@ -115,13 +115,16 @@ func (c *Client) Silence() time.Duration {
 	c.mutex.Unlock()
 	switch {
 	case failed:
-		_, _, _ = c.begin(nil) // only dials
+		c.Connect()
 		return silentTicks * tick
 	case s == nil:
 		return 0
 	}
 	return time.Duration(max(0, s.silent.Load()-1)) * tick
 }
+
+// Connect starts a connection, unless there is one.
+func (c *Client) Connect() { _, _, _ = c.begin(nil) }
 
 // Trust spares the node probes for this long after each sign of life. Its silence shows that much later.
 func (c *Client) Trust(length time.Duration) { c.trust.Store(int32(length / tick)) }
