@@ -73,8 +73,7 @@ func offline(change func(*testBed, *host)) func(*testBed, *host) func() {
 }
 
 func powerLoss(_ *testBed, h *host) func() {
-	h.stopDisk()
-	h.signal(syscall.SIGKILL)
+	h.stopDisk(func() { h.signal(syscall.SIGKILL) }) // the disk stops at once, and does not wait for a sync in flight
 	return h.reboot
 }
 

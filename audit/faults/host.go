@@ -125,11 +125,31 @@ func (h *host) stop() error {
 	}
 }
 
+// freeze pauses the node, and waits until none of its threads is in a system call.
+func (h *host) freeze() {
+	h.signal(syscall.SIGSTOP)
+	moving := func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(strings.ToLower(string(status)), "\nstate:\tt")
+	}
+	for ; h.running(); time.Sleep(time.Millisecond) {
+		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", h.process.Pid))
+		must(err)
+		if !slices.ContainsFunc(threads, moving) {
+			return
+		}
+	}
+}
+
 // stopDisk makes the disk drop all that was not synced. Follow it with reboot.
-func (h *host) stopDisk() {
+//
+// A sync that is in flight as ext4 shuts down can succeed though its bytes are lost, which no disk that honours syncs
+// does. So halt is called just before, and has to ensure that the node never sees such a sync return.
+func (h *host) stopDisk(halt func()) {
 	disk, err := os.Open(h.outside(h.disk()))
 	must(err)
 	defer disk.Close()
+	halt()
 	must(unix.IoctlSetPointerInt(int(disk.Fd()), ext4Shutdown, ext4NoLogFlush))
 }
 

@@ -79,7 +79,8 @@ func failSyncs(_ *testBed, h *host) func() { return h.tamperWithSyncs("error=EIO
 
 // deadDisk drops what was not synced, and fails every later use of the disk under the running node.
 func deadDisk(_ *testBed, h *host) func() {
-	h.stopDisk()
+	h.stopDisk(h.freeze)
+	h.signal(syscall.SIGCONT)
 	return h.reboot
 }
 
