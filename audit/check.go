@@ -118,6 +118,9 @@ func check(events []*event) *verdict {
 	c.replay()
 	c.checkStalls()
 	c.checkShares()
+	if c.profile == neighboursProfile {
+		c.checkNeighbours()
+	}
 	return &c.verdict
 }
 

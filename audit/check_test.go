@@ -85,45 +85,79 @@ func (s story) overread(reads int, detail string) {
 	s.run("overread", 4.2, &job{Label: "overread", Tenant: limited.Name}, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonReadQuota, Detail: detail}, make([]string, reads)...)
 }
 
+// neighbours adds 20 s of that load, in which the held tenant lands so many runs in ten.
+func (s story) neighbours(landing int) {
+	s.profile(neighboursProfile)
+	version := uint64(3)
+	commit := func(id string, second float64, j *job) {
+		version++
+		s.run(id, second, j, committed(version))
+	}
+	commit("capped", 8, &job{Label: cappedTenant, Tenant: cappedTenant})
+	s["full"] = &event{Kind: kindRun, Got: at(8.1), ID: "full", Job: s["capped"].Job, Refused: true, Quota: "live_runs", RetryAfter: 1}
+	s["resent"] = &event{Kind: kindRun, Sent: at(8.2), Got: at(8.3), ID: "capped", Job: &job{Tenant: cappedTenant, Resent: true}, Receipt: s["capped"].Receipt}
+	litter := &job{Label: "crash", Tenant: litterTenant, Steps: []step{{Op: "inspect", Key: "litter"}, {Op: "exit", N: 3}}}
+	s.run("reuse", 7, litter, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonExit, ExitCode: 3, Fork: 3}, workspace{}.execute(litter.Steps, 1).seen...)
+	s["reuse"].Usage = "34\n"
+	s.run("squat", 20, &job{Label: "squat", Tenant: holderTenant}, &api.Receipt{Outcome: api.Killed, Reason: api.ReasonFairness})
+	s["squat"].Sent = at(15)
+	for i := range 200 {
+		second, id := 9+float64(i)/10, fmt.Sprint("held", i)
+		commit(fmt.Sprint("pulse", i), second, &job{Tenant: api.DefaultTenant})
+		if i%10 >= landing {
+			second = 29
+		}
+		commit(id, second+0.01, &job{Tenant: heldTenant})
+		s[id].Sent = at(8.8 + float64(i)/10)
+	}
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule  string
 		plant func(story)
 	}{
-		"nothing":               {"", func(story) {}},
-		"equal shares":          {"", func(s story) { s.flood(2) }},
-		"weighted CPU":          {"", func(s story) { s.spin(75) }},
-		"read quota met":        {"", func(s story) { s.overread(5, `"sh" read too much`) }},
-		"unweighted CPU":        {"4 share", func(s story) { s.spin(55) }},
-		"flood without CPU":     {"4 share", func(s story) { s.spin(85) }},
-		"unweighted commits":    {"4 share", func(s story) { s.flood(2); s.profile("commits") }},
-		"starved flood":         {"4 share", func(s story) { s.flood(1); s.profile("sandboxes") }},
-		"restart loses a run":   {"3 lost run", func(s story) { s["fault"].Gentle = true }},
-		"trespasser commits":    {"3 ending", func(s story) { s["b"].Job.Tenant = limited.Name }},
-		"late read quota":       {"6 read quota", func(s story) { s.overread(wideFiles, `"sh" read too much`) }},
-		"unnamed reader":        {"6 read quota", func(s story) { s.overread(5, "it read too much") }},
-		"late receipt":          {"3 one receipt", func(s story) { s["lost"].Got = at(190) }},
-		"lost commit":           {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
-		"commit applied twice":  {"1 history", func(s story) { s["log b"].ID = "a" }},
-		"rewritten history":     {"1 watch", func(s story) { s["watch a"].Hash = nil }},
-		"gap in the watch":      {"1 watch", func(s story) { delete(s, "watch a") }},
-		"lost update":           {"2 reads", func(s story) { s["b"].Output = s["a"].Output }},
-		"excuse without a rule": {"2 reads", func(s story) { s["b"].Receipt.Excused = []string{"hot/0"} }},
-		"aborted run's write":   {"2 snapshot", func(s story) { s["read"].Values["hot/0"] = "8\n" }},
-		"stale read":            {"2 real time", func(s story) { s["read"].Version, s["read"].Values["hot/0"] = 2, "6\n" }},
-		"stale fork":            {"2 real time", func(s story) { s["b"].Receipt.Fork = 1 }},
-		"half a commit":         {"2 one prefix", func(s story) { s["lost"].Output += "y\n" }},
-		"changed receipt":       {"3 one receipt", func(s story) { s["lookup"].Receipt = committed(9) }},
-		"forgotten receipt":     {"3 one receipt", func(s story) { s["lookup"].Receipt = nil }},
-		"no receipt":            {"3 one receipt", func(s story) { s["lost"].Receipt = nil }},
-		"store kills a run":     {"3 lost run", func(s story) { s["fault"].Nodes = []string{"store-1"} }},
-		"gave up":               {"3 ending", func(s story) { s["lost"].Receipt.Reason = api.ReasonConflict }},
-		"starved tenant":        {"4 share", func(s story) { s.flood(3) }},
-		"sixth abort":           {"5 five aborts", func(s story) { s["b"].Receipt.ConflictAborts = 6 }},
-		"refusal with no time":  {"6 refusal", func(s story) { s["refused"].RetryAfter = 0 }},
-		"refused within share":  {"6 refusal", func(s story) { s["refused"].Job.Label = "transfer" }},
-		"refused and run":       {"6 refusal", func(s story) { s["lookup"].ID = "refused" }},
-		"stall":                 {"6 stall", func(s story) { s["end"].Sent = at(10) }},
+		"nothing":                {"", func(story) {}},
+		"equal shares":           {"", func(s story) { s.flood(2) }},
+		"weighted CPU":           {"", func(s story) { s.spin(75) }},
+		"read quota met":         {"", func(s story) { s.overread(5, `"sh" read too much`) }},
+		"good neighbours":        {"", func(s story) { s.neighbours(10) }},
+		"held up":                {"4 held up", func(s story) { s.neighbours(7) }},
+		"harmless holder killed": {"5 fairness", func(s story) { s.neighbours(10); s["squat"].Sent = at(19.9) }},
+		"refused resend":         {"6 resend", func(s story) { s.neighbours(10); s["resent"].Refused = true }},
+		"refused for no quota":   {"6 refusal", func(s story) { s.neighbours(10); s["full"].Quota = "share" }},
+		"litter found":           {"2 reads", func(s story) { s.neighbours(10); s["reuse"].Output += "/tmp/litter\n" }},
+		"no sandbox reused":      {"0 coverage", func(s story) { s.neighbours(10); s["reuse"].Usage = "2\n" }},
+		"unweighted CPU":         {"4 share", func(s story) { s.spin(55) }},
+		"flood without CPU":      {"4 share", func(s story) { s.spin(85) }},
+		"unweighted commits":     {"4 share", func(s story) { s.flood(2); s.profile("commits") }},
+		"starved flood":          {"4 share", func(s story) { s.flood(1); s.profile("sandboxes") }},
+		"restart loses a run":    {"3 lost run", func(s story) { s["fault"].Gentle = true }},
+		"trespasser commits":     {"3 ending", func(s story) { s["b"].Job.Tenant = limited.Name }},
+		"late read quota":        {"6 read quota", func(s story) { s.overread(wideFiles, `"sh" read too much`) }},
+		"unnamed reader":         {"6 read quota", func(s story) { s.overread(5, "it read too much") }},
+		"late receipt":           {"3 one receipt", func(s story) { s["lost"].Got = at(190) }},
+		"lost commit":            {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
+		"commit applied twice":   {"1 history", func(s story) { s["log b"].ID = "a" }},
+		"rewritten history":      {"1 watch", func(s story) { s["watch a"].Hash = nil }},
+		"gap in the watch":       {"1 watch", func(s story) { delete(s, "watch a") }},
+		"lost update":            {"2 reads", func(s story) { s["b"].Output = s["a"].Output }},
+		"excuse without a rule":  {"2 reads", func(s story) { s["b"].Receipt.Excused = []string{"hot/0"} }},
+		"aborted run's write":    {"2 snapshot", func(s story) { s["read"].Values["hot/0"] = "8\n" }},
+		"stale read":             {"2 real time", func(s story) { s["read"].Version, s["read"].Values["hot/0"] = 2, "6\n" }},
+		"stale fork":             {"2 real time", func(s story) { s["b"].Receipt.Fork = 1 }},
+		"half a commit":          {"2 one prefix", func(s story) { s["lost"].Output += "y\n" }},
+		"changed receipt":        {"3 one receipt", func(s story) { s["lookup"].Receipt = committed(9) }},
+		"forgotten receipt":      {"3 one receipt", func(s story) { s["lookup"].Receipt = nil }},
+		"no receipt":             {"3 one receipt", func(s story) { s["lost"].Receipt = nil }},
+		"store kills a run":      {"3 lost run", func(s story) { s["fault"].Nodes = []string{"store-1"} }},
+		"gave up":                {"3 ending", func(s story) { s["lost"].Receipt.Reason = api.ReasonConflict }},
+		"starved tenant":         {"4 share", func(s story) { s.flood(3) }},
+		"sixth abort":            {"5 five aborts", func(s story) { s["b"].Receipt.ConflictAborts = 6 }},
+		"refusal with no time":   {"6 refusal", func(s story) { s["refused"].RetryAfter = 0 }},
+		"refused within share":   {"6 refusal", func(s story) { s["refused"].Job.Label = "transfer" }},
+		"refused and run":        {"6 refusal", func(s story) { s["lookup"].ID = "refused" }},
+		"stall":                  {"6 stall", func(s story) { s["end"].Sent = at(10) }},
 	} {
 		s := soundStory()
 		test.plant(s)
@@ -171,7 +205,7 @@ func TestModelAgreesWithShell(t *testing.T) {
 	for _, s := range []step{
 		{"write", "d/0", "5", 0, 0}, {"add", "d/0", "", -7, 0}, {"read", "d/0", "", 0, 0}, {"wander", "d", "2", 2, 0},
 		{"write", "d/k", "a=1", 0, 0}, {"append", "d/k", "b=2", 0, 0}, {"bump", "d/k", "b", 0, 0}, {"hash", "d/k", "", 0, 0},
-		{"fill", "d/f", "x", 3, 0}, {"hash", "d/f", "", 0, 0}, {"toggle", "d/t", "x", 0, 0}, {"toggle", "d/t", "x", 0, 0},
+		{"fill", "d/f", "x", 3, 0}, {"hash", "d/f", "", 0, 0}, {"fold", "d/f", "", 0, 0}, {"toggle", "d/t", "x", 0, 0}, {"toggle", "d/t", "x", 0, 0},
 		{"add", "d/0", "", 1, 1}, {"add", "d/0", "", 1, 2}, {"claim", "d", "n", 3, 0}, {"claim", "d", "m", 3, 0}, {"claim", "d", "m", 3, 0},
 	} {
 		line := command([]step{s})

@@ -36,7 +36,7 @@ type event struct {
 	Job        *job          `json:"job,omitempty"`
 	Receipt    *api.Receipt  `json:"receipt,omitempty"`
 	Output     string        `json:"output,omitempty"`
-	Usage      string        `json:"usage,omitempty"` // what a spinning agent printed of its CPU time
+	Usage      string        `json:"usage,omitempty"` // what an agent printed of its CPU time, or of its sandbox
 	Refused    bool          `json:"refused,omitempty"`
 	Quota      string        `json:"quota,omitempty"`
 	RetryAfter time.Duration `json:"retry_after,omitempty"`

@@ -17,6 +17,10 @@ type job struct {
 	Applies string `json:"applies,omitempty"`
 	// Piped jobs have no agent, like a pulse, and go through a pipeline.
 	Piped bool `json:"piped,omitempty"`
+	// Resent marks a request that was sent after its run was known to be accepted.
+	Resent bool `json:"resent,omitempty"`
+	// begun, if set, is called with each piece of the agent's output.
+	begun func()
 }
 
 // The main tenant stays within its share. The other two are busy, as a profile says.
@@ -153,6 +157,8 @@ func (j *job) spec(id string) *api.RunSpec {
 		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies}
 	case "reserve":
 		spec.Reserve = []string{j.Steps[0].Key}
+	case "squat":
+		spec.Reserve = []string{"broad/*"}
 	case "repair":
 		spec.RepairCommand = command(j.Steps[:1]) // the other steps commute, so they must be kept, once
 	case "dry_run":

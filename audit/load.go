@@ -64,6 +64,13 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 			return err
 		}
 	}
+	areas := append([]string{steadyTenant, floodTenant}, sharedAreas...)
+	if p.profile == neighboursProfile {
+		if err := l.prepareNeighbours(ctx); err != nil {
+			return err
+		}
+		areas = append(areas, neighbourAreas...)
+	}
 	fmt.Println("recording")
 
 	ctx, cancel := context.WithTimeout(ctx, p.duration)
@@ -87,6 +94,9 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 	if p.profile != basicProfile {
 		l.offerTrespassers(ctx)
 	}
+	if p.profile == neighboursProfile {
+		l.offerNeighbours(ctx)
+	}
 	for _, gateway := range l.pinned {
 		l.group.Go(func() { l.browse(ctx, gateway) })
 	}
@@ -94,7 +104,7 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 	<-ctx.Done()
 	stopped := time.Now()
 	l.group.Wait()
-	return errors.Join(l.readBack(stopped), l.err)
+	return errors.Join(l.readBack(stopped, areas), l.err)
 }
 
 // every starts a call at each interval until ctx ends, whether or not the earlier ones have returned.
@@ -142,10 +152,14 @@ func (l *load) prepare(ctx context.Context, steadyWeight uint32) error {
 		return err
 	}
 	l.add(&event{Kind: kindRun, Sent: sent, ID: receipt.Id, Job: &job{Label: "policy"}, Receipt: receipt}, nil)
-	for _, first := range []*job{
-		{Label: "import", Tenant: mainTenant, Steps: firstFiles()},
-		{Label: "context", Tenant: mainTenant, Steps: each(spread, step{Op: "context_put", Key: "context/%d", Text: "0"})},
-	} {
+	return l.mustCommit(
+		&job{Label: "import", Tenant: mainTenant, Steps: firstFiles()},
+		&job{Label: "context", Tenant: mainTenant, Steps: each(spread, step{Op: "context_put", Key: "context/%d", Text: "0"})},
+	)
+}
+
+func (l *load) mustCommit(jobs ...*job) error {
+	for _, first := range jobs {
 		if e := l.run(l.newID(), first); e.Receipt.GetOutcome() != api.Committed {
 			return fmt.Errorf("the first %s did not commit: %s%s", first.Label, e.Error, e.Receipt.GetDetail())
 		}
@@ -207,9 +221,12 @@ func (l *load) run(id string, j *job) *event {
 			result, err = l.pipelines[rand.IntN(len(l.pipelines))].Run(j.spec(id))
 		default:
 			result, err = l.anyClient().RunAttached(ctx, j.spec(id), func(frame *api.OutputFrame) {
+				if j.begun != nil {
+					j.begun()
+				}
 				if !frame.Stderr {
 					e.Output += string(frame.Data)
-				} else if j.Label == "press" {
+				} else if j.Label == "press" || j.Tenant == litterTenant {
 					e.Usage += string(frame.Data)
 				}
 			})

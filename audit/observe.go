@@ -100,7 +100,7 @@ func (l *load) watch(ctx context.Context) {
 }
 
 // readBack asks again for every receipt, the whole history and the whole workspace.
-func (l *load) readBack(stopped time.Time) error {
+func (l *load) readBack(stopped time.Time, areas []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Minute)
 	defer cancel()
 	ids := make(chan string)
@@ -132,7 +132,7 @@ func (l *load) readBack(stopped time.Time) error {
 	for _, commit := range slices.Backward(commits) {
 		l.add(&event{Kind: kindLog, ID: commit.Run, Version: commit.Version, Hash: commit.Hash}, nil)
 	}
-	for _, area := range append([]string{steadyTenant, floodTenant}, sharedAreas...) {
+	for _, area := range areas {
 		if l.snapshot(l.anyClient(), area, nil).Kind == "" {
 			return fmt.Errorf("the final state of %s cannot be read", area)
 		}

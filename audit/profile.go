@@ -20,10 +20,11 @@ type profile struct {
 const basicProfile = "basic"
 
 var profiles = map[string]profile{
-	basicProfile: {steadyWeight: 1, offer: (*load).offerSleepers, steady: 20, flood: 100},
-	"sandboxes":  {steadyWeight: 2, offer: (*load).offerSleepers, steady: 30, flood: 100},
-	"cpu":        {steadyWeight: 3, offer: (*load).offerSpinners, steady: 12, flood: 48},
-	"commits":    {steadyWeight: 3, offer: (*load).offerCommits, steady: 3, flood: 9},
+	basicProfile:      {steadyWeight: 1, offer: (*load).offerSleepers, steady: 20, flood: 100},
+	"sandboxes":       {steadyWeight: 2, offer: (*load).offerSleepers, steady: 30, flood: 100},
+	"cpu":             {steadyWeight: 3, offer: (*load).offerSpinners, steady: 12, flood: 48},
+	"commits":         {steadyWeight: 3, offer: (*load).offerCommits, steady: 3, flood: 9},
+	neighboursProfile: {steadyWeight: 2, offer: (*load).offerResentSleepers, steady: 30, flood: 100},
 }
 
 // offerSleepers offers so many runs a second that each hold a sandbox for a second and conflict with nothing.
@@ -44,7 +45,11 @@ func (l *load) offerSpinners(ctx context.Context, tenant string, count int) {
 
 func (l *load) press(tenant string, first step) *event {
 	id := l.newID()
-	return l.run(id, &job{Label: "press", Tenant: tenant, Steps: []step{first, {Op: "write", Key: tenant + "/" + id, Text: id}}})
+	return l.run(id, pressJob(id, tenant, first))
+}
+
+func pressJob(id, tenant string, first step) *job {
+	return &job{Label: "press", Tenant: tenant, Steps: []step{first, {Op: "write", Key: tenant + "/" + id, Text: id}}}
 }
 
 // offerCommits offers so many hundreds of runs a second that have no agent, and each add a file and count it.

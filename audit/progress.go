@@ -23,6 +23,8 @@ var endings = map[string][]string{
 	"hang":     {api.ReasonTimeLimit},
 	"overread": {api.ReasonReadQuota},
 	"trespass": {api.ReasonForbidden},
+	"squat":    {api.ReasonFairness},
+	"broad":    {api.ReasonFairness},
 }
 
 // accepted returns when a run was accepted. A refusal does not date that, since an earlier request may have got
@@ -67,7 +69,7 @@ func (c *checker) checkEnding(r *run) {
 			c.fail("6 read quota", "%s read past its quota, or its receipt does not name the shell: %v", r.id, receipt)
 		}
 	case !slices.Contains(endings[r.job.Label], receipt.Reason):
-		// No agent here holds a reservation against another tenant, so "fairness" is no excuse either.
+		// No other agent holds a reservation against another tenant, so "fairness" is no excuse either.
 		c.fail("3 ending", "%s: %s (%s) ended %v", clock(r.answered), r.id, r.job.Label, receipt)
 	}
 }
@@ -79,8 +81,11 @@ func (c *checker) checkRefusals(r *run) {
 			continue
 		}
 		c.counts["refusals: "+r.job.Tenant+" "+e.Quota]++
-		if e.Quota == "" || e.RetryAfter <= 0 || r.job.Label != "press" {
+		if e.Quota == "" || e.RetryAfter <= 0 || r.job.Label != "press" && (r.job.Label != cappedTenant || e.Quota != "live_runs") {
 			c.fail("6 refusal", "%s: %s (%s of %s): %s", clock(e.Got), r.id, r.job.Label, r.job.Tenant, e.Error)
+		}
+		if e.Job.Resent {
+			c.fail("6 resend", "%s: %s of %s had been accepted, and was refused for %s", clock(e.Got), r.id, r.job.Tenant, e.Quota)
 		}
 		if len(r.requests) == 1 && r.receipt != nil {
 			c.fail("6 refusal", "%s: %s was refused, and yet ran: %v", clock(e.Got), r.id, r.receipt)

@@ -56,6 +56,13 @@ type resource struct {
 	asked, got map[string]series
 }
 
+func (u *resource) seal() {
+	for tenant := range u.asked {
+		u.asked[tenant].seal()
+		u.got[tenant].seal()
+	}
+}
+
 // landed returns when a run committed. That is in its receipt, unless the leader's clock had jumped.
 func (r *run) landed() time.Time {
 	ended := time.Unix(0, r.receipt.EndedUnixNs)
@@ -111,10 +118,7 @@ func (c *checker) checkShares() {
 	if len(u.asked[floodTenant]) == 0 {
 		return
 	}
-	for tenant := range u.asked {
-		u.asked[tenant].seal()
-		u.got[tenant].seal()
-	}
+	u.seal()
 	weight := float64(profiles[c.profile].steadyWeight)
 	c.judgeWindows(u, steadyTenant, weight/(weight+1))
 	if c.profile != basicProfile {

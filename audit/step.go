@@ -50,6 +50,13 @@ var operations = map[string]operation{
 	"claim":  {`set -- KEY/* && echo "$*" && if [ $# -gt NUMBER ]; then rm "$1"; else echo TEXT >KEY/TEXT; fi`, claim},
 	// bump adds one to an entry by rewriting the whole file, which only its merge rule can reconcile.
 	"bump": {`v=$(sed -n 's/^TEXT=//p' KEY) && echo "$v" && w=$(sed "s/^TEXT=.*/TEXT=$((v + 1))/" KEY) && echo "$w" >KEY`, bump},
+	// fold prints how many lines a file has, and leaves it with one.
+	"fold": {`n=0 && while read -r v; do n=$((n + 1)); done <KEY && echo $n && echo $n >KEY`, func(x *execution, s step) {
+		x.set(s.Key, x.see(strconv.Itoa(strings.Count(x.get(s.Key), "\n")))+"\n")
+	}},
+	// A run that litters never commits, so the model need not know what it changes.
+	"litter":  {litterShell, func(*execution, step) {}},
+	"inspect": {inspectShell, inspect},
 
 	"append":        {`echo TEXT >>KEY`, appendLine},
 	"socket_append": {`branchyard append KEY TEXT`, appendLine},

@@ -164,8 +164,13 @@ func (h *host) reboot() {
 	h.start()
 }
 
+// addRule applies a rule to arriving packets, in a table of its own.
+func (h *host) addRule(table, rule string) {
+	h.run("nft", fmt.Sprintf("add table ip %[1]s; add chain ip %[1]s in { type filter hook input priority 0; }; add rule ip %[1]s in %[2]s", table, rule))
+}
+
 // drop discards the arriving packets that match, until the function that it returns is called.
 func (h *host) drop(table, match string) func() {
-	h.run("nft", fmt.Sprintf("add table ip %[1]s; add chain ip %[1]s in { type filter hook input priority 0; }; add rule ip %[1]s in %[2]s drop", table, match))
+	h.addRule(table, match+" drop")
 	return func() { h.run("nft", "delete table ip "+table) }
 }

@@ -1,4 +1,4 @@
-// Faults builds a cluster of fourteen hosts out of namespaces, and breaks them while the audit records.
+// Faults builds a cluster of hosts out of namespaces, and breaks them while the audit records.
 //
 // It needs root, loop and tunnel devices, iproute2, nftables, util-linux, procps, e2fsprogs and strace. It first
 // moves itself into new network, mount and process namespaces, so it cannot touch the machine's own, and nothing
@@ -36,17 +36,18 @@ var (
 	count      = flag.Int("faults", 200, "how many faults to strike")
 	blackouts  = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
 	mix        = flag.String("mix", "basic", "which faults to draw: basic, rough (delay, bad syncs, clock jumps) or changes (of membership)")
-	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu or commits")
+	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu, commits or neighbours")
 	scale      = flag.Int("scale", 1, "multiplies the busy tenants' load")
+	workers    = flag.Int("workers", 3, "how many workers; more than 16 reach the leader through gateways")
 	strike     = flag.String("strike", "", `rounds to strike in place of random ones, such as "kill:leader pause:gateway 7s; power:all 3s"`)
 )
 
 var mixes = map[string]func(*testBed) []*blow{"basic": (*testBed).plan, "rough": (*testBed).planRough, "changes": (*testBed).planChange}
 
-var roles = []struct {
-	name  string
-	count int
-}{{"sequencer", 5}, {"store", 4}, {"gateway", 2}, {"worker", 3}}
+var roles = []string{"sequencer", "store", "gateway", "worker"}
+
+// directWorkers is the most workers that call the leader themselves.
+const directWorkers = 16
 
 // A testBed is the hosts, and the bridge between them.
 type testBed struct {
@@ -114,7 +115,13 @@ func trial() error {
 		return recorder.Wait()
 	}
 	time.Sleep(20 * time.Second) // the flood starts on a sound cluster
-	if err = b.strikeAll(); err != nil {
+	if *workers > directWorkers {
+		err = b.requireRelays()
+	}
+	if err == nil {
+		err = b.strikeAll()
+	}
+	if err != nil {
 		fmt.Println(err) // reading back from such a cluster can take minutes
 	}
 	_ = recorder.Process.Signal(os.Interrupt) // if it has exited, Wait says why
@@ -147,6 +154,32 @@ func (b *testBed) strikeAll() error {
 	return nil
 }
 
+// requireRelays fails unless the sequencers get ten times as many packets from gateways as from workers. The gateways'
+// own count of relayed calls would not do, since it includes the probes of workers that call the leader themselves.
+func (b *testBed) requireRelays() error {
+	senders, table := []string{"gateway", "worker"}, b.newTable()
+	for _, h := range b.role("sequencer") {
+		for _, role := range senders {
+			h.addRule(table+role, "ip saddr { "+addresses(b.role(role))+" } counter")
+		}
+	}
+	time.Sleep(3 * time.Second)
+	packets := map[string]int{}
+	for _, h := range b.role("sequencer") {
+		for _, role := range senders {
+			_, counter, _ := strings.Cut(run(h.inside("nft", "list table ip "+table+role)...), "counter packets ")
+			var count int
+			_, err := fmt.Sscan(counter, &count)
+			must(err)
+			packets[role] += count
+		}
+	}
+	if fmt.Println("packets to the sequencers:", packets); packets["gateway"] <= 10*packets["worker"] {
+		return errors.New("the workers' calls do not go through the gateways")
+	}
+	return nil
+}
+
 func show(program string, arguments ...string) error {
 	command := exec.Command(program, arguments...)
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
@@ -162,15 +195,16 @@ func newTestBed() *testBed {
 	run("ip", "link", "add", "bridge0", "address", "02:00:00:00:00:01", "up", "type", "bridge")
 	run("ip", "address", "add", "192.168.50.1/24", "dev", "bridge0")
 	// Few sandboxes, so that the audit's flood saturates them on any machine.
-	initialize := []string{*binaryPath, "init", "--no-cgroups", "--slots", "12"}
+	initialize := []string{*binaryPath, "init", "--no-cgroups", "--slots", fmt.Sprint(max(1, 36 / *workers))}
 	if *load == "cpu" {
 		initialize = []string{*binaryPath, "init", "--slots", "64"}
 	}
+	counts := map[string]int{"sequencer": 5, "store": 4, "gateway": 2, "worker": *workers}
 	for _, role := range roles {
-		for range role.count {
-			b.newHost(role.name, b.nextAddress())
+		for range counts[role] {
+			b.newHost(role, b.nextAddress())
 		}
-		initialize = append(initialize, "--"+role.name+"s", addresses(b.role(role.name)))
+		initialize = append(initialize, "--"+role+"s", addresses(b.role(role)))
 	}
 	folder := filepath.Join(*dir, "cluster")
 	must(errors.Join(os.Setenv("BRANCHYARD_DIR", folder), os.Unsetenv("BRANCHYARD_ADDR"), os.Unsetenv("BRANCHYARD_TOKEN")))

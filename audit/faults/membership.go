@@ -22,7 +22,7 @@ func (b *testBed) planChange() []*blow {
 	if card == 2*len(roles) {
 		return []*blow{newBlow("restart", false, b.shuffled(slices.Clone(b.hosts))...)}
 	}
-	peers := b.role(roles[card/2].name)
+	peers := b.role(roles[card/2])
 	return []*blow{
 		newBlow("delay", false, choose(b.random, b.others(peers))),
 		newBlow([]string{"replace", "lose-machine"}[card%2], false, b.leaderMostlyFirst(b.shuffled(peers))[0]),
