@@ -212,6 +212,56 @@ It made two changes of its own to the audit, and the model that led the work fou
 - **A commit is dated no earlier than those before it were sent** (`fca3e89`). A leader's clock that was a minute slow had moved the commits of runs that waited longer than
   that, which showed as a share of 38%.
 
+## A lost commit that the harness caused
+
+`faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
+A third model, which wrote none of the system, judged the fault to be wrong.
+
+- `power` shut ext4 down and then killed the process. A plain loop of appends and `fdatasync` under that order was told of success for lost bytes in 17 of 992 trials,
+  and in none of 991 when it was killed first. The promises assume disks that honour syncs.
+- The commit was decided 12 ms after the fault began, while the disks were being stopped. One sequencer lived long enough to log a write error.
+- Its entry survived on one follower. With the leader, that is two of three acknowledgements, so one false sync explains the loss.
+- The log releases an acknowledgement only after its sync has returned with no error. A bug in recovery that drops a synced tail would leave the same logs, and
+  the disks were not kept, so the cause is inferred. It would have no reason to strike only inside those milliseconds.
+
+`power` now sends SIGKILL and stops the disk at once, without waiting for the exit, so a sync in flight is still cut. `dead-disk` had the same flaw. It now pauses
+the node until no thread is in a call, stops the disk, and resumes it. So it no longer fails a sync midway, which `failed-sync` does. `slow-power` and `failed-sync` already killed first.
+
+| planted bug | `-strike` | new faults | old faults |
+| --- | --- | --- | --- |
+| the log is synced every 200th time | `power:all 1s` | 16 violations of the history | |
+| the same | `dead-disk:sequencer 1s` | 1,237 | |
+| each sync is started and not waited for | `slow-disk:sequencer power:all 1s`, twice | 17 | **missed** |
+| the same | `slow-power:sequencer 3s` | **missed** | |
+| one sync at a time runs behind the acknowledgements | the same | **missed** | **missed** |
+| the same | the same, four times | 15 versions acknowledged twice; stopped before `check`, since the stores could not go on | |
+
+Each ran once. One blackout catches an early acknowledgement only by chance: it has to fall after the last sync of every sequencer.
+
+## Neighbours and relays
+
+The load `neighbours` and `-workers` were added beside the other trials, which draw what they did before. Both trials were
+`-load neighbours -workers 18 -seed 7 -faults 40`, on four shared cores of a machine whose load average was over 100. Neither had a wrong answer, a refused resend or
+anything left in a sandbox, and `verify` passed. **Both exit 1.**
+
+| commit | commits | resends during refusals; used sandboxes | what failed |
+| --- | ---: | --- | --- |
+| `208a903` | 18,083 | 1,168; 308 | The steady tenant got 67%, in 150 of 3,613 windows. Two of three episodes held a second with about 50 of the flood's commits in place of 14. The held tenant got 77% once, in a stall in which none of its commits was parked |
+| `1d9115f` | 17,846 | 1,047; 394 | The steady tenant got 75%, in 18 of 3,454 windows, all beside blackouts. A holder was killed for holding back 11 commits, when the manual said 20 |
+
+| planted bug | the audit |
+| --- | --- |
+| a gateway refuses without looking for the id | 54 refused resends |
+| no holder is killed for fairness | the held tenant got 0% |
+| a sandbox's branches share node ids and a cached root | 231 wrong reads; the littering tenant found its directory empty |
+| a gateway drops the reads of a commit that it relays | 8 wrong reads, with 18 workers |
+| no worker uses a gateway | the trial fails before its first fault: workers sent the sequencers 6,108 packets in 3 s, in place of none |
+
+A needless kill for fairness, and litter in scratch space, were planted only in the unit test's record.
+
+**Wrong guesses.** The first littering agent read `/proc/1`, which a sandbox hides, and so failed a short trial by itself. Every wide run of the first trial was killed for fairness, so the calm files were
+added, on which it has to commit. Relaying was first judged by the gateways' own count, and builds that did not relay passed three times: it counts probes too. Packets to the sequencers are counted now.
+
 ## What is promised, and what covers it
 
 | promise | covered by |
@@ -226,13 +276,18 @@ It made two changes of its own to the audit, and the model that led the work fou
 | 4: commits, from the flood's start, with weights; CPU | `basic`, `sandboxes`, `commits`; `cpu` |
 | 5: five aborts, across failovers, with new paths in each attempt | every load |
 | 6: refusals; the majority goes on; the read quota | every load and mix; the quota in all but `basic` |
+| 1, 2, 3 with workers' calls relayed | `-workers 18` |
+| 4, 5: reservations and wide runs that hold up another tenant; kills for fairness | `neighbours` |
+| 6: an accepted id is never refused; refusals for live runs | `neighbours` |
+| the manual: nothing of an earlier run shows in a sandbox | `neighbours`; stale files in every load |
 | the manual: nodes are added, drained, removed and restarted while commits flow, and no run fails | `changes` |
 
 ## Not covered
 
 - Physical machines, a real cut of power, and sectors torn by a device. On separate machines: shares of CPU, failed syncs and adding nodes.
 - Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
-- Reservations that hold up another tenant, kills for fairness, the quotas of live runs and bytes, memory limits, and tenants' isolation.
+- A large commit's own share while it waits, that the quota of live runs is never passed, the quota of bytes, pausing a tenant, refusals for slow stores, memory limits, and tenants' isolation.
+- Mapped files, socket-only runs, and resends through a pipeline while a tenant is refused.
 - Reads of metadata and context ranges, the `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
 - That a receipt lists every excused read, that waiting is reported and spares the time limit, `--max-attempts`, that runs waiting for a hot file hold no sandbox, and kills of queued runs.
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
