@@ -25,6 +25,8 @@ const (
 	balanceInterval = time.Second
 	// A local weight is at most this many times its tenant's weight, and at least that fraction of it.
 	maxCorrection = 4
+	// One step changes it by this ratio at most, since a fault can make one second's totals very uneven.
+	maxStep = 1.3
 )
 
 // cpuShares divides the worker's CPU among tenants: by cgroup for sandboxes, and by a fair gate for inline scripts.
@@ -101,26 +103,34 @@ type balancer struct {
 	corrections map[string]float64
 }
 
-// step takes the cluster's running totals, and sets the correction for each tenant that used CPU since the last step.
+// step takes the cluster's running totals, and corrects each tenant by its use since the last step.
 func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
 	totals, recent := make(map[string]uint64, len(use)), map[string]float64{}
-	var sum, weights float64
+	var sum, usual float64
 	for _, u := range use {
 		totals[u.Tenant] = u.CpuUs
 		if before, known := b.totals[u.Tenant]; known && u.CpuUs > before {
-			weight := float64(max(1, tenants[u.Tenant].GetWeight()))
-			recent[u.Tenant] = float64(u.CpuUs-before) / weight
-			sum, weights = sum+float64(u.CpuUs-before), weights+weight
+			used := float64(u.CpuUs - before)
+			recent[u.Tenant] = used / float64(max(1, tenants[u.Tenant].GetWeight()))
+			sum, usual = sum+used, usual+used*recent[u.Tenant]
 		}
 	}
 	corrections := make(map[string]float64, len(recent))
-	for tenant, used := range recent {
+	for tenant, previous := range b.corrections {
 		// Part of the old correction fades at each step, so being idle earns little credit.
-		previous := math.Pow(cmp.Or(b.corrections[tenant], 1), 0.8)
-		corrections[tenant] = min(max(previous*math.Sqrt(sum/weights/used), 1.0/maxCorrection), maxCorrection)
+		if faded := math.Pow(previous, 0.8); math.Abs(faded-1) > 0.01 {
+			corrections[tenant] = faded
+		}
+	}
+	for tenant, used := range recent {
+		// Tenants count towards the usual level by their use, so one that wants little does not pull the rest down.
+		change := within(math.Sqrt(usual/sum/used), maxStep)
+		corrections[tenant] = within(cmp.Or(corrections[tenant], 1)*change, maxCorrection)
 	}
 	b.totals, b.corrections = totals, corrections
 }
+
+func within(ratio, most float64) float64 { return min(max(ratio, 1/most), most) }
 
 // follow keeps the worker's weights up to date with the configuration and with the cluster's use of CPU.
 func (w *worker) follow(ctx context.Context) {
