@@ -29,6 +29,7 @@ const (
 // Workers share themselves out among the tenants that they see, so a tenant gets its share of the cluster only
 // if it is present everywhere. Each tenant therefore goes round the workers by itself, and of the next two
 // takes the one that is not behind, or else the one where it has less under way. That steers runs away from a slow worker.
+// But a tenant with several runs on one and none on the other takes the other, or a flood would have that to itself.
 type placer struct {
 	self  string
 	peers *wire.Pool
@@ -119,8 +120,9 @@ func (p *placer) spread(now time.Time, tenant string) *worker {
 			best = candidate
 			continue
 		}
-		better := candidate.load.byTenant[tenant]*best.cores < best.load.byTenant[tenant]*candidate.cores
-		if behind := now.Before(best.behindUntil); behind != now.Before(candidate.behindUntil) {
+		ours, theirs := best.load.byTenant[tenant], candidate.load.byTenant[tenant]
+		better, lopsided := theirs*best.cores < ours*candidate.cores, min(ours, theirs) == 0 && ours+theirs > 1
+		if behind := now.Before(best.behindUntil); behind != now.Before(candidate.behindUntil) && !lopsided {
 			better = behind
 		}
 		if better {
