@@ -15,6 +15,7 @@ package admit
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,6 +116,7 @@ type line struct {
 	limit          int     // on busy
 	overShareUntil int     // in ticks
 	hasTurn        bool
+	waking         float64 // the part of its runs that have lately slept for long
 	// What its runs have lately cost, with and without a sandbox.
 	inlineCost, sandboxCost time.Duration
 	refusal                 *pb.Refusal
@@ -163,7 +165,7 @@ func (c *Controller) line(tenant string) *line {
 	}
 	l := c.lines[tenant]
 	if l == nil {
-		l = &line{tenant: tenant, weight: 1, lastStart: -presentTicks, limit: tenantOverrun * c.seats, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
+		l = &line{tenant: tenant, weight: 1, waking: 1, lastStart: -presentTicks, limit: tenantOverrun * c.seats, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
 			Quota: api.QuotaShare, RetryAfterMs: retryAfterMs,
 			Detail: fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", tenant),
 		}}
@@ -216,7 +218,7 @@ func (c *Controller) dispatch(changed *line) {
 		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, paid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
 		ticket.waited = time.Duration(c.progress-offer.arrived) * TickInterval
 		ticket.sit()
-		c.pacing.budget--
+		c.pacing.budget -= l.waking
 		c.lastStart, l.lastStart = c.ticks, c.ticks
 		c.requeue(l)
 		offer.Start(ticket)
@@ -227,7 +229,11 @@ func (c *Controller) dispatch(changed *line) {
 func (c *Controller) hasRoom(l *line) bool {
 	// Nothing stops a flood's runs from waking, so a modest tenant does not wait for the seats that those take.
 	if !c.fifo && !c.overShare(l) && l.weight < c.present && float64(l.busy)*c.present < float64(c.seats)*l.weight {
-		return !c.held && c.seated < c.open+c.woken
+		open := c.open + c.woken
+		if c.ticks-l.lastStart >= presentTicks {
+			open += c.seats // until its first run starts, the others have its CPU
+		}
+		return !c.held && c.seated < open
 	}
 	if c.pacing.on {
 		return !c.held && c.pacing.budget > 0 && c.seated < c.open+min(c.woken, wokenSlack*c.seats)
@@ -282,6 +288,13 @@ func (c *Controller) Behind() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.longestWait() > 1
+}
+
+// Saturated reports whether some tenant has, or has lately had, a backlog.
+func (c *Controller) Saturated() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.stalled() || slices.ContainsFunc(c.order, c.overShare)
 }
 
 // longestWait is in ticks.

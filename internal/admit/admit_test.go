@@ -217,3 +217,62 @@ func TestRestraintThatHelpsLasts(t *testing.T) {
 		t.Errorf("the flood may have %d of %d seats again", flood.limit, m.seats)
 	}
 }
+
+func TestTenantsWithHeavyRunsHaveTwoGoingAtLeastAndOtherwiseByWeight(t *testing.T) {
+	for _, slowCommits := range []bool{false, true} {
+		c := New(1, false)
+		c.SetWeight("steady", 3)
+		going := map[string][]*Ticket{}
+		offer := func(tenant string) {
+			c.Offer(&Offer{Tenant: tenant, Sandbox: tenant != "quiet", Refuse: func(*pb.Refusal) {}, Start: func(ticket *Ticket) {
+				going[tenant] = append(going[tenant], ticket)
+			}})
+		}
+		end := func(tenant string, cost time.Duration) {
+			if runs := going[tenant]; len(runs) > 0 {
+				going[tenant] = runs[1:]
+				runs[0].Charge(cost)
+				if slowCommits && tenant == "quiet" {
+					runs[0].Committed(time.Second)
+				}
+				runs[0].Done()
+			}
+		}
+		for tick := range 600 {
+			for _, tenant := range []string{"steady", "flood"} {
+				if tick%20 == 0 && tick < 560 {
+					end(tenant, time.Second)
+				}
+				if tick%5 == 0 {
+					offer(tenant)
+				}
+			}
+			if tick%16 == 0 {
+				offer("quiet")
+			}
+			end("quiet", time.Millisecond)
+			c.Tick()
+		}
+		if steady, flood := len(going["steady"]), len(going["flood"]); flood != 2 || !slowCommits && steady != 6 {
+			t.Errorf("slow commits %v: tenants of weights 3 and 1 have %d and %d runs going", slowCommits, steady, flood)
+		}
+	}
+}
+
+func TestANewcomersFirstRunDoesNotWaitForAFloodsSeats(t *testing.T) {
+	m := newModel(false)
+	m.offer("flood", 100, time.Second)
+	m.Tick()
+	m.offer("newcomer", 2, time.Second)
+	m.Hold(true)
+	m.Tick()
+	flood := len(m.queue)
+	// The flood had twice the seats while it was alone. Half of its runs end, which leaves none free.
+	for _, run := range m.queue[:flood/2] {
+		run.ticket.Charge(inlineGuess)
+		run.ticket.Done()
+	}
+	if m.Hold(false); len(m.queue) != flood+1 || m.queue[flood].tenant != "newcomer" {
+		t.Errorf("%d more runs started", len(m.queue)-flood)
+	}
+}

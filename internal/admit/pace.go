@@ -5,9 +5,11 @@ package admit
 // A run that thinks for seconds does most of its work when it wakes, long after its seat let it in. Seats alone
 // then start too many while few are awake, and none while those wake together: starts swing between nothing and
 // three times what the cluster can finish. So once woken runs have crowded the seats, and for as long as a backlog
-// lasts, runs start little faster than they have lately ended.
+// lasts, runs start little faster than they have lately ended. Only runs that sleep for long count. Seats pace the
+// others well enough, and their backlog after a fault would use up the budget while the worker stood idle.
 
 const (
+	longSleepTicks = 10
 	// Pacing begins only once a run has waited for lastingTicks, and ends when no tenant has had a backlog for as long.
 	lastingTicks = 15
 	// The rate of ends is an average over usualTicks. Starts may pass it by quicker, and by boost more while seats are free.

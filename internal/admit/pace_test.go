@@ -58,3 +58,25 @@ func TestRunsThatWorkWhenTheyWakeStartSteadily(t *testing.T) {
 		t.Errorf("%d runs ended in %d turns, %d queued at once, and the quiet tenant waited %d turns", done, last-settled, longestQueue, quietWait)
 	}
 }
+
+// Pacing is on and nothing has ended for a while, as after a fault. Runs that hardly sleep are left to the seats.
+func TestABacklogOfQuickRunsIsNotPaced(t *testing.T) {
+	m := newModel(false)
+	m.offer("quick", 200, time.Millisecond)
+	for range 20 {
+		m.step()
+	}
+	m.Hold(true)
+	m.offer("quick", 1000, time.Millisecond)
+	for range 400 {
+		m.step()
+	}
+	m.pacing.on, m.pacing.lastBacklog = true, m.ticks
+	m.Hold(false)
+	for range 20 {
+		m.step()
+	}
+	if m.done["quick"] != 1200 {
+		t.Errorf("a worker that can do 2,000 runs a second did %d in one", m.done["quick"]-200)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	tighten, relax = 0.8, 0.01
 	// Commits that stay slow under this small an allowance are slow for some other reason, and count as usual.
 	exhausted = 0.1
+	// Tenants whose runs cost this much divide the limit on busy runs by weight, so all their runs compute at one speed.
+	heavyCost = 50 * time.Millisecond
 )
 
 type restraint struct {
@@ -44,6 +46,8 @@ func (t *Ticket) Committed(latency time.Duration) {
 	}
 }
 
+func (l *line) heavy() bool { return l.sandboxCost >= heavyCost }
+
 // restrain sets each line's limit for the next tick.
 func (c *Controller) restrain() {
 	r := &c.restraint
@@ -52,12 +56,15 @@ func (c *Controller) restrain() {
 	} else {
 		r.allowance = min(r.allowance+relax, 1)
 	}
-	var backlogged float64
+	var backlogged, heavy float64
 	c.present = 0
 	var tenants, modest int
 	for _, l := range c.order {
 		if c.waited(l) > backlogTicks {
 			backlogged += l.weight
+		}
+		if l.heavy() && l.busy+len(l.offers) > 0 {
+			heavy += l.weight
 		}
 		if len(l.offers) > 0 || c.ticks-l.lastStart < presentTicks {
 			c.present += l.weight
@@ -71,8 +78,14 @@ func (c *Controller) restrain() {
 	}
 	for _, l := range c.order {
 		l.limit = tenantOverrun * c.seats
+		if l.heavy() {
+			l.limit = max(c.seats, int(float64(l.limit)*l.weight/max(heavy, l.weight)))
+		}
 		if r.allowance < 1 && c.waited(l) > backlogTicks {
 			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/c.present)))
+			if l.heavy() {
+				l.limit = max(l.limit, maxSeats+1) // with one run, it would get no CPU while that commits
+			}
 		}
 		c.requeue(l)
 	}

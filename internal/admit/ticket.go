@@ -17,7 +17,8 @@ type Ticket struct {
 	// Guarded by the controller's mutex.
 	paid  time.Duration
 	busy  int // reasons to be busy, less reasons to be idle
-	since int // the tick at which it became busy
+	since int // the tick at which it became busy or idle
+	slept int // in ticks
 	woken int // its part of Controller.woken
 	done  bool
 }
@@ -49,6 +50,20 @@ func (t *Ticket) OverShare() bool {
 	return !c.fifo && c.overShare(t.line)
 }
 
+// Heavy reports whether the tenant's sandboxes usually use much CPU.
+func (t *Ticket) Heavy() bool {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	return t.line.heavy()
+}
+
+// Computing says that the run has computed for long, which makes its tenant's runs heavy before any has ended.
+func (t *Ticket) Computing() {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.line.sandboxCost = max(t.line.sandboxCost, heavyCost)
+}
+
 // Done ends the run and settles its cost. Later calls do nothing.
 func (t *Ticket) Done() {
 	c := t.controller
@@ -60,7 +75,9 @@ func (t *Ticket) Done() {
 	cost := min(time.Duration(t.cost.Load()), maxCharge)
 	t.pay(cost)
 	c.turns.Refund(t.line.tenant, uint64(t.paid-cost))
-	c.pacing.ended++
+	woke := float64(min(t.slept/longSleepTicks, 1))
+	c.pacing.ended += woke
+	t.line.waking += (woke - t.line.waking) / 16
 	c.pacing.lastEnd = c.ticks
 	usual := t.line.usualCost(t.sandbox)
 	if cost > 0 { // or else it was killed before it started
@@ -90,6 +107,7 @@ func (t *Ticket) change(by int) {
 		t.pay(time.Duration(t.cost.Load()))
 		t.rise()
 	default:
+		t.slept += t.controller.ticks - t.since
 		t.woken = t.seats
 		t.controller.woken += t.woken
 		t.sit()
@@ -112,5 +130,6 @@ func (t *Ticket) rise() {
 		c.seated -= t.seats
 		c.seatedAt[t.since%seatTicks] -= t.seats
 	}
+	t.since = c.ticks
 	c.dispatch(t.line)
 }

@@ -160,17 +160,29 @@ func (t *Tree) Usage() map[string]time.Duration {
 	t.mu.Unlock()
 	usage := make(map[string]time.Duration, len(tenants))
 	for name, tenant := range tenants {
-		used := time.Duration(tenant.charged.Load())
-		if t.Enabled() {
-			units, err := tenant.usage.read(func() string { return tenant.path(cpuacct, t.version.usage) }, t.version.usageKey)
-			if err != nil {
-				continue
-			}
-			used += time.Duration(units) * t.version.usageUnit
+		if used, err := tenant.used(); err == nil {
+			usage[name] = used
 		}
-		usage[name] = used
 	}
 	return usage
+}
+
+// Used is Usage for one tenant.
+func (t *Tree) Used(name string) (time.Duration, error) {
+	tenant, err := t.Tenant(name)
+	if err != nil {
+		return 0, err
+	}
+	return tenant.used()
+}
+
+func (t *Tenant) used() (time.Duration, error) {
+	used, version := time.Duration(t.charged.Load()), t.tree.version
+	if version == nil {
+		return used, nil
+	}
+	units, err := t.usage.read(func() string { return t.path(cpuacct, version.usage) }, version.usageKey)
+	return used + time.Duration(units)*version.usageUnit, err
 }
 
 // Close removes the groups, which must hold no processes.

@@ -25,6 +25,7 @@ type liveRun struct {
 	spec      *api.RunSpec
 	ticket    *ticket
 	admission *admit.Ticket
+	urgent    bool // its attempt holds reservations
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed

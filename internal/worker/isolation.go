@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -9,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// A worker that no gateway can reach gets no new runs. Its backlog belongs to the tenants that ask for most, who
+// A worker gets no new runs while no gateway can reach both it and a leader. Its backlog belongs to the tenants that ask for most, who
 // would have the worker to themselves for as long as that lasts. So it starts none of the backlog until it hears
 // a gateway again. Runs that have started go on.
 
@@ -18,19 +19,24 @@ const (
 	isolatedAfter = 500 * time.Millisecond
 	// After longestIsolation the backlog starts anyway, since every run is owed a receipt.
 	longestIsolation = time.Minute
+	// After a restart a flood's requests are there at once, while others must first hear that their runs were lost.
+	// So nothing starts for gatherFor after the worker has rejoined, which it is given rejoinFor to do.
+	gatherFor, rejoinFor = 500 * time.Millisecond, 3 * time.Second
 )
 
 type isolation struct {
 	gateway  int          // the one to ask
 	unheard  atomic.Int64 // probes sent since the last answer
 	isolated bool
+	// How much longer a restarted worker waits.
+	gathering time.Duration
 }
 
 // probeGateways is called each probeEvery. While anything waits, it asks a gateway for a sign of life, and the next if that fails.
 func (w *worker) probeGateways() {
 	i := &w.isolation
 	var gateways []string
-	if w.hasBacklog() {
+	if w.hasBacklog() || w.admission.Saturated() {
 		for _, node := range w.link.Config().Nodes {
 			if node.Role == folder.Gateway {
 				gateways = append(gateways, node.Address)
@@ -46,18 +52,54 @@ func (w *worker) probeGateways() {
 			i.gateway++
 		}
 		gateway := w.node.Peers.To(gateways[i.gateway%len(gateways)])
-		link.Sequence.Go(gateway, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(_ *pb.Response, err error) {
-			if err == nil {
+		link.Sequence.Go(gateway, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
+			if err == nil && response.Status != pb.Response_NOT_LEADER {
 				i.unheard.Store(0)
 			}
 		})
 	}
-	if isolated := silence >= isolatedAfter && silence < longestIsolation && !w.node.Settings.FIFO; isolated != i.isolated {
-		i.isolated = isolated
+	w.isolate(i.gathers(w.link.Config().Epoch > 0) || silence >= isolatedAfter && silence < longestIsolation)
+}
+
+// gathers passes one probeEvery, and reports whether a restarted worker still waits.
+func (i *isolation) gathers(rejoined bool) bool {
+	if i.gathering = max(i.gathering-probeEvery, 0); rejoined {
+		i.gathering = min(i.gathering, gatherFor)
+	}
+	return i.gathering > 0
+}
+
+// gather is called before a restarted worker listens.
+func (w *worker) gather() {
+	w.isolation.gathering = rejoinFor
+	w.isolate(true)
+}
+
+func (w *worker) isolate(isolated bool) {
+	if isolated != w.isolation.isolated && !w.node.Settings.FIFO {
+		w.isolation.isolated = isolated
 		w.admission.Hold(isolated)
 		w.sandboxes.hold(isolated)
 		w.inline.hold(isolated)
 	}
+}
+
+// inOutage reports whether runs cannot arrive, or some cannot stage their bodies, whichever tenant they belong to.
+func (w *worker) inOutage() bool {
+	if w.isolation.isolated {
+		return true
+	}
+	config := w.link.Config()
+	var silent []string
+	for _, node := range config.Nodes {
+		if node.Role == folder.Store && w.node.Peers.To(node.Address).Silence() >= isolatedAfter {
+			silent = append(silent, node.Name)
+		}
+	}
+	return len(silent) > 0 && slices.ContainsFunc(config.Shards, func(shard *pb.Shard) bool {
+		heard := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return slices.Contains(silent, name) })
+		return 2*len(heard) <= len(shard.Replicas)
+	})
 }
 
 func (w *worker) hasBacklog() bool {

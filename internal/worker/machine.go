@@ -23,6 +23,7 @@ type machine struct {
 
 func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
 	m.run.ticket.arrive()
+	m.run.urgent = urgent
 	pool := m.inline
 	if m.run.NeedsSandbox() {
 		pool = m.sandboxes
@@ -47,7 +48,9 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	naps := &napWatch{admission: m.run.admission}
 	command.Started = naps.start
+	leave := m.absences.arrive(c.Tenant.Name, &presentAgent{computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent})
 	result, err := m.runner.Run(ctx, command)
+	leave()
 	naps.end()
 	m.run.admission.Charge(sandboxCost + result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/admit"
@@ -10,9 +11,11 @@ import (
 // A sandbox is first looked at after firstLook, and then ever less often.
 const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 
-// A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends.
+// A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends. Looking costs
+// too much to go on for every sleeper, so only a sandbox of a tenant whose runs are heavy is ever seen to wake.
 type napWatch struct {
 	admission *admit.Ticket
+	computing atomic.Bool // it has been runnable at every look, for computingAfter
 
 	mutex       sync.Mutex
 	timer       *time.Timer
@@ -22,17 +25,25 @@ type napWatch struct {
 func (n *napWatch) start(runnable func() bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	wait := firstLook
+	wait, woke := firstLook, time.Now()
 	n.timer = time.AfterFunc(wait, func() {
 		asleep := !runnable()
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		switch {
 		case n.ended:
-		case asleep:
-			n.idle = true
+			return
+		case asleep && !n.idle:
 			n.admission.Idle()
-		default:
+		case !asleep && n.idle:
+			n.admission.Busy()
+			woke = time.Now()
+		}
+		n.idle = asleep
+		if n.computing.Store(!asleep && time.Since(woke) >= computingAfter); n.computing.Load() {
+			n.admission.Computing()
+		}
+		if !asleep || n.admission.Heavy() {
 			wait = min(wait+wait/2, rarestLook)
 			n.timer.Reset(wait)
 		}

@@ -44,6 +44,7 @@ type worker struct {
 	sandboxes *slots
 	inline    *slots
 	cpu       *cpuShares
+	absences  *absences
 	metrics   *metrics
 	crew      crew.Crew
 
@@ -62,10 +63,11 @@ type worker struct {
 func Serve(ctx context.Context, n *node.Node) error {
 	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}}
 	w.spills.dir, w.spills.fs = filepath.Join(n.Dir, "spill"), vfs.Default
+	_, err := os.Stat(w.spills.dir)
+	restarted := err == nil
 	if err := os.MkdirAll(w.spills.dir, 0o700); err != nil {
 		return err
 	}
-	var err error
 	w.runner, err = sandbox.NewRunner(sandbox.Options{Dir: filepath.Join(n.Dir, "sandbox"), NoCgroups: n.Settings.NoCgroups, Log: n.Log})
 	if err != nil {
 		return fmt.Errorf("preparing sandboxes: %w", err)
@@ -78,6 +80,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))
+	w.absences = newAbsences(runtime.GOMAXPROCS(0), w.runner.Groups())
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
@@ -89,6 +92,9 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))}, Clock: clock{},
+	}
+	if restarted {
+		w.gather()
 	}
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
@@ -143,6 +149,10 @@ func (w *worker) tickAdmission(ctx context.Context) {
 			w.admission.Tick()
 			_, forSandboxes := w.sandboxes.counts()
 			w.behind.Store(forSandboxes > 0 || w.admission.Behind())
+			saturated := (forSandboxes > 0 || w.admission.Saturated()) && !w.node.Settings.FIFO
+			if err := w.absences.tick(admit.TickInterval, saturated, saturated && w.inOutage()); err != nil {
+				w.node.Log.Warn("cannot keep an absent tenant's share of CPU", "error", err)
+			}
 		case <-probes.C:
 			w.probeGateways()
 		case <-ctx.Done():

@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cgroup"
+)
+
+// The flood's agents spin for longer than their time limit, so they commit only if most of that time did not count.
+func TestAnOutageThrottlesAFloodAndStopsItsTimeLimits(t *testing.T) {
+	groups, err := cgroup.New()
+	if err != nil {
+		t.Skip(err)
+	}
+	succeeds(0, groups.Close())(t)
+	t.Parallel()
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+	c := newCluster(t)
+	c.env = append(c.env, "GOMAXPROCS=1") // a few runs then saturate the worker
+	c.ok("up", "--workers", "1", "--gateways", "1")
+	const runs, floodLength = 6, 16 * time.Second
+	spin := func(tenant string, length time.Duration) {
+		c.ok("tenant", "set", tenant)
+		var group sync.WaitGroup
+		for i := range runs {
+			group.Go(func() {
+				id := fmt.Sprint(tenant, i)
+				c.ok("run", "--detach", "--tenant", tenant, "--id", id, "--timeout", "12s", "--", "sh", "-c",
+					fmt.Sprintf("echo ready; timeout %v sh -c 'while :; do :; done'; true", length.Seconds()))
+				c.awaitOutput(id, "ready")
+			})
+		}
+		group.Wait()
+	}
+	spin("steady", 3*time.Second)
+	spin("flood", floodLength)
+	c.ok("node", "stop", "--kill", "gateway-1")
+	time.Sleep(floodLength)
+	c.ok("node", "start", "gateway-1")
+	for i := range runs {
+		if receipt := c.receipt(fmt.Sprint("flood", i)); receipt.Outcome != api.Committed {
+			t.Errorf("got %v", receipt)
+		}
+	}
+}

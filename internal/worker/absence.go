@@ -1,0 +1,165 @@
+package worker
+
+import (
+	"errors"
+	"sync"
+	"time"
+)
+
+// Absence
+//
+// The kernel divides CPU among the tenants that have something to run. A fault blocks a tenant's agents or keeps its
+// next ones away, and the others would take its part for as long as theirs last. Often the worker cannot see that
+// demand, which waits at a client, a gateway or another worker. So when a tenant that has been computing stops, the
+// others that compute are throttled until it is back.
+//
+// It may have left for good, so that wait is paid for from credit, which it earns by computing. Only an outage, which
+// no tenant can cause, makes it longer. At other times, waiting takes less than a tenth of the worker's CPU.
+
+const (
+	// An agent computes once it has been runnable for computingAfter, and its tenant for computingMemory after it.
+	computingAfter, computingMemory = 500 * time.Millisecond, 10 * time.Second
+	// A tenant that uses less in a tick is absent.
+	leastUse = time.Millisecond
+	// A tenant earns creditRate of the time for which it has the whole worker, and less for a part of it.
+	creditRate, mostCredit = 0.1, 3 * time.Second
+	// After an outage, runs need this long to come back.
+	returnTime = 2 * time.Second
+	// No agent is throttled for longer in all, which is well within what the sequencer allows past a time limit.
+	longestThrottle = time.Minute
+)
+
+// cpuGroups is the part of cgroup.Tree that absences needs.
+type cpuGroups interface {
+	Used(tenant string) (time.Duration, error)
+	Throttle(tenant string, throttled bool) error
+}
+
+// absences throttles tenants while another is absent. It has no clock, and is safe for concurrent use.
+type absences struct {
+	cores  int
+	groups cpuGroups
+
+	mutex   sync.Mutex
+	tenants map[string]*presence // those that have agents, or have lately computed
+	outage  time.Duration        // how long it has lasted
+}
+
+type presence struct {
+	agents map[*presentAgent]struct{}
+	memory time.Duration // for how much longer it counts as computing
+	used   time.Duration // of CPU, as of the last tick at which it counted
+	credit time.Duration
+
+	absent, exempt, throttled bool
+}
+
+// A presentAgent is a program in a sandbox.
+type presentAgent struct {
+	computing func() bool
+	// pause stops its time limit.
+	pause func() (resume func())
+	// Others wait for an urgent one, so its tenant is not throttled.
+	urgent bool
+
+	resume    func() // set while it is throttled
+	throttled time.Duration
+}
+
+func newAbsences(cores int, groups cpuGroups) *absences {
+	return &absences{cores: cores, groups: groups, tenants: map[string]*presence{}}
+}
+
+func (a *presentAgent) setThrottled(throttled bool) {
+	switch {
+	case throttled && a.resume == nil:
+		a.resume = a.pause()
+	case !throttled && a.resume != nil:
+		a.resume()
+		a.resume = nil
+	}
+}
+
+// arrive notes that an agent runs, until leave is called.
+func (s *absences) arrive(tenant string, agent *presentAgent) (leave func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.tenants[tenant]
+	if p == nil {
+		p = &presence{agents: map[*presentAgent]struct{}{}}
+		s.tenants[tenant] = p
+	}
+	p.agents[agent] = struct{}{}
+	agent.setThrottled(p.throttled)
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		agent.setThrottled(false)
+		delete(p.agents, agent)
+	}
+}
+
+// tick passes time. Nobody is throttled unless the worker is saturated.
+func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.outage += elapsed; !outage {
+		s.outage = 0
+	}
+	outage = outage && s.outage < longestThrottle
+	var awaited bool
+	for name, p := range s.tenants {
+		err = errors.Join(err, s.observe(name, p, elapsed, outage))
+		switch {
+		case !p.absent:
+		case outage:
+			awaited, p.credit = true, max(p.credit, returnTime)
+		case p.credit >= elapsed:
+			awaited, p.credit = true, p.credit-elapsed
+		}
+	}
+	for name, p := range s.tenants {
+		if throttled := saturated && awaited && p.memory > 0 && !p.absent && !p.exempt; throttled != p.throttled {
+			p.throttled, err = throttled, errors.Join(err, s.groups.Throttle(name, throttled))
+			for agent := range p.agents {
+				agent.setThrottled(throttled)
+			}
+		}
+		if p.memory <= 0 && len(p.agents) == 0 {
+			delete(s.tenants, name)
+		}
+	}
+	return err
+}
+
+// observe brings a tenant up to date with what it did in a tick.
+func (s *absences) observe(name string, p *presence, elapsed time.Duration, outage bool) error {
+	known := p.memory > 0
+	if !outage {
+		p.memory -= elapsed
+	}
+	p.absent, p.exempt = false, false
+	for agent := range p.agents {
+		if p.throttled {
+			agent.throttled += elapsed
+		}
+		if agent.computing() {
+			p.memory = computingMemory
+		}
+		p.exempt = p.exempt || agent.urgent || agent.throttled >= longestThrottle
+	}
+	if p.memory <= 0 {
+		return nil
+	}
+	used, err := s.groups.Used(name)
+	if err != nil {
+		p.memory = 0
+		return err
+	}
+	if known {
+		p.absent = len(p.agents) == 0 || used-p.used < leastUse && !p.throttled
+		p.credit = min(p.credit+time.Duration(creditRate*float64(used-p.used)/float64(s.cores)), mostCredit)
+	}
+	p.used = used
+	return nil
+}
