@@ -81,6 +81,7 @@ func (o *Offer) size() int { return 1 + o.Bytes/bytesPerRun }
 // A Controller admits runs to one worker. It is safe for concurrent use.
 type Controller struct {
 	seats, maxWaiting int
+	coreSeats         int // those that the cores alone would give
 	fifo              bool
 
 	mutex sync.Mutex
@@ -126,7 +127,8 @@ type line struct {
 func New(cores int, fifo bool) *Controller {
 	return &Controller{
 		seats: seatsPerCore * cores, open: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
-		lines: map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
+		coreSeats: seatsPerCore * cores,
+		lines:     map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
 	}
 }
 

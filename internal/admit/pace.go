@@ -9,6 +9,7 @@ package admit
 // others well enough, and their backlog after a fault would use up the budget while the worker stood idle.
 
 const (
+	// A run sleeps for long if it is idle for this many in all.
 	longSleepTicks = 10
 	// Pacing begins only once a run has waited for lastingTicks, and ends when no tenant has had a backlog for as long.
 	lastingTicks = 15

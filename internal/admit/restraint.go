@@ -78,14 +78,12 @@ func (c *Controller) restrain() {
 	}
 	for _, l := range c.order {
 		l.limit = tenantOverrun * c.seats
-		if l.heavy() {
-			l.limit = max(c.seats, int(float64(l.limit)*l.weight/max(heavy, l.weight)))
-		}
 		if r.allowance < 1 && c.waited(l) > backlogTicks {
 			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/c.present)))
-			if l.heavy() {
-				l.limit = max(l.limit, maxSeats+1) // with one run, it would get no CPU while that commits
-			}
+		}
+		if l.heavy() {
+			most := max(c.coreSeats, int(float64(tenantOverrun*c.coreSeats)*l.weight/max(heavy, l.weight)))
+			l.limit = max(min(l.limit, most), maxSeats+1) // with one run, it would get no CPU while that commits
 		}
 		c.requeue(l)
 	}

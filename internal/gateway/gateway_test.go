@@ -97,8 +97,10 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	}
 	behind := p.place(now, "sixth", true)
 	p.release(now, behind, "sixth", true)
-	if p.place(now, "sixth", true) == behind || p.place(now, "sixth", true) == behind {
-		t.Errorf("a tenant's first runs went to %s, which is behind", behind.name)
+	for range 2 {
+		if p.place(now, "sixth", true) == behind {
+			t.Errorf("one of a tenant's first runs went to %s, which is behind", behind.name)
+		}
 	}
 	if got := place("sixth"); got[behind.name] != 1 { // which keeps the tenant's share there
 		t.Errorf("with %s behind, runs went to %v", behind.name, got)

@@ -101,6 +101,7 @@ func (c inlineClock) Burn(d time.Duration) error {
 type balancer struct {
 	totals      map[string]uint64
 	corrections map[string]float64
+	peak        float64 // the most CPU that the cluster has lately used in a step
 }
 
 // step takes the cluster's running totals, and corrects each tenant by its use since the last step.
@@ -115,6 +116,8 @@ func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
 			sum, usual = sum+used, usual+used*recent[u.Tenant]
 		}
 	}
+	// A step in which little ran, as in an outage, says as little.
+	b.peak = max(sum, 0.95*b.peak)
 	corrections := make(map[string]float64, len(recent))
 	for tenant, previous := range b.corrections {
 		// Part of the old correction fades at each step, so being idle earns little credit.
@@ -124,7 +127,7 @@ func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
 	}
 	for tenant, used := range recent {
 		// Tenants count towards the usual level by their use, so one that wants little does not pull the rest down.
-		change := within(math.Sqrt(usual/sum/used), maxStep)
+		change := math.Pow(within(math.Sqrt(usual/sum/used), maxStep), sum/b.peak)
 		corrections[tenant] = within(cmp.Or(corrections[tenant], 1)*change, maxCorrection)
 	}
 	b.totals, b.corrections = totals, corrections

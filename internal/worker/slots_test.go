@@ -197,14 +197,20 @@ func TestTenantsWithQueuesStartByWeightWhateverSlotsTheyHold(t *testing.T) {
 	}
 }
 
-// The two have their shares, beside a tenant that wants little. Then a fault makes the flood miss one report.
+// The two have their shares, beside a tenant that wants little. Then a fault makes the flood miss one report,
+// and an outage leaves only a trickle of its use.
 func TestTheBalancerKeepsTheRatioOfTenantsThatHaveTheirShares(t *testing.T) {
 	var balance balancer
 	light, steady, flood := &pb.TenantUse{Tenant: "light"}, &pb.TenantUse{Tenant: "steady"}, &pb.TenantUse{Tenant: "flood"}
 	for step := range 20 {
-		light.CpuUs, steady.CpuUs = light.CpuUs+1e5, steady.CpuUs+21e5
-		if step != 10 {
+		switch {
+		case step > 12:
+			steady.CpuUs, flood.CpuUs = steady.CpuUs+1e3, flood.CpuUs+3e4
+		case step != 10:
 			flood.CpuUs += 7e5
+			fallthrough
+		default:
+			light.CpuUs, steady.CpuUs = light.CpuUs+1e5, steady.CpuUs+21e5
 		}
 		balance.step([]*pb.TenantUse{light, steady, flood}, map[string]*api.Tenant{"light": {Weight: 9}, "steady": {Weight: 3}})
 		if ratio := balance.corrections["flood"] / balance.corrections["steady"]; step > 0 && (ratio < 0.9 || ratio > 1.1) {
