@@ -17,12 +17,7 @@ func TestAnOutageThrottlesAFloodAndStopsItsTimeLimits(t *testing.T) {
 		t.Skip(err)
 	}
 	succeeds(0, groups.Close())(t)
-	t.Parallel()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
-	c := newCluster(t)
-	c.env = append(c.env, "GOMAXPROCS=1") // a few runs then saturate the worker
-	c.ok("up", "--workers", "1", "--gateways", "1")
+	c := up(t, "--workers", "1", "--gateways", "1", "--slots", "6")
 	const runs, floodLength = 6, 16 * time.Second
 	spin := func(tenant string, length time.Duration) {
 		c.ok("tenant", "set", tenant)
@@ -39,6 +34,7 @@ func TestAnOutageThrottlesAFloodAndStopsItsTimeLimits(t *testing.T) {
 	}
 	spin("steady", 3*time.Second)
 	spin("flood", floodLength)
+	c.ok("run", "--detach", "--tenant", "flood", "--", "true") // it waits for a slot, so the worker is saturated
 	c.ok("node", "stop", "--kill", "gateway-1")
 	time.Sleep(floodLength)
 	c.ok("node", "start", "gateway-1")

@@ -81,7 +81,7 @@ func (o *Offer) size() int { return 1 + o.Bytes/bytesPerRun }
 // A Controller admits runs to one worker. It is safe for concurrent use.
 type Controller struct {
 	seats, maxWaiting int
-	coreSeats         int // those that the cores alone would give
+	coreSeats         int // those of the real cores
 	fifo              bool
 
 	mutex sync.Mutex
@@ -131,6 +131,9 @@ func New(cores int, fifo bool) *Controller {
 		lines:     map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
 	}
 }
+
+// SetRealCores limits runs that compute to what fewer cores than New was given can do. Call it before any Offer.
+func (c *Controller) SetRealCores(cores int) { c.coreSeats = seatsPerCore * cores }
 
 // SetWeight sets a tenant's weight.
 func (c *Controller) SetWeight(tenant string, weight uint32) {

@@ -220,7 +220,8 @@ func TestRestraintThatHelpsLasts(t *testing.T) {
 
 func TestTenantsWithHeavyRunsHaveTwoGoingAtLeastAndOtherwiseByWeight(t *testing.T) {
 	for _, slowCommits := range []bool{false, true} {
-		c := New(1, false)
+		c := New(4, false)
+		c.SetRealCores(1)
 		c.SetWeight("steady", 3)
 		going := map[string][]*Ticket{}
 		offer := func(tenant string) {

@@ -76,6 +76,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	memoryBytes := w.runner.Groups().MemoryBytes()
 	// A busy run mostly waits for other nodes, and that takes no less time on a small worker.
 	w.admission = admit.New(max(runtime.GOMAXPROCS(0), 4), n.Settings.FIFO)
+	w.admission.SetRealCores(runtime.GOMAXPROCS(0))
 	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes)), n.Settings.FIFO)
 	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
