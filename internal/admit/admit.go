@@ -116,6 +116,7 @@ type line struct {
 	busy           int     // seats, also those given up
 	limit          int     // on busy
 	overShareUntil int     // in ticks
+	trialUntil     int     // on the controller's progress
 	hasTurn        bool
 	waking         float64 // the part of its runs that have lately slept for long
 	// What its runs have lately cost, with and without a sandbox.
@@ -157,6 +158,9 @@ func (c *Controller) Offer(offer *Offer) {
 	}
 	if c.waiting == 0 {
 		c.lastStart = c.ticks
+	}
+	if offer.Sandbox && l.trialUntil == 0 {
+		l.trialUntil = c.progress + trialTicks
 	}
 	offer.arrived = c.progress
 	l.trend++

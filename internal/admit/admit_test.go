@@ -277,3 +277,23 @@ func TestANewcomersFirstRunDoesNotWaitForAFloodsSeats(t *testing.T) {
 		t.Errorf("%d more runs started", len(m.queue)-flood)
 	}
 }
+
+func TestATenantsFirstSandboxesStartAsIfTheyWereHeavy(t *testing.T) {
+	c, started := New(4, false), map[string]int{}
+	c.SetRealCores(1)
+	c.SetWeight("steady", 3)
+	c.Hold(true)
+	for range 16 {
+		for _, tenant := range []string{"steady", "flood"} {
+			c.Offer(&Offer{Tenant: tenant, Sandbox: true, Start: func(*Ticket) { started[tenant]++ }})
+		}
+	}
+	c.Tick()
+	c.Hold(false)
+	for range 2 * seatTicks {
+		c.Tick()
+	}
+	if started["steady"] != 6 || started["flood"] != 2 {
+		t.Errorf("tenants of weights 3 and 1 started %v", started)
+	}
+}

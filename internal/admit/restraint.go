@@ -22,6 +22,8 @@ const (
 	exhausted = 0.1
 	// Tenants whose runs cost this much divide the limit on busy runs by weight, so all their runs compute at one speed.
 	heavyCost = 50 * time.Millisecond
+	// A tenant's first sandboxes are taken to be heavy for this long, or a flood would start all at once after a restart.
+	trialTicks = 30
 )
 
 type restraint struct {
@@ -46,7 +48,9 @@ func (t *Ticket) Committed(latency time.Duration) {
 	}
 }
 
-func (l *line) heavy() bool { return l.sandboxCost >= heavyCost }
+func (c *Controller) heavy(l *line) bool {
+	return l.sandboxCost >= heavyCost || c.progress < l.trialUntil
+}
 
 // restrain sets each line's limit for the next tick.
 func (c *Controller) restrain() {
@@ -63,7 +67,7 @@ func (c *Controller) restrain() {
 		if c.waited(l) > backlogTicks {
 			backlogged += l.weight
 		}
-		if l.heavy() && l.busy+len(l.offers) > 0 {
+		if c.heavy(l) && l.busy+len(l.offers) > 0 {
 			heavy += l.weight
 		}
 		if len(l.offers) > 0 || c.ticks-l.lastStart < presentTicks {
@@ -81,7 +85,7 @@ func (c *Controller) restrain() {
 		if r.allowance < 1 && c.waited(l) > backlogTicks {
 			l.limit = max(1, int(float64(c.seats)*l.weight*max(r.allowance/backlogged, 1/c.present)))
 		}
-		if l.heavy() {
+		if c.heavy(l) {
 			most := max(c.coreSeats, int(float64(tenantOverrun*c.coreSeats)*l.weight/max(heavy, l.weight)))
 			l.limit = max(min(l.limit, most), maxSeats+1) // with one run, it would get no CPU while that commits
 		}

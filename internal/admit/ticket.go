@@ -50,11 +50,11 @@ func (t *Ticket) OverShare() bool {
 	return !c.fifo && c.overShare(t.line)
 }
 
-// Heavy reports whether the tenant's sandboxes usually use much CPU.
+// Heavy reports whether the tenant's sandboxes usually use much CPU, or are too new to tell.
 func (t *Ticket) Heavy() bool {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
-	return t.line.heavy()
+	return t.controller.heavy(t.line)
 }
 
 // Computing says that the run has computed for long, which makes its tenant's runs heavy before any has ended.

@@ -19,6 +19,12 @@ func TestASandboxIsSeenToWakeOnceAnotherOfItsTenantHasComputed(t *testing.T) {
 			t.Cleanup(naps.end)
 			return naps
 		}
+		var first *admit.Ticket
+		admission.Offer(&admit.Offer{Tenant: "red", Sandbox: true, Start: func(ticket *admit.Ticket) { first = ticket }})
+		first.Done()
+		for range 100 { // after which its sandboxes are no longer new
+			admission.Tick()
+		}
 		var awake atomic.Bool
 		early := watch(awake.Load)
 		spinning := watch(func() bool { return true })
