@@ -25,6 +25,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [admission](admission.md) | Where is a flood held back? |
+| [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
