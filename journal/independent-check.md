@@ -249,7 +249,7 @@ anything left in a sandbox, and `verify` passed. **Both exit 1.**
 | `208a903` | 18,083 | 1,168; 308 | The steady tenant got 67%, in 150 of 3,613 windows. Two of three episodes held a second with about 50 of the flood's commits in place of 14. The held tenant got 77% once, in a stall in which none of its commits was parked |
 | `1d9115f` | 17,846 | 1,047; 394 | The steady tenant got 75%, in 18 of 3,454 windows, all beside blackouts. A holder was killed for holding back 11 commits, when the manual said 20 |
 
-Two shorter trials on `1d9115f` ran over loopback, with kills, pauses and lost disks only. One passed. In the other the steady tenant got 78% beside a blackout, and
+Three shorter trials on `1d9115f` ran over loopback, with kills, pauses and lost disks only. Two passed. In the other the steady tenant got 78% beside a blackout, and
 **a wide run was killed for fairness after holding back 4 of about 260 commits**, which breaks promise 5. The leader had just been paused, and `costsAShare` blames a holder for a shortfall of any cause.
 
 | planted bug | the audit |
