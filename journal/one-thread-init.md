@@ -44,7 +44,7 @@ Mapping a 52 MB file was half of a scripted agent's start. The median CPU of 300
 
 So the launcher makes that copy for its sandboxes, at 52 MB for each worker.
 
-The command line got no such gain. Its 8 ms are page faults and the initialisers of 200 packages, of which the largest is 0.8 ms. Faulting the heap in with one `madvise`, in small or huge pages, and mapping the text ahead each made it 1 to 3 ms slower. Running client commands before the servers' packages are initialised would save about 2 ms, and split the command line in two. It was not tried.
+The command line got no such gain. Its 8 ms are page faults and the initialisers of 200 packages, of which the largest is 0.8 ms. Faulting the heap in with one `madvise`, in small or huge pages, and mapping the text ahead each made it 1 to 3 ms slower. Running client commands before the servers' packages are initialised would save about 2 ms, and split the command line in two. That was [done later](starting-the-command-line.md).
 
 ## A wrong guess: cheap sandboxes would be enough
 With the new init, 600 runs a second still collapsed to 298, on a half-idle machine with 5,900 inits and 1,200 agents. Every run that found no idle sandbox made its own. They queued on the kernel's locks for networks, cgroups and shrinkers, while used sandboxes came back to nobody. And each one made the next dearer, since every memory cgroup has a record for every file system.
