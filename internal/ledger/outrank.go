@@ -13,7 +13,8 @@ import (
 //
 // One large commit can be much of what its tenant is due in a window. While the cluster is saturated, such a
 // commit of a tenant that is within its share does not wait for holders: it goes past them, and they are aborted
-// when it lands. A holder that cannot spare an abort is killed, since the line for the token could not take them all.
+// when it lands. Another tenant's holder that cannot spare an abort is killed, since the line for the token could not
+// take them all. Only another tenant's share excuses a kill, so the commit's own tenant's holders do go to that line.
 
 const (
 	// A commit is large from this cost, and its tenant's large commits may wait until they are this part of its pace.
@@ -61,15 +62,15 @@ func (l *Leader) promoteLargeCommits() {
 	}
 }
 
-// makeWay removes what a promoted run waits for, unless that is another such run.
+// makeWay removes what a promoted run waits for, unless that is another such run, or its own tenant's last attempt.
 func (l *Leader) makeWay(r *run) {
 	blocker, isFence := r.owner.Obstacle()
 	if blocker == nil {
 		return
 	}
 	switch other := l.state.runs.logged(blocker.Serial); {
-	case other.promoted:
-	case isFence || other.aborts < limits.Attempts-2:
+	case other.promoted, !isFence && other.tenant == r.tenant && other.aborts >= limits.Attempts-1:
+	case isFence || other.tenant == r.tenant || other.aborts < limits.Attempts-2:
 		l.state.reservations.LetPass(r.owner)
 	default:
 		l.killRun(other, api.ReasonFairness, fmt.Sprintf(

@@ -29,7 +29,8 @@ func largeCommit() (mutations []*pb.Mutation) {
 func TestALargeCommitPassesHoldersOnceTheClusterIsSaturated(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.setTenant(&api.Tenant{Name: "flood"})
-	fresh, worn, last := c.start("fresh").holding(files("f0"), nil), c.start("worn").losing(4), c.start("last").losing(5)
+	c.setTenant(&api.Tenant{Name: "other"})
+	fresh, worn, last := c.start("fresh").holding(files("f0"), nil), c.startAs("other", "worn").losing(4), c.startAs("other", "last").losing(5)
 	worn.reserve(files("f1"), nil).ok()
 	last.reserve(files("f2"), nil).ok()
 	c.start("bystander").holding(files("x"), nil)
@@ -42,6 +43,23 @@ func TestALargeCommitPassesHoldersOnceTheClusterIsSaturated(t *testing.T) {
 	small.waits()
 	same(t, fresh.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
 	same(t, fmt.Sprint(c.reason("worn"), " ", c.reason("last"), " ", c.reason("bystander")), "fairness fairness ")
+}
+
+func TestALargeCommitKillsNoHolderOfItsOwnTenant(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	worn, last := c.start("worn").losing(4), c.start("last").losing(5)
+	worn.reserve(files("f1"), nil).ok()
+	last.reserve(files("f2"), nil).ok()
+	large := c.start("large").submit(nil, largeCommit()...)
+	c.backlog("flood")
+	same(t, c.reason("worn")+c.reason("last"), "")
+	large.waits()
+
+	last.submit(files("f2"), create("out")).commits()
+	large.commits()
+	same(t, worn.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
+	worn.began(worn.retry("f1", files("f1"), nil)).submit(files("f1"), create("more")).commits()
 }
 
 func TestALargeFootprintIsTakenAndLandedPastHolders(t *testing.T) {
