@@ -84,3 +84,35 @@ func TestARunGetsItsReceiptEvenIfItsOutputIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// outdated has a run wait long for its slot, and then reach a leader that does not know that it was deposed.
+type outdated struct {
+	refusing
+	waited time.Duration
+}
+
+func (o *outdated) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if request.GetCheck() != nil {
+		return &pb.Response{Head: request.GetCheck().Since - 1}, nil
+	}
+	return o.refusing.Call(ctx, request)
+}
+
+func (o *outdated) Enter(context.Context, bool) (func(), error) {
+	o.waited += time.Second
+	return func() {}, nil
+}
+
+func (o *outdated) Now() time.Time { return o.refusing.Now().Add(o.waited) }
+
+func TestARunThatWaitedForASlotNeverForksBeforeItsAcceptance(t *testing.T) {
+	ports := &outdated{refusing: refusing{workspace: branchtest.New(t, map[string]string{"a": ""}), exitCode: 1}}
+	host := &lifecycle.Host{Sequencer: ports, Stores: ports, Clock: ports, Charge: func(time.Duration) {}}
+	run, err := lifecycle.New(t.Context(), 1, host, ports, &pb.Execute{Spec: &api.RunSpec{Id: "run", Command: []string{"agent"}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if receipt := run.Execute(1, func() {}).Receipt; receipt.GetFork() != 1 {
+		t.Errorf("a run that was accepted at version 1 ended with %v", receipt)
+	}
+}

@@ -111,7 +111,7 @@ func (s *session) enterSlot() (version uint64, err error) {
 		return attempt.head, nil
 	}
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
-	return response.GetHead(), err
+	return max(attempt.head, response.GetHead()), err // a deposed leader may answer a check as of an older version
 }
 
 // After a wait for a slot of this length, the attempt asks for a newer fork.
