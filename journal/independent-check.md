@@ -212,6 +212,26 @@ It made two changes of its own to the audit, and the model that led the work fou
 - **A commit is dated no earlier than those before it were sent** (`fca3e89`). A leader's clock that was a minute slow had moved the commits of runs that waited longer than
   that, which showed as a share of 38%.
 
+A fourth model, which wrote none of them, judged every change to an existing test or checker from `63ae69d` to `1d3df81`.
+
+| change | verdict |
+| --- | --- |
+| `power` kills the node and then stops its disk (`f03f9ae`) | **Right, and as strict.** A machine without power cannot hear a sync return, and the old order let it. Repeated on one busy core, the plain loop was told of success for lost bytes in 828 of 3,274 trials under the old order, and in none of 3,283 under the new. All unsynced writes are still dropped. That the lost commit had this cause remains [an inference](#a-lost-commit-that-the-harness-caused) |
+| `dead-disk` pauses the node until its calls have returned (`f03f9ae`) | **Looser, for a sound reason.** No sync is in flight any more when the disk dies, so none fails after losing part of its bytes. `failed-sync` returns the error, but leaves the bytes in the page cache until its power loss. The old fault also tried, by accident, a single disk that lies, which the log is meant to withstand |
+| The audit excuses kills for fairness of `squat` and `broad`, and `live_runs` refusals of the capped tenant (`e599d34`) | Right, and as strict. Only the new load has those jobs, and it has checks of its own for them. The other loads still get 12 slots on each of three workers |
+| `TestPlacementFollowsCoresAndPassesOverAWorkerThatRests` wants one run on a worker that is behind, in place of none | Right for the new design, and as strict: the count is exact, and the first two runs must avoid that worker |
+| `TestHostFilesAreOutOfReach` allows one writable `/proc` in place of two | Right, and stricter |
+| `TestRealGroups` makes the groups before it reads their weights | Right, and as strict. It also checks that a weight alone makes none |
+| Other tests check `memory.high`, `cpu.max`, the time levelled, the audit's `fold`, and more shapes of directory in a git export | Stricter. Nothing was taken away |
+| The figure for the command line's start times `run --help` in place of `--version` | It asserts nothing, but the two figures cannot be compared |
+| The simulation's snapshot has `Current` and `Listed`; names and arguments change in the checker and five tests | As strict. But its `Listed` answers only for directories, so the simulation never takes a file from a listing. `internal/store` compares those with lookups |
+
+Reading the same commits, it found two faults in the product. Each now has a test that failed without its fix.
+
+- **A large commit killed its own tenant's holders**, on their sixth attempt too, though only another tenant's share excuses that (`e8b92bc`).
+  A test asserted the kill. Its two holders now belong to another tenant, with the same assertions.
+- **A run that waited for a slot could fork before its acceptance** (`86d1244`), if a deposed leader answered its check. This was shown with a fake leader only.
+
 ## A lost commit that the harness caused
 
 `faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
