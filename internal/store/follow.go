@@ -10,7 +10,6 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/slice"
 )
 
 const (
@@ -18,19 +17,12 @@ const (
 	feedBytes, catchUpBytes = 1 << 20, 4 << 20
 	// nearby is how many log entries a shard may trail the store's furthest one, and still share its feed.
 	nearby = 256
-	// feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked.
-	feedPatience = 150 * time.Millisecond
 	// leaderPatience is how long a store feeds from the leader before it tries for a follower again.
 	leaderPatience = 2 * time.Second
 	// stagePatience is how long a few missing pieces are expected from their worker, before peers are asked.
 	stagePatience = 20 * time.Millisecond
 	fewPieces     = 1024
 	retryDelay    = 20 * time.Millisecond
-)
-
-var (
-	errTrimmed = errors.New("the log no longer holds what this store needs next")
-	errStalled = errors.New("the sequencer has nothing new, though others may")
 )
 
 // A follower pulls the log for some shards. A store has two: one for the shards at the front, and one
@@ -43,6 +35,7 @@ type follower struct {
 	switched time.Time
 	failures int  // in a row
 	trimmed  bool // one of those was for that reason
+	asking   asking
 }
 
 func (f *follower) run(ctx context.Context, r *replica.Replica) {
@@ -116,39 +109,6 @@ func (f *follower) request(r *replica.Replica) *pb.FeedRequest {
 		}
 	}
 	return request
-}
-
-// pull waits for the next stretch of the log. It returns nothing if the shards change meanwhile.
-func (f *follower) pull(ctx context.Context, address string, request *pb.FeedRequest, assigned <-chan struct{}) (*pb.FeedReply, error) {
-	type result struct {
-		reply *pb.FeedReply
-		err   error
-	}
-	client, results := f.node.Peers.To(address), make(chan result, 1)
-	slice.Feed.Go(client, request, func(reply *pb.FeedReply, err error) { results <- result{reply, err} })
-	tick := time.NewTicker(feedPatience)
-	defer tick.Stop()
-	for {
-		select {
-		case result := <-results:
-			switch result.reply.GetStatus() {
-			case pb.FeedReply_TRIMMED:
-				return nil, errTrimmed
-			case pb.FeedReply_OUT_OF_TOUCH:
-				return nil, errStalled
-			}
-			return result.reply, result.err
-		case <-tick.C:
-			// A call that is given up is lost, so on a slow network patience grows with each failure.
-			if client.Silence() >= feedPatience*time.Duration(1+f.failures) || f.failures == 0 && f.front && f.starved.Swap(false) {
-				return nil, errStalled
-			}
-		case <-assigned:
-			return nil, nil
-		case <-ctx.Done():
-			return nil, nil
-		}
-	}
 }
 
 // apply applies a stretch of the log, getting any body that it lacks first.
