@@ -13,8 +13,13 @@ import (
 
 const (
 	// A read goes to a second replica after hedgeFactor times the usual latency, within these bounds.
-	minHedge, maxHedge = 20 * time.Millisecond, 120 * time.Millisecond
+	// When all are slow, a low upper bound would only triple their load.
+	minHedge, maxHedge = 20 * time.Millisecond, 750 * time.Millisecond
 	hedgeFactor        = 6
+	// A store that has been silent for this long is asked last.
+	longSilence = 120 * time.Millisecond
+	// Every worker probes a store that keeps it waiting, so the more there are, the longer each trusts it.
+	trustPerWorker, longestTrust = time.Millisecond, time.Second
 	// Reads go first to one replica for a turn, and then to the next, so that they share its writes.
 	turn = 2 * time.Millisecond
 	// A store that failed, or lost to a hedge, is asked last until it proves quick again. It is tried this often.
@@ -61,7 +66,7 @@ func (c *Client) order(g *group, now time.Duration) []*store {
 	order, sound, first := make([]*store, 0, len(g.stores)), 0, c.phase+int(now/turn)
 	for i := range g.replicas {
 		s := g.stores[(first+i)%g.replicas]
-		if s.nextTrial.Load() != 0 || s.wire.Silence() > maxHedge {
+		if s.nextTrial.Load() != 0 || s.wire.Silence() > longSilence {
 			order = append(order, s)
 		} else {
 			order, sound = slices.Insert(order, sound, s), sound+1

@@ -93,6 +93,9 @@ func (c *Client) currentRoutes() *routes {
 		}
 		r.groups = append(r.groups, groups[key])
 	}
+	for _, known := range c.stores.Range {
+		known.(*store).wire.Trust(min(trustPerWorker*time.Duration(config.GetOmittedWorkers()), longestTrust))
+	}
 	c.routes.Store(r)
 	return r
 }
