@@ -16,8 +16,8 @@ import (
 // A broad request that meets a fence opens a cohort, and later ones that share a key with it join. The cohort
 // waits for the broad holders of that moment to end, leaves a gap for the writers, and then starts as one,
 // past every fence. The gap lasts until all who were waiting when it began have had their turn, up to a bound
-// set by how long the holders took. No length is predicted: the rhythm follows the runs. A broad request that
-// meets nobody starts at once, so a quiet cluster never sees a cohort.
+// set by how long the holders took, or by how long a writer has gone without one. No length is predicted: the
+// rhythm follows the runs. A broad request that meets nobody starts at once, so a quiet cluster never sees a cohort.
 
 type cohort struct {
 	members  []*Owner
@@ -28,6 +28,8 @@ type cohort struct {
 	// The waits up to lastOwed began before the gap, and owed of them have not ended.
 	lastOwed uint64
 	owed     int
+	// overdue is the longest that a writer of a wanted key had waited when the gap began.
+	overdue time.Duration
 }
 
 func (o *Owner) broad() bool { return len(o.shared) >= BroadKeys }
@@ -89,7 +91,24 @@ func (t *Table) releasedBroad(o *Owner) {
 	t.broad = remove(t.broad, o)
 	if c := t.cohort; c != nil && slices.Contains(c.draining, o) {
 		c.draining, c.drained, c.lastOwed, c.owed = remove(c.draining, o), t.now, t.waits, t.queued
+		if len(c.draining) == 0 {
+			c.overdue = t.longestWait(c.wanted)
+		}
 	}
+}
+
+// longestWait returns for how long any of the keys has had a writer waiting.
+func (t *Table) longestWait(wanted map[keys.Key]struct{}) (longest time.Duration) {
+	for key := range wanted {
+		if l := t.locks[key]; l != nil {
+			for _, fence := range l.fences {
+				if fence.exclusive {
+					longest = max(longest, t.now-fence.owner.wait.since)
+				}
+			}
+		}
+	}
+	return longest
 }
 
 func (t *Table) cohortDue() bool {
@@ -101,7 +120,7 @@ func (t *Table) cohortDue() bool {
 	case len(c.draining) > 0:
 		return false
 	}
-	return c.owed == 0 || gap >= t.policy.LongestGap*took
+	return c.owed == 0 || gap >= max(t.policy.LongestGap*took, t.policy.OverdueGap*float64(c.overdue))
 }
 
 // Tick sets the table's clock, and starts the cohort if it is due.

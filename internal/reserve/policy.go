@@ -29,6 +29,8 @@ type Policy struct {
 	Cohorts bool
 	// LongestGap bounds the time left to writers between cohorts, as a multiple of the time that the last one took.
 	LongestGap float64
+	// OverdueGap raises that bound to this part of the longest wait of a writer in the cohort's way.
+	OverdueGap float64
 	// Backfill lets small requests pass a waiter that is behind a broad holder.
 	Backfill bool
 	// Defer lets a run that writes many keys take them only when it first needs one.
@@ -39,7 +41,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, Backfill: true, Defer: true, CloseAll: true}
+	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
 }
 
 // A Loser describes a run that is about to try again.

@@ -137,3 +137,26 @@ func TestLeaveToPassAHolderEndsWhenThatTakesTheToken(t *testing.T) {
 		t.Fatal("a commit overrode the token's holder")
 	}
 }
+
+func TestTheGapGrowsForAWriterThatHasWaitedLong(t *testing.T) {
+	var popular []keys.Key
+	for i := range BroadKeys {
+		popular = append(popular, keys.Key(100+i))
+	}
+	table, first, slow, next := NewTable(), &Owner{Serial: 1}, &Owner{Serial: 2}, &Owner{Serial: 4}
+	table.Hold(first, popular, nil)
+	table.Hold(slow, popular[:1], nil)
+	writer, write := &Owner{Serial: 3}, Request{Purpose: Commit, Exclusive: popular[:1]}
+	table.Acquire(writer, write)
+	table.Tick(190 * time.Second)
+	table.Acquire(next, Request{Shared: popular})
+	table.Tick(200 * time.Second)
+	table.Release(first)
+	table.Acquire(table.Ready(), write)
+	if table.Tick(230 * time.Second); table.Ready() != nil {
+		t.Fatal("the cohort gave the writer no longer than the holders took")
+	}
+	if table.Tick(500 * time.Second); table.Ready() != next {
+		t.Fatal("the cohort never started")
+	}
+}

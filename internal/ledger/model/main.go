@@ -67,6 +67,7 @@ func main() {
 	flag.BoolVar(&s.policy.HotKeys, "hot-keys", s.policy.HotKeys, "reserve after losing one path twice, or one that has a line")
 	flag.BoolVar(&s.policy.Cohorts, "cohorts", s.policy.Cohorts, "start broad readers together")
 	flag.Float64Var(&s.policy.LongestGap, "gap", s.policy.LongestGap, "longest time between cohorts, as a multiple of the last one's")
+	flag.Float64Var(&s.policy.OverdueGap, "overdue", s.policy.OverdueGap, "or as a part of the longest wait of a writer, if that is more")
 	flag.BoolVar(&s.policy.Backfill, "backfill", s.policy.Backfill, "small requests pass those that wait for a broad holder")
 	flag.BoolVar(&s.goOn, "go-on", s.goOn, "a large attempt that is doomed goes on while it finds new keys")
 	flag.BoolVar(&s.policy.Defer, "defer", s.policy.Defer, "hold many written files only from when the attempt first touches one")
