@@ -102,10 +102,12 @@ func (l *Leveller[T]) Started(now time.Duration, tenant string, weight uint32, w
 	a := l.account(tenant)
 	a.weight = float64(max(weight, 1))
 	// Long waits are clipped, so that one slow start makes no backlog, and a few prompt ones stop renewing it.
+	// Each mean spans half a second of starts or more, or in a large cluster one slow worker's burst would fill it.
+	perSecond := time.Duration(a.recent / window.Seconds())
 	if a.backlogged(now) {
-		l.wait += (min(waited, 2*saturatedWait) - l.wait) / 16
+		l.wait += (min(waited, 2*saturatedWait) - l.wait) / max(16, perSecond*time.Duration(len(l.active))/2)
 	}
-	if a.wait += (min(waited, 3*backlogWait) - a.wait) / 4; a.wait < backlogWait {
+	if a.wait += (min(waited, 3*backlogWait) - a.wait) / max(4, perSecond); a.wait < backlogWait {
 		return
 	}
 	a.until, l.until = now+backlogMemory, now+backlogMemory

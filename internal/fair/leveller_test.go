@@ -186,3 +186,21 @@ func TestLargeSharesAreHardlyHeld(t *testing.T) {
 		t.Errorf("%d of %d commits were held, and the worst window has %.2f of a share", held, len(landings), worst)
 	}
 }
+
+func TestASlowWorkersBurstGivesABusyTenantNoBacklog(t *testing.T) {
+	var l Leveller[struct{}]
+	var now time.Duration
+	for ; now < 2*window; now += time.Second / 60 {
+		l.Started(now, "busy", 1, 0)
+		l.Landed(now, "busy", 1)
+	}
+	late := func(starts int) bool {
+		for range starts {
+			l.Started(now, "busy", 1, 5*time.Second)
+		}
+		return l.Backlogged(now, "busy")
+	}
+	if late(10) || !late(60) {
+		t.Error("a sixth of a second's runs made a backlog, or a second's did not")
+	}
+}
