@@ -63,13 +63,14 @@ type Leader struct {
 	options Options
 	policy  reserve.Policy
 
-	now         time.Time
-	clock       time.Duration // since the term began
-	timersDue   time.Duration
-	swept       time.Duration
-	guarded     time.Duration
-	unsaturated time.Duration // when the cluster last was
-	allCommits  float64       // the sum of the tenants' paces
+	now           time.Time
+	clock         time.Duration // since the term began
+	timersDue     time.Duration
+	swept         time.Duration
+	guarded       time.Duration
+	lastLateStart time.Duration
+	unsaturated   time.Duration // when the cluster last was
+	allCommits    float64       // the sum of the tenants' paces
 
 	queue    *fair.Queue[*call]
 	held     []*call // calls that wait, soonest due first

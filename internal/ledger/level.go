@@ -16,6 +16,9 @@ type heldCommit struct {
 }
 
 func (l *Leader) noteBacklog(t *tenant, accept *pb.Accept) {
+	if accept.BacklogMs > 0 {
+		l.lastLateStart = l.clock
+	}
 	if !l.options.FirstComeFirstServed {
 		l.leveller.Started(l.clock, t.Name, t.Weight, time.Duration(accept.BacklogMs)*time.Millisecond)
 	}

@@ -19,8 +19,8 @@ import (
 const (
 	// A commit is large from this cost, and its tenant's large commits may wait until they are this part of its pace.
 	largeCost, waitingPart = fewestLost, 1.0 / 7
-	// A saturation counts once it has lasted this long.
-	lastingSaturation = time.Second
+	// A saturation counts once it has lasted this long, and until no run has started late for endedSaturation.
+	lastingSaturation, endedSaturation = time.Second, 2 * time.Second
 )
 
 // waitingCost returns about what the commit of a run that waits would cost.
@@ -37,7 +37,7 @@ func waitingCost(request *pb.Request) float64 {
 
 // noteSaturation is called once in each guardPeriod.
 func (l *Leader) noteSaturation() {
-	if !l.leveller.Saturated(l.clock) {
+	if !l.leveller.Saturated(l.clock) || l.clock-l.lastLateStart > endedSaturation {
 		l.unsaturated = l.clock
 	}
 }

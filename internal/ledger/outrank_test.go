@@ -96,3 +96,14 @@ func TestALargeCommitWaitsIfItsTenantLosesNoShareByThat(t *testing.T) {
 		})
 	}
 }
+
+func TestALargeCommitWaitsOnceTheFloodHasStopped(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.start("holder").holding(files("f0"), nil)
+	c.backlog("flood")
+	c.pass(endedSaturation)
+	large := c.start("large").submit(nil, largeCommit()...)
+	c.pass(time.Second)
+	large.waits()
+}

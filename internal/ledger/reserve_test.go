@@ -216,6 +216,23 @@ func TestSharesOutrankReservations(t *testing.T) {
 		}
 		same(t, c.reason("hog"), "")
 	})
+	for name, pauseAt := range map[string]int{"a stall came first": -1, "the leader pauses": 100} {
+		t.Run(name, func(t *testing.T) {
+			c := setUp(t, keys.Names("d"))
+			c.pass(3 * time.Second) // a stall
+			for i := range 200 {
+				if i == pauseAt {
+					c.now = c.now.Add(2 * time.Second)
+				}
+				if i > 0 && i <= 4 {
+					c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("d/", i))).waits()
+				}
+				c.pass(time.Second / 30)
+				c.start(fmt.Sprint("meanwhile", i)).submit(nil).commits()
+			}
+			same(t, c.reason("hog"), "")
+		})
+	}
 	t.Run("a new leader meets old waiters", func(t *testing.T) {
 		c := setUp(t, keys.Names("d"))
 		c.failOver()

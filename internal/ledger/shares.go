@@ -15,7 +15,7 @@ import (
 // A tenant may lose a fifth of its commits in a window before its share is broken. The leader counts the
 // commits that each tenant has parked behind each other tenant's holders, and kills the worst holder at about
 // half of that. There are two signs. Runs that keep arriving pile up. A fixed set of agents just stops: as many
-// runs as the tenant usually has are parked, and its commits fall short of their recent rate.
+// runs as the tenant usually has are parked, and from then on its commits fall well short of their recent rate.
 //
 // Killing throws paid work away, so small numbers prove nothing, and commits that race each other
 // count once: only one of them could have landed anyway.
@@ -34,12 +34,14 @@ const (
 	lostShare     = 0.1
 	fewestLost    = 20
 	fewestStopped = 4
+	// A tenant that lands this part of its usual rate has not stopped, however long chance keeps it there.
+	goingOn = 0.8
 )
 
 // A pace describes about the last window of a tenant's work. Its sums decay instead of sliding.
 type pace struct {
 	commits   float64
-	shortfall float64 // commits fewer than its rate predicted
+	shortfall float64 // commits fewer than going on would give, since several were parked
 	live      float64 // mean
 	counted   uint64  // its total of commits at the last update
 }
@@ -48,7 +50,9 @@ type pace struct {
 func (t *tenant) updatePace(elapsed, termAge time.Duration) {
 	p, commits := &t.pace, float64(t.commits-t.pace.counted)
 	share, weight := float64(elapsed)/float64(shareWindow), min(1, float64(elapsed)/float64(min(termAge, shareWindow)))
-	p.shortfall = max(0, p.shortfall*(1-weight)+p.commits*share-commits)
+	if elapsed < longestStep { // or else it was the leader that stopped
+		p.shortfall = max(0, p.shortfall*(1-weight)+goingOn*p.commits*share-commits)
+	}
 	p.commits += weight * (commits/share - p.commits)
 	p.live += weight * (float64(t.live) - p.live)
 	p.counted = t.commits
@@ -67,7 +71,7 @@ func (g *grievance) costsAShare() bool {
 	piles := recent >= max(fewestLost, lostShare*(p.commits+recent))
 	pilesSlowly := parked >= fewestLost && recent >= max(fewestStopped, p.commits)
 	stopped := parked >= max(fewestStopped, p.live/2, float64(g.victim.live)/2)
-	return piles || pilesSlowly || stopped && p.shortfall >= max(fewestLost, lostShare*p.commits)
+	return piles || pilesSlowly || stopped && p.shortfall >= goingOn*max(fewestLost, lostShare*p.commits)
 }
 
 // mustWaitToReserve keeps a flood from slowing other tenants' commits long before it could cost them a share.
@@ -108,11 +112,26 @@ func (l *Leader) guardShares() {
 		return
 	}
 	l.promoteLargeCommits()
-	for _, g := range l.grievances() {
+	grievances := l.grievances()
+	l.forgetShortfalls(grievances)
+	for _, g := range grievances {
 		if (g.costsAShare() || g.culprit.Paused) && g.worst.owner.Count() > 0 {
 			g.culprit.barredUntil = l.clock + shareWindow
 			l.killRun(g.worst, api.ReasonFairness, fmt.Sprintf(
 				"Its reservation held back %d commits of tenant %s. Read less, or use --dry-run and then apply.", g.parked, g.victim.Name))
+		}
+	}
+}
+
+// forgetShortfalls clears those of tenants with too few commits parked to explain one.
+func (l *Leader) forgetShortfalls(grievances []*grievance) {
+	held := map[*tenant]bool{}
+	for _, g := range grievances {
+		held[g.victim] = held[g.victim] || g.parked >= fewestStopped
+	}
+	for _, t := range l.state.tenants {
+		if !held[t] {
+			t.pace.shortfall = 0
 		}
 	}
 }
