@@ -74,3 +74,8 @@ go-fuse answers for `.go-fuse-epoll-hack` in the root by itself, so that name sh
 A worker can be killed while one thread holds a program's request and another waits, inside an invalidation, for a lock that this program holds. The waiting thread keeps the FUSE device open, so neither process ever dies. It did not happen on Linux 7.3, and did on 6.1. The launcher now aborts its sandboxes' connections when the worker dies. Without that, `TestWorkerCanDieInTheMiddleOfAnInvalidation` hangs on 6.1.
 
 Planted bugs: skipping either kind of invalidation, recording what is fetched ahead, a placeholder that never expires and leaving the root its own id each fail a test. Placeholders were tested only on Linux 7.3.
+
+## Zeros at the end of a growing file
+On two cores, a reader that followed typed appends saw zeros in 10 of 200 runs of its test. At 63ae69d it did in 1 of 250, before each typed call also dropped the file's pages to collect mapped writes. `filemap_read` takes a page and then the size, with no lock, so a drop and a larger size can both fall in between. The likely window is a reader that wakes the dropper as it unlocks the page.
+
+No exact fix was found. A store raises the size before it copies, and `sendfile` needs the size raised. A pause of 300 µs between the drop and the raise, for a file that was just read, gave no failure in 146 runs. The manual lists what is left.

@@ -3,6 +3,7 @@ package mount
 import (
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -53,6 +54,7 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 		if err == nil {
 			count, err = file.ReadAt(buffer[:in.Size], int64(in.Offset))
 		}
+		r.node.lastRead.Store(new(time.Now()))
 		return err
 	})
 	return fuse.ReadResultData(buffer[:count]), status

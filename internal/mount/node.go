@@ -2,6 +2,7 @@ package mount
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -41,6 +42,8 @@ type node struct {
 
 	// size is a file's, as the kernel was last told it. None of its cached pages is from a shorter file.
 	size atomic.Int64
+	// lastRead is when the kernel last asked for its content.
+	lastRead atomic.Pointer[time.Time]
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"os"
+	"time"
 
 	"github.com/branchyard/branchyard/agent"
 )
@@ -15,10 +16,18 @@ import (
 //     that page is dropped, a reader gets the zeros as content.
 //   - An append at the wrong size puts its bytes in the wrong pages, though the branch puts them right.
 
+// A reader takes a page and then the size, with no lock. So one that has just read the last page can still pair it
+// with a size that is raised after the drop, and nothing tells when it is through. A file that was read within
+// lately therefore gives it headStart, which makes that rare and not impossible.
+const lately, headStart = 100 * time.Millisecond, 300 * time.Microsecond
+
 // resize drops a node's content. If the file has grown, it then raises the kernel's size by storing the last byte.
 func (m *Mount) resize(n *node, size int64, last byte) {
 	m.kernel.dropContent(n)
 	if n.kind == agent.ModeFile && size > n.size.Load() {
+		if read := n.lastRead.Load(); read != nil && time.Since(*read) < lately {
+			time.Sleep(headStart)
+		}
 		m.kernel.storeContent(n, size-1, []byte{last}, nil)
 		m.kernel.dropContent(n) // the byte may have changed by now
 	}
