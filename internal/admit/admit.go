@@ -116,7 +116,7 @@ type line struct {
 	busy           int     // seats, also those given up
 	limit          int     // on busy
 	overShareUntil int     // in ticks
-	trialUntil     int     // on the controller's progress
+	heavyUntil     int     // on the controller's progress
 	hasTurn        bool
 	waking         float64 // the part of its runs that have lately slept for long
 	// What its runs have lately cost, with and without a sandbox.
@@ -159,8 +159,8 @@ func (c *Controller) Offer(offer *Offer) {
 	if c.waiting == 0 {
 		c.lastStart = c.ticks
 	}
-	if offer.Sandbox && l.trialUntil == 0 {
-		l.trialUntil = c.progress + trialTicks
+	if offer.Sandbox && l.heavyUntil == 0 {
+		l.heavyUntil = c.progress + trialTicks
 	}
 	offer.arrived = c.progress
 	l.trend++

@@ -297,3 +297,17 @@ func TestATenantsFirstSandboxesStartAsIfTheyWereHeavy(t *testing.T) {
 		t.Errorf("tenants of weights 3 and 1 started %v", started)
 	}
 }
+
+// Heavy tenants' sleeping sandboxes are looked at again and again, and one slow start must not make a flood of sleepers that costly.
+func TestATenantThatComputedOnceIsNotHeavyForEver(t *testing.T) {
+	c := New(1, false)
+	var run *Ticket
+	c.Offer(&Offer{Tenant: "red", Sandbox: true, Start: func(ticket *Ticket) { run = ticket }})
+	run.Computing()
+	for tick := range 2 * computedTicks {
+		if run.Heavy() != (tick < computedTicks) {
+			t.Fatalf("after %d ticks, heavy is %v", tick, run.Heavy())
+		}
+		c.Tick()
+	}
+}

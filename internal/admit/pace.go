@@ -5,8 +5,8 @@ package admit
 // A run that thinks for seconds does most of its work when it wakes, long after its seat let it in. Seats alone
 // then start too many while few are awake, and none while those wake together: starts swing between nothing and
 // three times what the cluster can finish. So once woken runs have crowded the seats, and for as long as a backlog
-// lasts, runs start little faster than they have lately ended. Only runs that sleep for long count. Seats pace the
-// others well enough, and their backlog after a fault would use up the budget while the worker stood idle.
+// lasts, runs start little faster than they have lately ended. Only runs that sleep for long spend the budget. Seats pace the
+// others well enough, and their backlog after a fault would use it up while the worker stood idle.
 
 const (
 	// A run sleeps for long if it is idle for this many in all.

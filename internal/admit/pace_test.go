@@ -80,3 +80,26 @@ func TestABacklogOfQuickRunsIsNotPaced(t *testing.T) {
 		t.Errorf("a worker that can do 2,000 runs a second did %d in one", m.done["quick"]-200)
 	}
 }
+
+// A tenant that waits for the budget is first in line, so a budget of almost nothing would hold up those behind it.
+func TestPacedSleepersDoNotHoldUpAModestTenant(t *testing.T) {
+	m := newModel(false)
+	var started []*Ticket
+	for tick := range 600 {
+		if tick >= 300 {
+			m.pacing.on, m.pacing.lastBacklog = true, m.ticks
+			m.line("sleepers").overShareUntil = m.ticks + overShareMemory
+			for range 8 {
+				m.Offer(&Offer{Tenant: "sleepers", Refuse: func(*pb.Refusal) {}, Start: func(ticket *Ticket) { started = append(started, ticket) }})
+			}
+			for ; len(started) > 0; started = started[1:] {
+				started[0].Idle()
+			}
+		}
+		m.offer("modest", 4, time.Millisecond)
+		m.step()
+	}
+	if wait := m.longestWait["modest"]; wait > backlogTicks {
+		t.Errorf("the modest tenant waited %d ticks", wait)
+	}
+}

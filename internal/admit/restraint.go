@@ -24,6 +24,8 @@ const (
 	heavyCost = 50 * time.Millisecond
 	// A tenant's first sandboxes are taken to be heavy for this long, or a flood would start all at once after a restart.
 	trialTicks = 30
+	// So are its runs for this long after one was seen to compute.
+	computedTicks = 200
 )
 
 type restraint struct {
@@ -49,7 +51,7 @@ func (t *Ticket) Committed(latency time.Duration) {
 }
 
 func (c *Controller) heavy(l *line) bool {
-	return l.sandboxCost >= heavyCost || c.progress < l.trialUntil
+	return l.sandboxCost >= heavyCost || c.progress < l.heavyUntil
 }
 
 // restrain sets each line's limit for the next tick.

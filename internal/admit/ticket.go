@@ -61,7 +61,7 @@ func (t *Ticket) Heavy() bool {
 func (t *Ticket) Computing() {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
-	t.line.sandboxCost = max(t.line.sandboxCost, heavyCost)
+	t.line.heavyUntil = t.controller.progress + computedTicks
 }
 
 // Done ends the run and settles its cost. Later calls do nothing.
@@ -76,7 +76,7 @@ func (t *Ticket) Done() {
 	t.pay(cost)
 	c.turns.Refund(t.line.tenant, uint64(t.paid-cost))
 	woke := float64(min(t.slept/longSleepTicks, 1))
-	c.pacing.ended += woke
+	c.pacing.ended++
 	t.line.waking += (woke - t.line.waking) / 16
 	c.pacing.lastEnd = c.ticks
 	usual := t.line.usualCost(t.sandbox)
