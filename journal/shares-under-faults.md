@@ -1,0 +1,71 @@
+# Shares under faults
+
+**Problem.** [The audit](independent-check.md) failed promise 4 with each of its loads `cpu`, `sandboxes` and `commits`.
+
+**Method.** `faults -strike` made each kind at will. A throwaway build printed every worker's queues, limits and CPU four times a second.
+Each trial ran once, on four cores of a machine that other work shared. The audit's faults depend on which node leads, so one seed's trials differ.
+
+## Sandboxes: headroom was free
+
+With no fault the flood had 92% of its share, and with one shard's disks slow 70%. Headroom shared *slots*, rounded down to 3 and 1
+where the weights were 2 and 1, and its starts were not charged. Runs that staged slowly held their slots longer, and so started less often still.
+The leveller was all that kept the flood near 90%.
+
+| the same strikes of delay, slow disks and power loss | flood's worst window |
+| --- | ---: |
+| before | 70% |
+| a tenant with a queue takes headroom in its turn | 71% |
+| and does not draw level by slots held (`a0b8969`) | 94% |
+
+## CPU: seven causes
+
+We guessed at a long tail of the flood's agents, and at an overshoot of the weights. Both were there, but most short windows had other causes.
+
+| cause | what it did | now |
+| --- | --- | --- |
+| an outage blocks one tenant's agents before the other's | the other had every core, whichever it was | the other is throttled |
+| pacing counted every run | after a fault, quick runs spent the whole budget, and workers computed nothing for 4 to 9 s | only long sleepers count |
+| restraint left the flood one run, and without it the flood had eight | no CPU while that run committed; or clumps that ended together | runs by weight, and two at least |
+| an agent seen asleep once, as in its first call to the mount, stayed idle for good | it escaped those limits | heavy tenants' agents are looked at again |
+| light tenants pulled every correction of weight to its bound, and a missed report reset one | 9 to 1 for weights of 3 and 1 | tenants count by their use, and seconds by how much ran |
+| gateways ruled out a worker that was behind | the flood had one worker to itself for 4 s | one run goes there anyway |
+| a restarted worker hears the flood first, and knows no costs | the flood ran alone, or started 16 agents at once | it waits 0.5 s, and takes first runs to be heavy |
+
+| `faults -seed 7 -faults 60 -load cpu` | short windows, of about 3,200 | worst, steady and flood |
+| --- | ---: | --- |
+| before | 230 | 0%, 38% |
+| throttle while a tenant has no agent; runs by weight | 32 | 87%, 60% |
+| throttle while it uses no CPU, since its agents block in the mount; pace only sleepers | 2 | 76%, 92% |
+| look at sleepers again; this trial had two blackouts in a row | 95 | 65%, 75% |
+| weights, placement, waiting after a restart | 0 | 91%, 87% |
+| with 48 seats in place of 12; this one had a long blackout | 14 | 95%, 65% |
+| first runs are heavy (`c07f0ba`) | 0 | 92%, 85% |
+
+**Options for throttling.** Only the last was built.
+
+- *Freeze everything in an outage.* It stops tenants that are sharing fairly, and misses a fault that strands one tenant's requests at a client.
+- *Throttle while another tenant's run waits for the cluster.* A tenant can make its own runs wait, and so idle everyone's CPU.
+- *Wait for a tenant that has just been computing, from credit that it earned.* It needs no quick detection. The credit bounds the loss
+  without a fault at a tenth, and only signs that no tenant can cause make the wait longer.
+
+A CPU quota does the throttling, since a process in a version 1 freezer cannot be killed.
+
+## Commits: the window that ends in a stall
+
+With `-load commits`, the steady tenant asks for 300 runs a second and the flood for 900, at weights of 3 to 1. Both get it all until a stall.
+A window with 2 s of that and 8 s of stall delivered 2,400. The steady tenant asked for 3,000 in it, so its share is 1,800, and it got 600.
+
+**No system that lets a lone tenant use the cluster can avoid such windows.**
+
+1. Let tenant A be alone, and land `n > 0` commits in the 9 s before a time `t`.
+2. At `t` a majority of sequencers is lost for over a second. By promise 1 nothing new can commit.
+3. Tenant B sends its first runs just after `t`. Up to `t` this history is the same as one with no fault and no B, so the system did the same in both.
+4. In the window that ends at `t + 1 s`, B's share is the lesser of its demand and its part of `n`, which is above zero. It gets nothing.
+
+The same holds for a tenant that was there all along. Let it land `a` a second and the other `b`, and let `p` be its weight's part. As a stall fills the window its
+demand stays at `10a` while deliveries shrink, so its share becomes `p(a + b)` for each second before the stall. That needs `a ≥ 0.8p(a + b)` at all times.
+Here the flood would be held to 200 of its 900 a second for ever, on a cluster with room for it. Commits that have landed cannot be taken back, so
+such a window also stays short for the first moments of the recovery. The same argument covers CPU, for a tenant that asks for less than its part.
+
+So nothing was built. Under five strikes of up to 7 s (three sequencers, both gateways, the leader, every node, three stores), 273 of 2,142 windows were short, the worst at 33%.
+`check` counted all 273 as short only of what was delivered before it was asked for, and the flood's worst was 100%.
