@@ -13,6 +13,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
 | [validator-table](validator-table.md) | How are last-changed versions kept? |
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
+| [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [calls](calls.md) | How do nodes call each other? |
 | **Storage** | |
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
@@ -27,6 +28,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [admission](admission.md) | Where is a flood held back? |
 | [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
+| [large-commits](large-commits.md) | Can a tenant with one 800-file commit get its share in every window? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |

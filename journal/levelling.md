@@ -82,3 +82,28 @@ the worker went on restraining the flood for it. A latency that full restraint d
 
 One reserving attempt every 10 s still parked 0.5 to 0.8% of quiet tenants' commits, and a p99 of 870 ms showed that this is too near 1%.
 A flood now waits until others have landed 500 commits for each one that it parked.
+
+## A cluster that keeps up
+
+Two commits is nothing in a share of hundreds, so once levelling began, somebody was always behind. In the ledger's model, a slow spell of 2 s in each
+minute had 4% of commits levelled (`-scale 0.4 -capacity 1.3 -spell 2s -long 0 -wide 0 -duration 130s`), in windows that the checker does not even call saturated.
+The tolerance is now 6% of what a tenant lands in a window (8b22423), which gave none, and 0.9% with spells of 4 s. Our first try measured that
+from the start of the backlog, and changed nothing. If arrivals stop in the middle of a spell, the runs still in flight are levelled: 2% of a two-minute trial.
+
+On 250 machines, 0.66% of quiet tenants' commits were then levelled while a flood had a backlog on a few slow workers. A tenant's wait was a mean over four
+starts, which we took one such worker's burst to fill. It now spans a second of them (e84f9a0).
+
+## Small shares under mild overload: not cured
+
+With `-capacity 0.9` to `0.95` and `-scale 0.02` to `0.04`, 48 trials of 150 s leave 24 tenants short, the worst at 57%. Those we traced had shares of 20 to 30, and most had a lull
+in arrivals and then a burst. Everyone else's commits were already held for as long as is allowed.
+
+| tried | short tenants | without it |
+| --- | ---: | ---: |
+| arrears capped by an estimate of the tenant's overdue runs | 22 to 28 | 7 |
+| holding twice as long, and from a wait of 0.3 s | 5, with 1.30 attempts a commit instead of 1.24 | 7 |
+| a backlog from 50 ms, levelling that ends only at 100 ms, and more patience | 0 | 7 |
+| much the same, on fresh seeds (78d3eb9) | 39 | 24 |
+| a burst of 1, 3 or 8 runs in the start queue | 21, 47, 77 | 17 |
+
+The third row was luck with eight seeds. We kept none of these.
