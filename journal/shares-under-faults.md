@@ -24,7 +24,7 @@ We guessed at a long tail of the flood's agents, and at an overshoot of the weig
 | cause | what it did | now |
 | --- | --- | --- |
 | an outage blocks one tenant's agents before the other's | the other had every core, whichever it was | the other is throttled |
-| pacing counted every run | after a fault, quick runs spent the whole budget, and workers computed nothing for 4 to 9 s | only long sleepers count |
+| pacing counted every run | after a fault, quick runs spent the whole budget, and workers computed nothing for 4 to 9 s | only long sleepers spend it |
 | restraint left the flood one run, and without it the flood had eight | no CPU while that run committed; or clumps that ended together | runs by weight, and two at least |
 | an agent seen asleep once, as in its first call to the mount, stayed idle for good | it escaped those limits | heavy tenants' agents are looked at again |
 | light tenants pulled every correction of weight to its bound, and a missed report reset one | 9 to 1 for weights of 3 and 1 | tenants count by their use, and seconds by how much ran |
@@ -40,6 +40,13 @@ We guessed at a long tail of the flood's agents, and at an overshoot of the weig
 | weights, placement, waiting after a restart | 0 | 91%, 87% |
 | with 48 seats in place of 12; this one had a long blackout | 14 | 95%, 65% |
 | first runs are heavy (`c07f0ba`) | 0 | 92%, 85% |
+| every end adds to the pacing budget (`4a11e14`) | 0 | 96%, 81% |
+
+So the flood's CPU has little to spare.
+
+**A regression.** At first only sleepers' ends added to the pacing budget. A flood that never wakes then got almost none, stayed first in line, and held up everyone behind it.
+In `noisy-tenant --variant sandboxes --duration 20s --drain 40s --seed 31 --rate 170`, the heaviest quiet tenant's median added wait was 49 and 67 ms before these changes,
+and 176, 160 and 45 ms with that mistake. With every end counted it was 90 ms, in one run. Other work on the machine varied, so a smaller cost may remain.
 
 **Options for throttling.** Only the last was built.
 
@@ -69,3 +76,4 @@ such a window also stays short for the first moments of the recovery. The same a
 
 So nothing was built. Under five strikes of up to 7 s (three sequencers, both gateways, the leader, every node, three stores), 273 of 2,142 windows were short, the worst at 33%.
 `check` counted all 273 as short only of what was delivered before it was asked for, and the flood's worst was 100%.
+Every window that began during or after a stall held.
