@@ -17,6 +17,9 @@ The leveller was all that kept the flood near 90%.
 | a tenant with a queue takes headroom in its turn | 71% |
 | and does not draw level by slots held (`a0b8969`) | 94% |
 
+`faults -seed 7 -faults 200 -mix rough -load sandboxes` then had no short window. The worst, for the steady tenant and the flood, were 89% and 85% on `c07f0ba`,
+and 93% and 84% on `4a11e14`. So the aim of 90% is missed.
+
 ## CPU: seven causes
 
 We guessed at a long tail of the flood's agents, and at an overshoot of the weights. Both were there, but most short windows had other causes.
