@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-const bucketBits = 10
+const bucketBits, mostAside = 10, 256
 
 // keySeed keeps an agent that chooses its paths from choosing their slots. No answer depends on it.
 var keySeed = maphash.MakeSeed()
@@ -16,7 +16,8 @@ var keySeed = maphash.MakeSeed()
 //
 // It is a hash table in a thousand buckets, each with open addressing and no pointers. A bucket that fills
 // is rebuilt without what has been forgotten, so forgetting needs no pass of its own and no step is long.
-// A copy shares the buckets, and the first write to each one after that rebuilds it.
+// A copy shares the buckets, so each must be rebuilt before it is written again. To do that for all at once would
+// stop commits, so a shared bucket first lists some writes aside, and no two neighbours list the same number.
 type versionTable struct {
 	buckets   [1 << bucketBits]bucket
 	forgotten uint64
@@ -26,6 +27,7 @@ type versionTable struct {
 
 type bucket struct {
 	slots  []slot // a power of two of them, or none
+	aside  []slot // newer than slots, oldest first
 	used   int32
 	shared bool
 }
@@ -37,13 +39,22 @@ type slot struct{ key, version uint64 }
 func (t *versionTable) changedAfter(key, since uint64) uint64 {
 	hash := maphash.Comparable(keySeed, key)
 	b := &t.buckets[hash>>(64-bucketBits)]
-	if len(b.slots) == 0 {
-		return 0
-	}
-	if version := b.find(hash, key).version; version > since {
+	if version := b.get(hash, key); version > since {
 		return version
 	}
 	return 0
+}
+
+func (b *bucket) get(hash, key uint64) uint64 {
+	for _, s := range slices.Backward(b.aside) {
+		if s.key == key {
+			return s.version
+		}
+	}
+	if len(b.slots) == 0 {
+		return 0
+	}
+	return b.find(hash, key).version
 }
 
 // warm loads the slots at which lookups of the keys begin. A large table misses the cache on nearly every
@@ -67,16 +78,27 @@ func (t *versionTable) warm(keys []uint64) {
 
 func (t *versionTable) set(key, version uint64) {
 	hash := maphash.Comparable(keySeed, key)
-	b := &t.buckets[hash>>(64-bucketBits)]
+	number := int(hash >> (64 - bucketBits))
+	b := &t.buckets[number]
+	// A small bucket is as quickly rebuilt as searched.
+	if b.shared && len(b.aside) < min(number%mostAside, len(b.slots)/8) {
+		b.aside = append(b.aside, slot{key, version})
+		return
+	}
 	if b.shared || int(b.used)*4 >= len(b.slots)*3 {
 		t.rebuild(b)
 	}
-	s := b.find(hash, key)
-	if s.version == 0 {
-		b.used++
-		t.used++
+	t.used += b.put(hash, slot{key, version})
+}
+
+// put returns how many slots it took.
+func (b *bucket) put(hash uint64, s slot) (taken int) {
+	at := b.find(hash, s.key)
+	if at.version == 0 {
+		b.used, taken = b.used+1, 1
 	}
-	*s = slot{key, version}
+	*at = s
+	return taken
 }
 
 // find returns the key's slot, or the empty one where it would go.
@@ -90,19 +112,21 @@ func (b *bucket) find(hash, key uint64) *slot {
 }
 
 func (t *versionTable) rebuild(b *bucket) {
-	kept := 0
+	kept := len(b.aside)
 	for _, s := range b.slots {
 		if s.version > t.forgotten {
 			kept++
 		}
 	}
-	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4))), used: int32(kept)}
-	for _, s := range b.slots {
-		if s.version > t.forgotten {
-			*next.find(maphash.Comparable(keySeed, s.key), s.key) = s
+	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4)))}
+	for _, slots := range [][]slot{b.slots, b.aside} {
+		for _, s := range slots {
+			if s.version > t.forgotten {
+				next.put(maphash.Comparable(keySeed, s.key), s)
+			}
 		}
 	}
-	t.used += kept - int(b.used)
+	t.used += int(next.used - b.used)
 	*b = next
 }
 
@@ -126,6 +150,9 @@ func (t *versionTable) frozen() *versionTable {
 func (t *versionTable) sorted() []slot {
 	all := make([]slot, 0, t.used)
 	for i := range t.buckets {
+		if len(t.buckets[i].aside) > 0 {
+			t.rebuild(&t.buckets[i])
+		}
 		for _, s := range t.buckets[i].slots {
 			if s.version > t.forgotten {
 				all = append(all, s)
