@@ -66,7 +66,7 @@ func atFlag(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-// Version returns a flag that names a version, or nil if it was not given.
+// version returns a flag that names a version, or nil if it was not given.
 func (c Call) version(flag string) *uint64 {
 	if !c.Flags().Changed(flag) {
 		return nil
