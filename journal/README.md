@@ -5,7 +5,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 
 | entry | question |
 | --- | --- |
-| [full-size](full-size.md) | What happened at the full size, and what could not be tried? |
+| [full-size](full-size.md) | What happened on one machine at the full rate, and on 49? |
+| [two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) | What broke at the full size, and what mended it? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | **Ordering** | |

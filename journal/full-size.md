@@ -1,6 +1,7 @@
 # Running at full size
 
-**The aim** was `tidewater` at scale 1 with sandboxed processes on 250 machines. The most that could be had was 49, with 114 cores.
+**The aim** was `tidewater` at scale 1 with sandboxed processes on 250 machines. These are the steps up to 49 machines, and
+[two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) has the rest.
 
 ## One machine
 

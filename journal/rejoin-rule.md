@@ -46,3 +46,14 @@ code passed 4,000 random schedules with reordered and duplicated messages and ab
 ## The price
 
 With three voters, one dead and another restarted is a stall that plain Raft would survive. Five voters have a spare.
+
+## Slack for a disk that lies
+
+An audit trial lost an acknowledged commit. Four voters lost power in turn, and the leader then lost its disk. One voter still had the
+entry, but the other four could elect without it, since any three witnesses suffice and the floor takes the three with the least.
+The rule allows that unless a second voter has lost what it had synced. That seems to be what happened: the trial stopped ext4 before it killed the process,
+and in a C program with none of our code, `fdatasync` then returned 0 for lost bytes in 6 of 149 tries. The disks were not kept, so this is an inference.
+
+A higher floor is always safe, and costs only time. Keeping it for as long as the witness is in touch would stall behind a one-way
+partition. So a new life holds out for the newest log that it has heard of for 1.5 s, or until it hears a leader (208a903).
+The same story in the simulated world loses the entry without that, and keeps it in 20 seeds of 20 with it.
