@@ -10,7 +10,7 @@ Packets pass through a tunnel in each machine, which is full at about 45,000 pac
 | f94efcc | stopped at 125 s | did not keep up | 140 ms on average | | 52,000 runs live. The leader's tunnel was full: every worker called it, because the relay had never run |
 | relayed, with polls on a beat and quick checks | 120 s | 3,951 | 98 ms | 146 ms | |
 | fbc1919 | 600 s | 3,971 | **233 ms** | 99.5 ms | All landed. [Each snapshot stalled the leader](validator-table.md) |
-@FINAL@
+| 8be2fbd | 600 s | unknown | unknown | unknown | The report was lost before it was read. After 3 minutes, one gateway had 0.24% of commits over 128 ms and 2.3% over 64 ms |
 
 **Where the added wait went.** A throwaway build timed each phase on the workers. We had expected the stores, since a run reads from them three
 times, but their round trip was 2.2 ms. The time was in the three calls to the leader, and in waiting for a seat.
