@@ -58,3 +58,8 @@ There were not enough large machines for 12 stores and 7 gateways at once, so th
 - Each waiting read went to all three replicas after 120 ms, and 1,000 workers probed each store five times a second. Both now ease off (f99bbb4): 2,500.
 
 That is still far below what the sound stores could do. Reads that are ahead of a replica wait there and are sent again, and nothing sheds them.
+
+**On one machine** we gave three stores a part of one core, and 40 workers two cores. `commit-path --scale 0.5` then landed 1,143, 1,343 and 734 a second with 128, 1,024 and 4,096
+agents, in one run each. Attempts for each commit were 1.05, 1.45 and 2.15, so attempts a second fell by a fifth from their peak, and conflicts took the rest. Shedding reads
+would therefore mend the smaller part. The cause is that seats follow the workers' cores, so many workers keep more attempts open than slow stores can serve, and each
+lasts longer. The cure would be seats that follow the stores' latency. It was not built: the same seats carry the fair shares, which have little slack.
