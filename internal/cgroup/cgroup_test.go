@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/hosttest"
 )
 
 func TestLocate(t *testing.T) {
@@ -116,10 +118,9 @@ func TestOnlyDeadTreesAreSwept(t *testing.T) {
 }
 
 func TestRealGroups(t *testing.T) {
+	hosttest.NeedCgroups(t)
 	tree, err := New()
-	if err != nil {
-		t.Skip(err)
-	}
+	must(t, err)
 	weight := func(name string) float64 {
 		got, err := readNumber(filepath.Join(tree.tops[cpu], FolderName(name), tree.version.weight), "")
 		must(t, err)

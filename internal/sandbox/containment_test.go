@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -210,7 +211,7 @@ func TestMemoryIsLimited(t *testing.T) {
 	}
 	refused(t, newRunner(t, Options{NoCgroups: true}), hog(256), "memory")
 
-	need(t, CheckCgroups)
+	hosttest.NeedCgroups(t)
 	runner := newRunner(t, Options{})
 	if result, _ := run(t, runner, hog(256)); !result.OutOfMemory {
 		t.Errorf("got %+v", result)
@@ -236,7 +237,7 @@ func TestProgramsCannotHideFromTheKernelWhenMemoryRunsOut(t *testing.T) {
 
 // The kernel frees an IPC namespace some time after its last process has gone.
 func TestSharedMemoryDoesNotCountAgainstTheNextCommand(t *testing.T) {
-	need(t, CheckCgroups)
+	hosttest.NeedCgroups(t)
 	runner := newRunner(t, Options{})
 	for range 10 {
 		for _, script := range []string{"branchyard share", "dd if=/dev/zero of=/dev/null count=1 status=none bs=128M"} {
@@ -283,7 +284,7 @@ func TestNothingPassesToTheNextCommand(t *testing.T) {
 // startWorker runs a script under a worker that is another process. It returns the sandbox's init and output.
 func startWorker(t *testing.T, user *syscall.Credential, script string) (*exec.Cmd, int, *bufio.Reader) {
 	t.Helper()
-	need(t, CheckSandbox)
+	hosttest.NeedSandboxAs(t, user)
 	// The folder and the binary must be open to that user.
 	dir, err := os.MkdirTemp("", "branchyard-test-")
 	if err != nil {
@@ -304,9 +305,7 @@ func startWorker(t *testing.T, user *syscall.Credential, script string) (*exec.C
 	output := bufio.NewReader(pipe)
 	line, _ := output.ReadString('\n')
 	initPID, err := strconv.Atoi(strings.TrimSpace(line))
-	if err != nil && strings.Contains(line, "user namespaces") {
-		t.Skip(line)
-	} else if err != nil {
+	if err != nil {
 		t.Fatal(line)
 	}
 	return worker, initPID, output

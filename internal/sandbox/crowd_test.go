@@ -8,13 +8,14 @@ import (
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/hosttest"
 )
 
 var sleepers = flag.Int("sleepers", 200, "how many commands sleep during BenchmarkCrowd")
 
 // BenchmarkCrowd shows the locks that sandboxes share, and the kernel's work that grows with their number.
 func BenchmarkCrowd(b *testing.B) {
-	need(b, CheckMount)
+	hosttest.NeedMount(b)
 	runner, world := newRunner(b, Options{}), branchtest.New(b, nil)
 	var turn atomic.Int64
 	prepare := func(command *Command) *Command {

@@ -5,10 +5,11 @@ import (
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/hosttest"
 )
 
 func TestNothingOfABranchPassesToTheNextCommand(t *testing.T) {
-	need(t, CheckMount)
+	hosttest.NeedMount(t)
 	runner := newRunner(t, Options{})
 	on := func(files map[string]string, script string) *Command {
 		command := shell(script)

@@ -9,9 +9,9 @@ import (
 	"log/slog"
 	"os"
 	"strings"
-	"sync"
 	"testing"
 
+	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -30,21 +30,9 @@ func TestMain(m *testing.M) {
 	}
 }
 
-var machine = sync.OnceValue(func() []Check { return Doctor(context.Background()) })
-
-// need skips the test on a machine that fails one of the doctor's checks.
-func need(t testing.TB, name string) {
-	t.Helper()
-	for _, check := range machine() {
-		if check.Name == name && !check.OK {
-			t.Skip(check.Problem)
-		}
-	}
-}
-
 func newRunner(t testing.TB, options Options) *Runner {
 	t.Helper()
-	need(t, CheckSandbox)
+	hosttest.NeedSandbox(t)
 	options.Dir, options.Log = t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil))
 	runner, err := NewRunner(options)
 	if err != nil {

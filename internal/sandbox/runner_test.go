@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/proxy"
 )
 
@@ -144,7 +145,7 @@ func TestCPUIsChargedToTheTenant(t *testing.T) {
 }
 
 func TestTenantRootfs(t *testing.T) {
-	need(t, CheckSandbox)
+	hosttest.NeedSandbox(t)
 	rootfs := t.TempDir()
 	for _, err := range []error{
 		os.Mkdir(filepath.Join(rootfs, "opt"), 0o755), os.WriteFile(filepath.Join(rootfs, "opt/tool"), []byte("#!x"), 0o666),
