@@ -55,11 +55,16 @@ type authorityFile struct {
 	pki.Credentials
 }
 
-// Default returns BRANCHYARD_DIR, or else a folder under the user's state folder.
+// Default returns BRANCHYARD_DIR, or else Own.
 func Default() (string, error) {
 	if dir := os.Getenv("BRANCHYARD_DIR"); dir != "" {
 		return filepath.Abs(dir)
 	}
+	return Own()
+}
+
+// Own returns the folder of the user's own cluster, under their state folder.
+func Own() (string, error) {
 	if state := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(state) {
 		return filepath.Join(state, "branchyard"), nil
 	}

@@ -6,20 +6,33 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"sync"
 
 	"github.com/branchyard/branchyard/internal/folder"
 )
 
-// claims holds an abstract socket named for each address that this process has chosen. It keeps another
-// `up` from choosing the same one before the node has bound it, and vanishes with the process.
-var claims sync.Map
+// NewHost returns a loopback address for one cluster alone. Nothing holds a port before its node starts, or while
+// it is down, but neither another cluster nor an outgoing connection will take one there.
+func NewHost() string {
+	return fmt.Sprintf("127.%d.%d.%d", 1+rand.N(254), rand.N(256), 1+rand.N(254))
+}
+
+// host returns the address that all members share. A user's own cluster is on localhost, which tunnels forward.
+func (c *Cluster) host() string {
+	if host, _, err := net.SplitHostPort(c.Members[0].Address); err == nil {
+		return host
+	}
+	if own, err := folder.Own(); err == nil && c.Dir == own {
+		return "127.0.0.1"
+	}
+	return NewHost()
+}
 
 // findPorts replaces each address of a stopped member that is missing or that something else has taken.
 func (c *Cluster) findPorts(member *folder.Member) (err error) {
+	host := c.host()
 	for _, address := range []*string{&member.Address, &member.HTTPAddress} {
 		if *address == "" || !free(*address) {
-			if *address, err = FreeAddress(c.Members); err != nil {
+			if *address, err = FreeAddress(host, c.Members); err != nil {
 				return err
 			}
 		}
@@ -27,11 +40,10 @@ func (c *Cluster) findPorts(member *folder.Member) (err error) {
 	return nil
 }
 
-// FreeAddress returns a loopback address that none of the members has. Its port is below the kernel's
-// ephemeral range, so that no connection takes it while its node is down.
-func FreeAddress(members []folder.Member) (string, error) {
+// FreeAddress returns an address on host that none of the members has, below Linux's default range of ephemeral ports.
+func FreeAddress(host string, members []folder.Member) (string, error) {
 	for range 1000 {
-		address := fmt.Sprintf("127.0.0.1:%d", 10_000+rand.IntN(22_000))
+		address := fmt.Sprintf("%s:%d", host, 10_000+rand.N(22_000))
 		if !slices.ContainsFunc(members, func(m folder.Member) bool { return m.Address == address || m.HTTPAddress == address }) && free(address) {
 			return address, nil
 		}
@@ -40,13 +52,6 @@ func FreeAddress(members []folder.Member) (string, error) {
 }
 
 func free(address string) bool {
-	if _, ours := claims.Load(address); !ours {
-		claim, err := net.Listen("unix", "@branchyard/"+address)
-		if err != nil {
-			return false
-		}
-		claims.Store(address, claim)
-	}
 	listener, err := net.Listen("tcp", address)
 	return err == nil && listener.Close() == nil
 }

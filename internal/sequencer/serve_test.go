@@ -63,7 +63,7 @@ func newGroup(t testing.TB) *group {
 }
 
 func (g *group) addMember() folder.Member {
-	member := folder.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: folder.Sequencer, Address: must(local.FreeAddress(g.members)), HTTPAddress: "127.0.0.1:0"}
+	member := folder.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: folder.Sequencer, Address: must(local.FreeAddress(local.NewHost(), g.members)), HTTPAddress: "127.0.0.1:0"}
 	g.members = append(g.members, member)
 	return member
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"sync"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/link"
+	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
@@ -142,8 +142,7 @@ func (c *Cluster) Start(i int) {
 	})
 	go sequencer.Serve(ctx, listener)
 
-	// On a loopback address of its own, nobody else takes the port between finding it and using it.
-	host := net.IPv4(127, byte(1+rand.N(200)), byte(rand.N(256)), byte(1+rand.N(200))).String()
+	host := local.NewHost()
 	port, name := must(net.Listen("tcp", host+":0")), fmt.Sprint("store", i)
 	c.Configure(func(config *pb.Config) { config.Nodes[i].Address, c.beats[i] = port.Addr().String(), nil })
 	n := must(node.Open(folder.Settings{

@@ -25,6 +25,7 @@ func newUp() *cobra.Command {
 		Use:   "up",
 		Short: "Start a local cluster, or restart it with its data",
 		Long: `Start a local cluster of separate processes on free loopback ports, and return when it serves.
+A cluster outside the default folder gets a loopback address of its own, so that several can share a machine.
 
 On a cluster that exists, up starts the nodes that are not running. Options that are not given keep their
 values, a changed option restarts the nodes, and a larger number of stores, gateways or workers adds some.`,
