@@ -118,10 +118,22 @@ func check(events []*event) *verdict {
 	c.replay()
 	c.checkStalls()
 	c.checkShares()
-	if c.profile == neighboursProfile {
+	if profiles[c.profile].neighbours {
 		c.checkNeighbours()
 	}
+	if profiles[c.profile].clauses {
+		c.checkClauses()
+	}
 	return &c.verdict
+}
+
+// requireOccasions fails for each count that is zero, since its check then showed nothing.
+func (c *checker) requireOccasions(names ...string) {
+	for _, name := range names {
+		if c.counts[name] == 0 {
+			c.fail("0 coverage", "there were no %s", name)
+		}
+	}
 }
 
 func clock(t time.Time) string { return t.Format("15:04:05.000") }
@@ -238,13 +250,18 @@ func (c *checker) replay() {
 			exits[r.receipt.Fork] = append(exits[r.receipt.Fork], r)
 		}
 	}
-	model := workspace{}
+	model, changed := workspace{}, map[string]uint64{}
 	for version := uint64(1); version <= c.end.Version; version++ {
 		if r := c.commits[version]; r != nil {
+			c.checkExcuses(r, changed)
 			if r.job.Applies != "" {
 				r = c.runs[r.job.Applies] // it may land only where the dry run would do the same again
 			}
-			c.execute(model, r, version-1).commit()
+			x := c.execute(model, r, version-1)
+			for key := range x.changes {
+				changed[key] = version
+			}
+			x.commit()
 		}
 		for _, r := range exits[version] {
 			c.execute(model, r, version)
@@ -260,6 +277,19 @@ func (c *checker) replay() {
 				maps.DeleteFunc(want, func(key, value string) bool { return e.Values[key] == value })
 				c.fail("2 snapshot", "%s: version %d has %q in place of %q", clock(e.Got), version, got, want)
 			}
+		}
+	}
+}
+
+// checkExcuses checks that a receipt lists each file that its agent read, and that changed before it committed.
+func (c *checker) checkExcuses(r *run, changed map[string]uint64) {
+	for _, s := range r.job.Steps {
+		if s.Op != "bump" && s.Op != "skim" || changed[s.Key] <= r.receipt.Fork {
+			continue
+		}
+		c.counts["stale reads that were excused: "+s.Key]++
+		if !slices.Contains(r.receipt.Excused, s.Key) {
+			c.fail("2 excuses", "%s changed in version %d, and %s does not list its read: %v", s.Key, changed[s.Key], r.id, r.receipt)
 		}
 	}
 }

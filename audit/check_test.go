@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -94,6 +95,7 @@ func (s story) neighbours(landing int) {
 		s.run(id, second, j, committed(version))
 	}
 	commit("capped", 8, &job{Label: cappedTenant, Tenant: cappedTenant})
+	s["capped"].Receipt.AcceptedUnixNs = at(7.995).UnixNano()
 	s["full"] = &event{Kind: kindRun, Got: at(8.1), ID: "full", Job: s["capped"].Job, Refused: true, Quota: "live_runs", RetryAfter: 1}
 	s["resent"] = &event{Kind: kindRun, Sent: at(8.2), Got: at(8.3), ID: "capped", Job: &job{Tenant: cappedTenant, Resent: true}, Receipt: s["capped"].Receipt}
 	litter := &job{Label: "crash", Tenant: litterTenant, Steps: []step{{Op: "inspect", Key: "litter"}, {Op: "exit", N: 3}}}
@@ -112,16 +114,62 @@ func (s story) neighbours(landing int) {
 	}
 }
 
+// commit adds a run of the main tenant that is accepted at one time, and commits at another as the newest version.
+func (s story) commit(id string, from, to float64, j *job, seen ...string) *api.Receipt {
+	receipt := committed(s["end"].Version + 1)
+	s.run(id, to, j, receipt, seen...)
+	s[id].Sent, receipt.AcceptedUnixNs = at(from-0.01), at(from).UnixNano()
+	return receipt
+}
+
+// clauses adds one occasion for each check of that load.
+func (s story) clauses() {
+	s.neighbours(10)
+	s.profile(clausesProfile)
+	for i := range turnTakers {
+		s.commit(fmt.Sprint("turn", i), 30, 30.5+float64(i)/2, &job{Label: "turn"}).WaitedUs = uint64(i) * 500_000
+	}
+	for i, reader := range []step{{Op: "bump", Key: "merged/lines", Text: "k"}, {Op: "skim", Key: "merged/tolerant"}} {
+		second := 35 + float64(i)
+		s.commit("write "+reader.Op, second, second+0.1, &job{Steps: []step{{Op: "append", Key: reader.Key, Text: "k=0"}}})
+		receipt := s.commit(reader.Op, second, second+0.2, &job{Steps: []step{reader}}, []string{"0", "k=0"}[i])
+		receipt.Fork, receipt.Excused = receipt.Fork-1, []string{reader.Key}
+	}
+	s.run("hasty", 37, &job{Label: "hasty"}, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonConflict})
+	s["hasty"].Receipt.Attempts = fewerAttempts
+}
+
+// crowd adds so many runs of the capped tenant that are live at once.
+func (s story) crowd(runs int) {
+	s.neighbours(10)
+	for i := range runs {
+		s.commit(fmt.Sprint("crowd", i), 30, 31+float64(i)/10, s["capped"].Job)
+	}
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule  string
 		plant func(story)
 	}{
-		"nothing":                {"", func(story) {}},
-		"equal shares":           {"", func(s story) { s.flood(2) }},
-		"weighted CPU":           {"", func(s story) { s.spin(75) }},
-		"read quota met":         {"", func(s story) { s.overread(5, `"sh" read too much`) }},
-		"good neighbours":        {"", func(s story) { s.neighbours(10) }},
+		"nothing":               {"", func(story) {}},
+		"equal shares":          {"", func(s story) { s.flood(2) }},
+		"weighted CPU":          {"", func(s story) { s.spin(75) }},
+		"read quota met":        {"", func(s story) { s.overread(5, `"sh" read too much`) }},
+		"good neighbours":       {"", func(s story) { s.neighbours(10) }},
+		"clauses kept":          {"", story.clauses},
+		"at the quota":          {"", func(s story) { s.crowd(cappedRuns) }},
+		"past the quota":        {"6 live runs", func(s story) { s.crowd(cappedRuns + 1) }},
+		"unlisted excuse":       {"2 excuses", func(s story) { s.clauses(); s["skim"].Receipt.Excused = nil }},
+		"unreported wait":       {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.WaitedUs = 0 }},
+		"wait counted as abort": {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.ConflictAborts = 1 }},
+		"wait uses up the limit": {"3 ending", func(s story) {
+			s.clauses()
+			s["hasty"].Job.Label, s["hasty"].Receipt.Reason = "turn", api.ReasonTimeLimit
+		}},
+		"no long wait":           {"0 coverage", func(s story) { s.clauses(); s["turn7"].Receipt.WaitedUs = 3_000_000 }},
+		"an attempt too many":    {"5 fewer attempts", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts++ }},
+		"an attempt too few":     {"3 ending", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts-- }},
 		"held up":                {"4 held up", func(s story) { s.neighbours(7) }},
 		"harmless holder killed": {"5 fairness", func(s story) { s.neighbours(10); s["squat"].Sent = at(19.9) }},
 		"refused resend":         {"6 resend", func(s story) { s.neighbours(10); s["resent"].Refused = true }},
@@ -199,7 +247,7 @@ func TestALongWaitDoesNotHideThatTheLeadersClockJumpedBack(t *testing.T) {
 
 func TestModelAgreesWithShell(t *testing.T) {
 	dir, model := t.TempDir(), workspace{}
-	if err := os.Mkdir(filepath.Join(dir, "d"), 0o755); err != nil {
+	if err := errors.Join(os.Mkdir(filepath.Join(dir, "d"), 0o755), os.MkdirAll(filepath.Join(dir, "e/left"), 0o755)); err != nil {
 		t.Fatal(err)
 	}
 	for _, s := range []step{
@@ -207,6 +255,8 @@ func TestModelAgreesWithShell(t *testing.T) {
 		{"write", "d/k", "a=1", 0, 0}, {"append", "d/k", "b=2", 0, 0}, {"bump", "d/k", "b", 0, 0}, {"hash", "d/k", "", 0, 0},
 		{"fill", "d/f", "x", 3, 0}, {"hash", "d/f", "", 0, 0}, {"fold", "d/f", "", 0, 0}, {"toggle", "d/t", "x", 0, 0}, {"toggle", "d/t", "x", 0, 0},
 		{"add", "d/0", "", 1, 1}, {"add", "d/0", "", 1, 2}, {"claim", "d", "n", 3, 0}, {"claim", "d", "m", 3, 0}, {"claim", "d", "m", 3, 0},
+		{"write", "e/left/file", "4", 0, 0}, {"swing", "e", "", 0, 0}, {"swing", "e", "", 0, 0}, {"append", "e/left/file", "- x", 0, 0},
+		{"skim", "e/left/file", "", 0, 0}, {"size", "e/left/file", "", 0, 0}, {"chmod", "e/left/file", "741", 0, 0}, {"mode", "e/left/file", "", 0, 0},
 	} {
 		line := command([]step{s})
 		agent := exec.Command(line[0], line[1:]...)

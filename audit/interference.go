@@ -23,10 +23,10 @@ func (c *checker) checkNeighbours() {
 		{"runs that inspected a used sandbox", c.countReuses},
 		{"windows judged for commits that reservations held up", c.checkHeldUp},
 		{"wide runs and holders that met another tenant", c.checkHolders},
+		{"runs judged for the quota of live runs", c.checkLiveRuns},
 	} {
-		if c.counts[check.occasion] = check.count(); c.counts[check.occasion] == 0 {
-			c.fail("0 coverage", "there were no %s", check.occasion)
-		}
+		c.counts[check.occasion] = check.count()
+		c.requireOccasions(check.occasion)
 	}
 }
 
@@ -40,6 +40,24 @@ func (c *checker) countResends() (count int) {
 		}
 	}
 	return count
+}
+
+// checkLiveRuns checks that the capped tenant never passed its quota. It allows for leaders' clocks that differ a little.
+func (c *checker) checkLiveRuns() int {
+	var starts, ends series
+	for _, r := range c.runs {
+		if r.job.Tenant == cappedTenant && r.dated() {
+			starts, ends = append(starts, point{r.accepted(), 1}), append(ends, point{time.Unix(0, r.receipt.EndedUnixNs).Add(-slide), 1})
+		}
+	}
+	starts.seal()
+	ends.seal()
+	for _, start := range starts {
+		if live := start.amount - ends.before(start.at); live > cappedRuns {
+			c.fail("6 live runs", "%s: the capped tenant had %.0f live runs", clock(start.at), live)
+		}
+	}
+	return len(starts)
 }
 
 // countReuses counts the inspections that could have found something. Replay judges what they found.

@@ -86,11 +86,7 @@ func randomJob(random *rand.Rand, id string) *job {
 	if random.IntN(20) == 0 {
 		lines = 150_000 // over 1 MiB, so that the body has several pieces
 	}
-	choices := []struct {
-		weight int
-		label  string
-		steps  []step
-	}{
+	return draw(random, []choice{
 		{8, "transfer", []step{debit, think, credit}},
 		{2, "twice", []step{debit, credit, count, send}},
 		{2, "total", each(accounts, step{Op: "read", Key: "bank/%d"})},
@@ -118,7 +114,17 @@ func randomJob(random *rand.Rand, id string) *job {
 		{2, "crash", []step{debit, news, send, count, {Op: "exit", N: 3}}},
 		{2, "kill", []step{debit, send, credit, think}},
 		{1, "hang", []step{debit, news, count, {Op: "sleep", N: 3_600_000}}},
-	}
+	})
+}
+
+// A choice is a job of the main tenant, and how likely it is, from 1 to 8.
+type choice struct {
+	weight int
+	label  string
+	steps  []step
+}
+
+func draw(random *rand.Rand, choices []choice) *job {
 	for {
 		if choice := choices[random.IntN(len(choices))]; random.IntN(8) < choice.weight {
 			return &job{Label: choice.label, Tenant: mainTenant, Steps: choice.steps}
@@ -157,6 +163,10 @@ func (j *job) spec(id string) *api.RunSpec {
 		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies}
 	case "reserve":
 		spec.Reserve = []string{j.Steps[0].Key}
+	case "turn":
+		spec.Reserve, spec.TimeoutMs = []string{j.Steps[0].Key}, uint32(turnLimit.Milliseconds())
+	case "hasty":
+		spec.MaxAttempts = fewerAttempts
 	case "squat":
 		spec.Reserve = []string{"broad/*"}
 	case "repair":

@@ -65,23 +65,23 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 		}
 	}
 	areas := append([]string{steadyTenant, floodTenant}, sharedAreas...)
-	if p.profile == neighboursProfile {
+	if busy.neighbours {
 		if err := l.prepareNeighbours(ctx); err != nil {
 			return err
 		}
 		areas = append(areas, neighbourAreas...)
+	}
+	if busy.clauses {
+		if err := l.prepareClauses(); err != nil {
+			return err
+		}
 	}
 	fmt.Println("recording")
 
 	ctx, cancel := context.WithTimeout(ctx, p.duration)
 	defer cancel()
 	for i := range uint64(agents) {
-		l.group.Go(func() {
-			for random := rand.New(rand.NewPCG(p.seed, i)); ctx.Err() == nil; {
-				id := l.newID()
-				l.play(id, randomJob(random, id))
-			}
-		})
+		l.keepPlaying(ctx, rand.NewPCG(p.seed, i), randomJob)
 	}
 	l.every(ctx, 50*time.Millisecond, func() {
 		l.run(l.newID(), &job{Label: "pulse", Tenant: api.DefaultTenant, Steps: []step{{Op: "counter_add", Key: "counter/pulse", N: 1}}})
@@ -94,8 +94,11 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 	if p.profile != basicProfile {
 		l.offerTrespassers(ctx)
 	}
-	if p.profile == neighboursProfile {
+	if busy.neighbours {
 		l.offerNeighbours(ctx)
+	}
+	if busy.clauses {
+		l.offerClauses(ctx, p.seed)
 	}
 	for _, gateway := range l.pinned {
 		l.group.Go(func() { l.browse(ctx, gateway) })
@@ -105,6 +108,16 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 	stopped := time.Now()
 	l.group.Wait()
 	return errors.Join(l.readBack(stopped, areas), l.err)
+}
+
+// keepPlaying plays one job after another until ctx ends.
+func (l *load) keepPlaying(ctx context.Context, source rand.Source, next func(random *rand.Rand, id string) *job) {
+	l.group.Go(func() {
+		for random := rand.New(source); ctx.Err() == nil; {
+			id := l.newID()
+			l.play(id, next(random, id))
+		}
+	})
 }
 
 // every starts a call at each interval until ctx ends, whether or not the earlier ones have returned.
@@ -147,7 +160,7 @@ func (l *load) prepare(ctx context.Context, steadyWeight uint32) error {
 		}
 	}
 	sent := time.Now()
-	receipt, err := cluster.SetPolicy(ctx, policy)
+	receipt, err := cluster.SetPolicy(ctx, policy+clausePolicy)
 	if err != nil {
 		return err
 	}

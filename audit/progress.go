@@ -36,6 +36,12 @@ func (r *run) accepted() time.Time {
 	return r.sent
 }
 
+// dated says whether both times in a run's receipt can be true, which they cannot if the leader's clock had jumped.
+func (r *run) dated() bool {
+	accepted, ended := time.Unix(0, r.receipt.GetAcceptedUnixNs()), time.Unix(0, r.receipt.GetEndedUnixNs())
+	return r.receipt != nil && slices.IsSortedFunc([]time.Time{r.sent.Add(-slide), accepted, ended, r.answered.Add(slide)}, time.Time.Compare)
+}
+
 // checkEnding checks that a run ended in time, for a reason that it or a fault gave, and within five aborts.
 func (c *checker) checkEnding(r *run) {
 	receipt := r.receipt
@@ -48,7 +54,14 @@ func (c *checker) checkEnding(r *run) {
 	if receipt.ConflictAborts > 5 || receipt.Attempts > 6 || receipt.Repairs == 0 && len(r.executions()) > 6 {
 		c.fail("5 five aborts", "%s started %d times: %v", r.id, len(r.executions()), receipt)
 	}
+	if r.job.Label == "hasty" && receipt.Attempts > fewerAttempts {
+		c.fail("5 fewer attempts", "%s asked for %d attempts: %v", r.id, fewerAttempts, receipt)
+	}
 	switch {
+	case r.job.Label == "hasty" && receipt.Reason == api.ReasonConflict && receipt.Attempts == fewerAttempts:
+		c.counts["runs that used up their own number of attempts"]++
+	case r.job.Label == "turn" && receipt.Reason == api.ReasonTimeLimit && c.faultsAt(r.sent, r.answered) != "":
+		// Only waiting for a reservation is promised to spare the time limit.
 	case receipt.Outcome == api.Committed:
 		if r.job.Label == "hang" || r.job.Label == "dry_run" || r.job.Tenant == limited.Name || receipt.AppliedFrom != r.job.Applies {
 			c.fail("3 ending", "%s (%s) committed: %v", r.id, r.job.Label, receipt)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -54,6 +55,13 @@ var operations = map[string]operation{
 	"fold": {`n=0 && while read -r v; do n=$((n + 1)); done <KEY && echo $n && echo $n >KEY`, func(x *execution, s step) {
 		x.set(s.Key, x.see(strconv.Itoa(strings.Count(x.get(s.Key), "\n")))+"\n")
 	}},
+	"size":  {`stat -c %s KEY`, func(x *execution, s step) { x.see(strconv.Itoa(len(x.get(s.Key)))) }},
+	"mode":  {`stat -c %a KEY`, func(x *execution, s step) { x.see(cmp.Or(x.get(modeOf(s.Key)), "644")) }},
+	"chmod": {`chmod TEXT KEY`, func(x *execution, s step) { x.set(modeOf(s.Key), s.Text) }},
+	// skim prints a file's first line, which a replacement changes and a merged append does not.
+	"skim": {`head -n 1 KEY`, func(x *execution, s step) { x.see(strings.SplitAfter(x.get(s.Key), "\n")[0]) }},
+	// swing renames a directory to the other of two names, and adds one to the file in it.
+	"swing": {`a=KEY/left b=KEY/right && { [ -d $a ] || a=KEY/right b=KEY/left; } && mv $a $b && read -r v <$b/file && echo "$v" && echo $((v + 1)) >$b/file`, swing},
 	// A run that litters never commits, so the model need not know what it changes.
 	"litter":  {litterShell, func(*execution, step) {}},
 	"inspect": {inspectShell, inspect},
@@ -66,6 +74,10 @@ var operations = map[string]operation{
 	"context_get":   {`v=$(branchyard context get KEY) && echo "$v"`, func(x *execution, s step) { x.see(x.get(s.Key)) }},
 	"send":          {`branchyard message send KEY TEXT`, appendLine},
 	"receive":       {`v=$(branchyard message receive KEY) && echo "$v"`, receive},
+
+	"context_delete": {`branchyard context delete KEY`, func(x *execution, s step) { x.set(s.Key, "") }},
+	"context_list":   {`v=$(branchyard context list KEY) && echo $v`, contextList},
+	"messages":       {`v=$(branchyard message list KEY) && set -- none $v && n=$(($# - 1)) && shift $n && echo $n $1`, countMessages},
 
 	"sleep": {`sleep NUMBERe-3`, func(*execution, step) {}},
 	// spin computes for a time. On standard error it keeps printing the time, and the ticks of CPU that the kernel has charged it.

@@ -36,7 +36,7 @@ var (
 	count      = flag.Int("faults", 200, "how many faults to strike")
 	blackouts  = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
 	mix        = flag.String("mix", "basic", "which faults to draw: basic, rough (delay, bad syncs, clock jumps) or changes (of membership)")
-	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu, commits or neighbours")
+	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu, commits, neighbours or clauses")
 	scale      = flag.Int("scale", 1, "multiplies the busy tenants' load")
 	workers    = flag.Int("workers", 3, "how many workers; more than 16 reach the leader through gateways")
 	strike     = flag.String("strike", "", `rounds to strike in place of random ones, such as "kill:leader pause:gateway 7s; power:all 3s"`)
