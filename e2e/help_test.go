@@ -31,6 +31,16 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	contains(t, c.exits(2, "statsu").stderr, "status")
 }
 
+func TestSettingsThatNoRunCouldUseAreRefused(t *testing.T) {
+	c := up(t)
+	contains(t, c.exits(2, "up", "--slots", "-1").stderr, "0 or more")
+	contains(t, c.exits(2, "run", "--id", "", "--", "true").stderr, "--id is empty")
+	contains(t, c.exits(2, "tenant", "set", "default", "--memory", "lots").stderr, "512MiB")
+	contains(t, c.exits(1, "tenant", "set", "default", "--allow-host", "https://model.test/").stderr, "NAME, *.NAME")
+	contains(t, c.exits(1, "tenant", "set", "default", "--rootfs", "root").stderr, "absolute")
+	c.sh("true")
+}
+
 func TestDemo(t *testing.T) {
 	t.Parallel()
 	clusters <- struct{}{}

@@ -112,12 +112,13 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 			return err
 		}
 	}
+	var failures []error
 	for _, tenant := range b.manifest.Tenants {
 		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
-			return err
+			failures = append(failures, fmt.Errorf("the data is restored, but give tenant %s its settings again: %w", tenant.Name, err))
 		}
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 func (b *Backup) message() string { return fmt.Sprintf("Restore the backup of version %d", b.Version) }

@@ -125,7 +125,10 @@ func shell(script string) []string {
 	return []string{"sh", "-c", script}
 }
 
-func (s *submission) complete() error {
+func (s *submission) complete(c Call) error {
+	if s.spec.Id == "" && c.Flags().Changed("id") { // a script that asked again would start a second run
+		return UsageError("--id is empty")
+	}
 	if s.timeout < 0 || s.timeout > limits.MaxTimeout {
 		return UsageError("--timeout must be between 0 and %v", limits.MaxTimeout)
 	}
@@ -140,7 +143,7 @@ func (s *submission) complete() error {
 }
 
 func (s *submission) submit(c Call) error {
-	if err := s.complete(); err != nil {
+	if err := s.complete(c); err != nil {
 		return err
 	}
 	var result *api.RunResult

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -72,16 +73,16 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits may add to the history (default: no limit)")
 	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one attempt may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
-	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", "memory of one run")
-	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", "temporary files of one run")
-	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, "processes and threads of one run")
+	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", "memory of one run (default 4GiB)")
+	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", "temporary files of one run (default 2GiB), and as much again in its branch (default 4GiB)")
+	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, "processes and threads of one run (default 1024)")
 	flags.StringArrayVar(&tenant.ReadPrefixes, "read-prefix", nil, "let it read only under this path (repeatable)")
 	flags.StringArrayVar(&tenant.WritePrefixes, "write-prefix", nil, "let it write only under this path (repeatable)")
 	flags.BoolVar(&tenant.AllowApply, "allow-apply", false, "let it land kept changes whose reads were not validated")
 	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
 	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
 	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
-	flags.StringVar(&tenant.Rootfs, "rootfs", "", "a folder on every worker to use as the sandbox's root")
+	flags.StringVar(&tenant.Rootfs, "rootfs", "", "the absolute path of a folder on every worker, to use as the sandbox's root")
 	command.Flags().AddFlagSet(flags)
 	command.RunE = Connected(func(c Call) (err error) {
 		if tenant.Weight == 0 {
@@ -168,6 +169,9 @@ func (s *byteSize) Type() string   { return "size" }
 func (s *byteSize) String() string { return fmt.Sprint(uint64(*s)) }
 func (s *byteSize) Set(text string) error {
 	bytes, err := humanize.ParseBytes(text)
+	if err != nil {
+		return errors.New("give a size such as 512MiB or 2GB")
+	}
 	*s = byteSize(bytes)
-	return err
+	return nil
 }

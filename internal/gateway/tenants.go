@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
+	"github.com/branchyard/branchyard/internal/proxy"
 )
 
 const (
@@ -64,6 +66,7 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 	// Pausing or resuming a misspelt name must not look as if it had worked.
 	create := !slices.Contains(request.Fields, "paused")
 	tenant, err := g.changeTenant(ctx, request.Tenant.Name, create, func(tenant *api.Tenant) error {
+		changed := &api.Tenant{} // the rest is not judged again, so that any tenant can be paused
 		for _, field := range fields {
 			switch {
 			case field.Name() == "token_hashes":
@@ -71,12 +74,13 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 			case field.Name() == "name":
 			case given.Has(field):
 				tenant.ProtoReflect().Set(field, given.Get(field))
+				changed.ProtoReflect().Set(field, given.Get(field))
 			default:
 				tenant.ProtoReflect().Clear(field)
 			}
 		}
 		tenant.Weight = max(tenant.Weight, 1)
-		return checkTenant(tenant)
+		return checkTenant(changed)
 	})
 	if err != nil {
 		return nil, err
@@ -93,6 +97,12 @@ func checkTenant(tenant *api.Tenant) error {
 	}
 	if slices.ContainsFunc(tenant.Secrets, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 || hasNUL(pair) }) {
 		return invalid("each secret must be NAME=VALUE")
+	}
+	if _, err := proxy.New(tenant.AllowHosts); err != nil {
+		return invalid("%v", err)
+	}
+	if tenant.Rootfs != "" && !path.IsAbs(tenant.Rootfs) {
+		return invalid("a root file system is an absolute path on every worker, not %q", tenant.Rootfs)
 	}
 	for _, prefix := range slices.Concat(tenant.ReadPrefixes, tenant.WritePrefixes) {
 		if err := limits.CheckPath(strings.TrimSuffix(prefix, "/")); err != nil {

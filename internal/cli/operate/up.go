@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"time"
 
@@ -66,8 +67,22 @@ func optionFlags(flags *pflag.FlagSet, options *folder.Options) {
 	flags.BoolVar(&options.AllowInline, "allow-inline", false, "let benchmark scripts run inside workers, with no sandbox")
 	flags.BoolVar(&options.NoCgroups, "no-cgroups", false, "create no cgroups, and so do not share CPU by weight")
 	flags.BoolVar(&options.FIFO, "fifo", false, "serve queues in order of arrival, to measure what fair queuing adds")
-	flags.IntVar(&options.InlineBytes, "inline-bytes", 0, "send bodies up to this size through the log instead of staging them")
-	flags.IntVar(&options.Slots, "slots", 0, "sandboxes on each worker (default: by its memory)")
+	flags.Var((*count)(&options.InlineBytes), "inline-bytes", "send bodies up to this size through the log instead of staging them")
+	flags.Var((*count)(&options.Slots), "slots", "sandboxes on each worker (default: by its memory)")
+}
+
+// count is a flag that cannot be negative.
+type count int
+
+func (c *count) Type() string   { return "int" }
+func (c *count) String() string { return strconv.Itoa(int(*c)) }
+func (c *count) Set(text string) error {
+	number, err := strconv.ParseUint(text, 10, 31)
+	if err != nil {
+		return errors.New("give a whole number, 0 or more")
+	}
+	*c = count(number)
+	return nil
 }
 
 // givenOptions returns options with those that the user gave changed. Nil stands for the defaults.
