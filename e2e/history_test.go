@@ -92,3 +92,26 @@ func TestALiveBranchKeepsItsSnapshotUnderAHorizon(t *testing.T) {
 	c.prints("ready\nsecond\n", "logs", "slow")
 	eventually(t, "the branch's version is collected once it has ended", func() bool { return collected("2") })
 }
+
+func TestWhatIsKeptAboveAHorizonIsListedAndExported(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("n", "first\n")
+	stale := t.TempDir()
+	c.ok("export", "--git", stale)
+	for range 9 {
+		c.ok("append", "n", "later")
+	}
+	c.ok("retain", "3")
+	eventually(t, "version 2 is collected", func() bool {
+		c.ok("append", "n", "later")
+		return c.try("cat", "n", "--at", "2").code != 0
+	})
+	c.ok("run", "--id", "newest", "-m", "The newest", "--", "sh", "-c", "echo last > n")
+	if commits := decode[struct{ Commits []loggedCommit }](t, c.ok("log", "--json")).Commits; len(commits) < 3 {
+		t.Errorf("the log has %v", commits)
+	}
+	contains(t, c.ok("runs"), "newest")
+	contains(t, c.ok("export", "--git", t.TempDir(), "--squash"), "added 1 commit")
+	contains(t, c.exits(1, "export", "--git", t.TempDir()).stderr, "older than the history")
+	contains(t, c.exits(1, "export", "--git", stale).stderr, "no longer kept")
+}

@@ -19,6 +19,7 @@ import (
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
 	"github.com/branchyard/branchyard/internal/wire"
 )
 
@@ -110,17 +111,23 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	}
 }
 
-func TestBackwardsCoversEachVersionOnce(t *testing.T) {
+func TestBackwardsCoversEachKeptVersionOnce(t *testing.T) {
 	for _, newest := range []uint64{0, 1, 127, 128, 5000} {
-		next := newest
-		for first, last := range backwards(newest, scanLimit) {
-			if last != next || first > last {
-				t.Fatalf("from %d: got %d to %d, want a range up to %d", newest, first, last, next)
+		for _, horizon := range []uint64{0, min(1, newest), newest / 3, newest} {
+			next, reads := newest, 0
+			err := backwards(newest, scanLimit, func(first, last uint64) (bool, error) {
+				if reads++; last != next || first > last {
+					t.Fatalf("from %d: got %d to %d, want a range up to %d", newest, first, last, next)
+				}
+				if first < horizon {
+					return false, snapshot.ErrCollected
+				}
+				next = first - 1
+				return false, nil
+			})
+			if next+1 != horizon || err != nil || reads > 30 {
+				t.Errorf("from %d to %d: stopped above %d after %d reads, with %v", newest, horizon, next, reads, err)
 			}
-			next = first - 1
-		}
-		if next+1 != 0 {
-			t.Errorf("from %d: stopped above %d", newest, next)
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 	"math"
 	"slices"
 	"time"
@@ -22,17 +21,22 @@ const (
 	maxLogLimit  = 10_000
 )
 
-// backwards yields ranges that cover up to count versions from newest down, small ones first.
-func backwards(newest, count uint64) iter.Seq2[uint64, uint64] {
-	return func(yield func(first, last uint64) bool) {
-		for last, step := newest, uint64(128); newest-last < count; step = keys.HistoryBlock {
-			first := last - min(last, step-1)
-			if !yield(first, last) || first == 0 {
-				return
-			}
+// backwards reads ranges that cover up to count versions from newest down, small ones first, until read has enough.
+// Where the kept history starts inside a range, shorter ones close in on its start, and the walk ends there.
+func backwards(newest, count uint64, read func(first, last uint64) (enough bool, err error)) error {
+	longest := uint64(keys.HistoryBlock)
+	for last, length := newest, uint64(128); length > 0 && newest-last < count; length = longest {
+		first := last - min(last, length-1)
+		switch enough, err := read(first, last); {
+		case errors.Is(err, snapshot.ErrCollected):
+			longest = (last - first + 1) / 2
+		case err != nil || enough || first == 0:
+			return err
+		default:
 			last = first - 1
 		}
 	}
+	return nil
 }
 
 // unlessCollected lets a walk back through history end quietly where the history does.
@@ -121,26 +125,24 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 // logByScan looks through the history. After scanPatience it ends the page, which may then be empty.
 func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commitPage) error {
 	started := time.Now()
-	for first, last := range backwards(v.Version, math.MaxUint64) {
+	return backwards(v.Version, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
 		var found []*api.Commit
-		err := g.commits(ctx, v.caller, max(first, 1), last, dir, func(commit *api.Commit) error {
+		if err := g.commits(ctx, v.caller, max(first, 1), last, dir, func(commit *api.Commit) error {
 			found = append(found, commit)
 			return nil
-		})
+		}); err != nil {
+			return false, err
+		}
 		for _, commit := range slices.Backward(found) {
 			if page.full() {
 				page.Next = commit.Version
-				return nil
+				return true, nil
 			}
 			page.add(commit)
 		}
-		if err != nil {
-			return err
-		}
-		if page.full() || time.Since(started) > scanPatience {
+		if enough = page.full() || time.Since(started) > scanPatience; enough {
 			page.Next = max(first, 1) - 1
-			return nil
 		}
-	}
-	return nil
+		return enough, nil
+	})
 }

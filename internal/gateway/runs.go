@@ -92,22 +92,21 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 func (g *gateway) recentReceipts(ctx context.Context, who *caller, head uint64, tenant string, limit int) (receipts []*api.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	for first, last := range backwards(head, scanLimit+uint64(limit)) {
+	err = backwards(head, scanLimit+uint64(limit), func(first, last uint64) (enough bool, err error) {
 		var found []*api.Receipt
 		for end, err := range g.stores.At(who.tenant, last).History(ctx, first, true) {
 			if err != nil {
-				return receipts, unlessCollected(err)
+				return false, err
 			}
 			if tenant == "" || end.Receipt.Tenant == tenant {
 				found = append(found[max(0, len(found)-limit):], end.Receipt)
 			}
 		}
 		slices.SortStableFunc(found, func(a, b *api.Receipt) int { return cmp.Compare(b.EndedUnixNs, a.EndedUnixNs) })
-		if receipts = append(receipts, found...); len(receipts) >= limit {
-			return receipts[:limit], nil
-		}
-	}
-	return receipts, nil
+		receipts = append(receipts, found...)
+		return len(receipts) >= limit, nil
+	})
+	return receipts[:min(len(receipts), limit)], err
 }
 
 func (g *gateway) inspect(ctx context.Context, tenant string, what *pb.Inspect) (*pb.Response, error) {

@@ -128,7 +128,10 @@ func exportedVersion(repo repository, cluster *client.Client, commit string) (ui
 	if err != nil {
 		return 0, err
 	}
-	if len(commits) == 0 || !strings.EqualFold(hex.EncodeToString(commits[0].Hash), trailer(message, hashTrailer)) {
+	if len(commits) == 0 {
+		return 0, fmt.Errorf("%w, or its version %d is no longer kept", foreign, version)
+	}
+	if !strings.EqualFold(hex.EncodeToString(commits[0].Hash), trailer(message, hashTrailer)) {
 		return 0, foreign
 	}
 	return version, nil
