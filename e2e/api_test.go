@@ -323,6 +323,7 @@ func TestPlainJSON(t *testing.T) {
 	contains(t, post(options.Token, "Read", `{"path": "a"}`, http.StatusOK), `"aGk="`)
 	post(options.Token, "Read", `{"path": "a", "at": 0}`, http.StatusNotFound)
 	contains(t, post(options.Token, "Read", `{"path": "a", "at": 9}`, http.StatusBadRequest), "no version 9")
+	contains(t, post(options.Token, "Run", `{"spec": {"command": ["true"], "dryrun": true}}`, http.StatusBadRequest), "dryrun")
 	post("guess", "Read", `{"path": "a"}`, http.StatusUnauthorized)
 	contains(t, c.exits(1, "tenant", "pause", "misspelt").stderr, "no tenant")
 	c.ok("tenant", "pause", api.DefaultTenant)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -46,4 +47,18 @@ func (Binary) Unmarshal(data []byte, message any) error {
 		return m.UnmarshalVT(data)
 	}
 	return fmt.Errorf("%T is not a message of this API", message)
+}
+
+// JSON replaces Connect's codec of this name, which ignores unknown fields. A run whose "dry_run" is misspelt must not commit.
+type JSON string
+
+// Name is the content type's, after "application/".
+func (j JSON) Name() string { return string(j) }
+
+// Marshal encodes a message.
+func (JSON) Marshal(message any) ([]byte, error) { return protojson.Marshal(message.(proto.Message)) }
+
+// Unmarshal decodes a message.
+func (JSON) Unmarshal(data []byte, message any) error {
+	return protojson.Unmarshal(data, message.(proto.Message))
 }

@@ -54,7 +54,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 		g.link.Relay(request, reply)
 	})
 	prefix, handler := apiconnect.NewBranchyardHandler(g,
-		connect.WithCodec(codec.Binary{}), connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
+		connect.WithCodec(codec.Binary{}), connect.WithCodec(codec.JSON("json")), connect.WithCodec(codec.JSON("json; charset=utf-8")),
+		connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
 		connect.WithInterceptors(outcomes{g.metrics}))
 	n.HTTP.Handle(prefix, g.authenticated(handler))
 	dashboard.Mount(n.HTTP, n.Settings.HTTPAddress)
