@@ -15,12 +15,14 @@ type machine struct {
 	held   map[string]int64 // by folder
 	claims map[string]Claim
 	killed []string
+	// caches is what every group has besides.
+	caches int64
 }
 
 // newMachine has 1,000 MiB for sandboxes.
 func newMachine(t *testing.T) *machine {
 	top := t.TempDir()
-	m := &machine{T: t, held: map[string]int64{}, claims: map[string]Claim{}, tree: &Tree{
+	m := &machine{T: t, caches: 500, held: map[string]int64{}, claims: map[string]Claim{}, tree: &Tree{
 		version: &version2, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top},
 		memoryBytes: 1000 << 20 / 7 * 8, meminfo: top + "/meminfo",
 	}}
@@ -32,10 +34,10 @@ func (m *machine) available(size int) {
 	fakeGroups(m.T, m.tree.tops[memory], map[string]string{"meminfo": fmt.Sprintf("MemFree: 1 kB\nMemAvailable: %d kB\n", size<<10)})
 }
 
-// start adds sandboxes of some sizes. Every group has 500 MiB of caches besides.
+// start adds sandboxes of some sizes.
 func (m *machine) start(name string, sizes ...int64) {
 	top, folder := m.tree.tops[memory], FolderName(name)
-	fakeGroups(m.T, filepath.Join(top, folder), map[string]string{subtreeControl: "", pidsLimit: "", "cpu.weight": "", "memory.max": ""})
+	fakeGroups(m.T, filepath.Join(top, folder), map[string]string{subtreeControl: "", pidsLimit: "", "cpu.weight": "", "memory.max": "", memoryStall: ""})
 	tenant, err := m.tree.Tenant(name)
 	must(m.T, err)
 	for _, size := range sizes {
@@ -44,8 +46,8 @@ func (m *machine) start(name string, sizes ...int64) {
 		for _, group := range []string{".", folder, filepath.Join(folder, s.folder)} {
 			m.held[group] += size
 			fakeGroups(m.T, filepath.Join(top, group), map[string]string{
-				"memory.current": fmt.Sprint((m.held[group] + 500) << 20),
-				"memory.stat":    fmt.Sprintf("shmem 7\ninactive_file %d\nactive_file %d\nslab_reclaimable %[2]d\n", 300<<20, 100<<20),
+				"memory.current": fmt.Sprint((m.held[group] + m.caches) << 20),
+				"memory.stat":    fmt.Sprintf("shmem 7\ninactive_file %d\nactive_file %d\nslab_reclaimable %[2]d\n", m.caches/5*4<<20, m.caches/5<<20),
 			})
 		}
 	}
@@ -120,6 +122,7 @@ func TestWhoIsEvicted(t *testing.T) {
 
 func TestOnlyATenantWithinItsShareMayTakeTheLastMemory(t *testing.T) {
 	m := newMachine(t)
+	m.caches = 0 // a real kernel would drop them to fit
 	m.start("large", 700)
 	m.start("small", 100)
 	m.kills("")

@@ -24,6 +24,8 @@ var controllers = []string{cpu, cpuacct, memory, pids}
 const (
 	subtreeControl = "cgroup.subtree_control"
 	pidsLimit      = "pids.max"
+	// memoryStall is version 2's limit past which programs are slowed, and not killed.
+	memoryStall = "memory.high"
 	// mostTasks is the largest limit that the kernel takes there.
 	mostTasks = 1 << 22
 )
@@ -43,8 +45,10 @@ type version struct {
 	swapLimit     string
 	memoryUsed    string
 	memoryEvents  string
-	// droppable names the caches in memory.stat.
+	// droppable names the caches in memory.stat. The cache of names is not one: on a tmpfs it is the only copy.
 	droppable []string
+	// nameCache is a file, and a key in it, for the closest measure of that cache.
+	nameCache, nameCacheKey string
 }
 
 var version1 = version{
@@ -55,6 +59,7 @@ var version1 = version{
 	memoryLimit: "memory.limit_in_bytes", swapLimit: "memory.memsw.limit_in_bytes",
 	memoryUsed: "memory.usage_in_bytes", memoryEvents: "memory.oom_control",
 	droppable: []string{"total_active_file", "total_inactive_file"},
+	nameCache: "memory.kmem.usage_in_bytes",
 }
 
 var version2 = version{
@@ -64,7 +69,8 @@ var version2 = version{
 	usage: "cpu.stat", usageKey: "usage_usec", usageUnit: time.Microsecond,
 	memoryLimit: "memory.max", swapLimit: "memory.swap.max",
 	memoryUsed: "memory.current", memoryEvents: "memory.events",
-	droppable: []string{"active_file", "inactive_file", "slab_reclaimable"},
+	droppable: []string{"active_file", "inactive_file"},
+	nameCache: "memory.stat", nameCacheKey: "slab_reclaimable",
 }
 
 func write(path, value string) error {

@@ -71,9 +71,9 @@ func (t *Tree) room() (held, free int64, err error) {
 	held = t.version.held(t.tops[memory])
 	free = min(int64(available)*kibibyte, int64(t.sandboxBytes())-held)
 	for _, outer := range t.memoryBounds {
-		// Version 1 does not say how much of the kernel's memory is caches, and those may grow to fill a group.
-		kernel, _ := readNumber(filepath.Join(outer.group, "memory.kmem.usage_in_bytes"), "")
-		free = min(free, int64(outer.limit+kernel)-t.version.held(outer.group))
+		// Other programs' cached names may grow to fill a group.
+		names, _ := readNumber(filepath.Join(outer.group, t.version.nameCache), t.version.nameCacheKey)
+		free = min(free, int64(outer.limit+names)-t.version.held(outer.group))
 	}
 	return held, max(free, 0), nil
 }
@@ -86,6 +86,12 @@ func (t *Tenant) limitMemory(bytes int64) error {
 	if off := bytes - t.memoryLimit; max(off, -off) <= bytes/128 {
 		return nil
 	}
+	if t.tree.version == &version2 {
+		t.memoryLimit = 0 // until both limits agree
+		if fits, err := t.squeeze(uint64(bytes)); !fits {
+			return err
+		}
+	}
 	err := writeNumber(t.path(memory, t.tree.version.memoryLimit), uint64(bytes))
 	if err == nil {
 		t.memoryLimit = bytes
@@ -93,4 +99,14 @@ func (t *Tenant) limitMemory(bytes int64) error {
 		return nil // the tenant holds more for now, or a signal came while its caches were being dropped
 	}
 	return err
+}
+
+// squeeze drops a tenant's caches down to a size, stalls it beyond that, and reports whether it fits. Version 1 refuses
+// a limit that does not. Version 2 kills until it does, and as no kill frees a scratch file, that is every process.
+func (t *Tenant) squeeze(bytes uint64) (fits bool, err error) {
+	if err := writeNumber(t.path(memory, memoryStall), bytes); err != nil {
+		return false, err
+	}
+	used, err := readNumber(t.path(memory, version2.memoryUsed), "")
+	return err == nil && used <= bytes, err
 }
