@@ -64,6 +64,15 @@ func (s *Sandbox) JoinFiles() []string {
 	return slices.Compact(files)
 }
 
+// Folder returns the group's folder under version 2, and otherwise nothing. A process that is forked into it needs
+// no JoinFiles, which there stop every fork and exit on the machine for some 20 ms.
+func (s *Sandbox) Folder() string {
+	if s.tenant.tree.version != &version2 {
+		return ""
+	}
+	return s.path(memory, "")
+}
+
 // EvictWith lets ShareMemory end the sandbox, until it is removed. kill must end all its processes, and not wait.
 func (s *Sandbox) EvictWith(kill func()) {
 	s.tenant.tree.mu.Lock()

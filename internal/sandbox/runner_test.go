@@ -144,6 +144,38 @@ func TestCPUIsChargedToTheTenant(t *testing.T) {
 	}
 }
 
+// Under cgroup v2, moving a process stops every fork on the machine.
+func TestInitIsBornInItsGroup(t *testing.T) {
+	hosttest.NeedCgroups(t)
+	_, unified := hosttest.OwnGroup("memory")
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLONE3, 0, 0, 0); !unified || errno != unix.EINVAL {
+		t.Skip("it needs cgroup v2 and clone3")
+	}
+	runner := newRunner(t, Options{})
+	s, err := runner.create(shapeOf(&Command{}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer runner.discard(s)
+	// A second init for the same group is never told to proceed, so it has joined nothing.
+	control, err := runner.launcher.launch(&s.setup)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer control.Close()
+	_, fds, err := control.Receive(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second := openProcess(fds[0])
+	defer second.Close()
+	members, err := os.ReadFile(s.group.Folder() + "/cgroup.procs")
+	second.kill()
+	if err := errors.Join(err, second.wait()); err != nil || len(strings.Fields(string(members))) != 2 {
+		t.Errorf("the group holds %q: %v", members, err)
+	}
+}
+
 func TestTenantRootfs(t *testing.T) {
 	hosttest.NeedSandbox(t)
 	rootfs := t.TempDir()

@@ -78,22 +78,27 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if s.group, err = s.tenant.NewSandbox(shape.limits.MemoryBytes, setup.Processes); err != nil {
 		return nil, err
 	}
-	s.setup.JoinFiles = s.group.JoinFiles()
+	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
 	// A launcher that dies takes the requests in its queue with it. The next request starts another.
 	if err = s.launch(&r.launcher); errors.Is(err, io.EOF) {
 		err = s.launch(&r.launcher)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.group.Remove())
+		return nil, errors.Join(s.explain(err), s.group.Remove())
 	}
 	if err := s.setUp(); err != nil {
-		if starved, _ := s.group.OutOfMemory(); starved { // if that cannot be read, the error stands
-			err = syscall.ENOMEM
-		}
-		r.discard(s)
-		return nil, err
+		defer r.discard(s)
+		return nil, s.explain(err)
 	}
 	return s, nil
+}
+
+// explain returns ENOMEM in place of an error, if init was killed for memory.
+func (s *sandbox) explain(err error) error {
+	if starved, _ := s.group.OutOfMemory(); starved { // if that cannot be read, the error stands
+		return syscall.ENOMEM
+	}
+	return err
 }
 
 func (r *Runner) resolveRootfs(rootfs string) (string, error) {

@@ -31,6 +31,7 @@ type initProcess struct {
 	detach, setUp, furnish, attach, enter, clear plan
 
 	// The rest is here because the stack has no room for it.
+	birth   cloneArguments
 	header  messageHeader
 	pieces  [3]piece
 	rights  rights
@@ -42,11 +43,12 @@ type initProcess struct {
 	signals [2]uint64
 }
 
-// These are struct msghdr, struct iovec and an SCM_RIGHTS message, with no pointers for the collector to see.
+// These are struct clone_args, struct msghdr, struct iovec and an SCM_RIGHTS message, with no pointers for the collector to see.
 type (
-	messageHeader struct{ _, _, pieces, pieceCount, rights, rightsBytes, _ uintptr }
-	piece         struct{ address, bytes uintptr }
-	rights        struct {
+	cloneArguments struct{ flags, pidfd, _, _, exitSignal, _, _, _, _, _, cgroup uintptr }
+	messageHeader  struct{ _, _, pieces, pieceCount, rights, rightsBytes, _ uintptr }
+	piece          struct{ address, bytes uintptr }
+	rights         struct {
 		unix.Cmsghdr
 		fds [maxFiles + 1]int32
 	}
@@ -77,8 +79,14 @@ func (n *initProcess) fork() int {
 	n.signals[0] = ^uint64(0)
 	blocked, former := uintptr(unsafe.Pointer(&n.signals[0])), uintptr(unsafe.Pointer(&n.signals[1]))
 	call(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, blocked, former, signalSetBytes, 0, 0)
-	const flags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_PIDFD | uintptr(unix.SIGCHLD)
-	pid := call(unix.SYS_CLONE, flags, 0, uintptr(unsafe.Pointer(&n.pidfd)), 0, 0, 0)
+	const flags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_PIDFD
+	n.birth.flags, n.birth.pidfd, n.birth.exitSignal = flags|unix.CLONE_INTO_CGROUP, uintptr(unsafe.Pointer(&n.pidfd)), uintptr(unix.SIGCHLD)
+	var pid int
+	if n.birth.cgroup != 0 {
+		pid = call(unix.SYS_CLONE3, uintptr(unsafe.Pointer(&n.birth)), unsafe.Sizeof(n.birth), 0, 0, 0, 0)
+	} else {
+		pid = call(unix.SYS_CLONE, flags|n.birth.exitSignal, 0, n.birth.pidfd, 0, 0, 0)
+	}
 	if pid != 0 {
 		call(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, former, 0, signalSetBytes, 0, 0)
 	}

@@ -169,10 +169,8 @@ func (i *inheritance) open(setup *Setup) (err error) {
 			return fmt.Errorf("open /dev/fuse: %w: %s", err, fuseAdvice)
 		}
 	}
-	for at, file := range setup.JoinFiles {
-		if i.groups[at], err = unix.Open(file, unix.O_WRONLY|unix.O_CLOEXEC, 0); err != nil {
-			return fmt.Errorf("join a cgroup: open %s: %w", file, err)
-		}
+	if err := i.openGroups(setup); err != nil {
+		return fmt.Errorf("open a sandbox's cgroup: %w", err)
 	}
 	if i.cache, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE); err == nil {
 		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
@@ -182,6 +180,25 @@ func (i *inheritance) open(setup *Setup) (err error) {
 		return fmt.Errorf("mount %s (this needs Linux 5.14 or later): %w", setup.Cache, err)
 	}
 	return nil
+}
+
+func (i *inheritance) openGroups(setup *Setup) (err error) {
+	if setup.Group != "" && hasClone3() {
+		i.birthplace, err = unix.Open(setup.Group, unix.O_PATH|unix.O_CLOEXEC, 0)
+		return err
+	}
+	for at, file := range setup.JoinFiles {
+		if i.groups[at], err = unix.Open(file, unix.O_WRONLY|unix.O_CLOEXEC, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasClone3 is false under a seccomp filter that restricts namespaces, which cannot see that call's flags.
+func hasClone3() bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_CLONE3, 0, 0, 0)
+	return errno == unix.EINVAL
 }
 
 // giveIdentity gives an init's user namespace the launcher's own ids. It also sees to it that when the machine

@@ -20,6 +20,8 @@ type Setup struct {
 	Spare string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.
 	JoinFiles []string
+	// Group is a cgroup's folder, or empty. If the kernel can fork into it, that replaces JoinFiles.
+	Group string
 	Features
 }
 

@@ -26,9 +26,13 @@ type inheritance struct {
 	fuse int
 	// groups has room for a file for each cgroup controller.
 	groups [4]int
+	// birthplace is the cgroup that init is forked into, or 0.
+	birthplace int
 }
 
-func (i *inheritance) opened() []int { return opened(append(i.groups[:], i.cache, i.fuse)) }
+func (i *inheritance) opened() []int {
+	return opened(append(i.groups[:], i.cache, i.fuse, i.birthplace))
+}
 
 func opened(fds []int) []int {
 	return slices.DeleteFunc(slices.Clone(fds), func(fd int) bool { return fd <= 0 })
@@ -42,7 +46,8 @@ func planInit(features *Features, inherited *inheritance, start []uintptr) (*ini
 	}
 	n := &initProcess{socket: uintptr(inherited.socket), devices: features.Devices(), furnishings: features.Furnishings(), start: start}
 	n.furnish.password, n.attach.password, n.clear.password = uintptr(password), uintptr(password), uintptr(password)
-	n.detach.leaveLauncher(append(inherited.opened(), inherited.socket))
+	n.birth.cgroup = uintptr(inherited.birthplace)
+	n.detach.leaveLauncher(opened(append(inherited.groups[:], inherited.cache, inherited.fuse, inherited.socket)))
 	n.setUp.joinGroups(opened(inherited.groups[:]))
 	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(features))
 	if features.Mount {
