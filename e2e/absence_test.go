@@ -7,16 +7,11 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cgroup"
 )
 
 // The flood's agents spin for longer than their time limit, so they commit only if most of that time did not count.
 func TestAnOutageThrottlesAFloodAndStopsItsTimeLimits(t *testing.T) {
-	groups, err := cgroup.New()
-	if err != nil {
-		t.Skip(err)
-	}
-	succeeds(0, groups.Close())(t)
+	needCgroups(t)
 	c := up(t, "--workers", "1", "--gateways", "1", "--slots", "6")
 	const runs, floodLength = 6, 16 * time.Second
 	spin := func(tenant string, length time.Duration) {

@@ -5,31 +5,34 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cgroup"
+	"github.com/branchyard/branchyard/internal/hosttest"
 )
+
+// needCgroups skips a test on a machine without them. Under version 2 it leaves this process, and so its clusters,
+// in a leaf beside which groups can be made.
+func needCgroups(t *testing.T) {
+	hosttest.NeedCgroups(t)
+	succeeds(0, succeeds(cgroup.New())(t).Close())(t)
+}
 
 // confineWorker starts the cluster's one worker again, in a cgroup of the test's own that has some MiB of memory.
 func (c *cluster) confineWorker(mebibytes int) {
-	membership := string(succeeds(os.ReadFile("/proc/self/cgroup"))(c.t))
-	root, line, limit := "/sys/fs/cgroup/memory", `(?m):memory:(.*)$`, "memory.limit_in_bytes"
-	if !strings.Contains(membership, ":memory:") {
-		root, line, limit = "/sys/fs/cgroup", `(?m)^0::(.*)$`, "memory.max"
+	own, unified := hosttest.OwnGroup("memory")
+	limit := "memory.limit_in_bytes"
+	if unified {
+		limit = "memory.max"
 	}
-	group, err := os.MkdirTemp(root+regexp.MustCompile(line).FindStringSubmatch(membership)[1], "test-")
-	if err != nil {
-		c.t.Skip(err)
-	}
+	group := succeeds(os.MkdirTemp(own, "test-"))(c.t)
 	c.t.Cleanup(func() {
 		c.try("down")
 		_ = exec.Command("find", group, "-depth", "-type", "d", "-delete").Run()
 	})
-	if err := os.WriteFile(filepath.Join(group, limit), fmt.Append(nil, mebibytes<<20), 0); err != nil {
-		c.t.Skip(err)
-	}
+	succeeds(0, os.WriteFile(filepath.Join(group, limit), fmt.Append(nil, mebibytes<<20), 0))(c.t)
 	c.ok("node", "stop", "worker-1")
 	start := exec.Command("sh", "-ec", `echo $$ >"$0/cgroup.procs"; exec "$1" node start worker-1`, group, program)
 	start.Env = c.env
@@ -61,6 +64,7 @@ func (c *cluster) isLive(id string) bool {
 }
 
 func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
+	needCgroups(t)
 	for name, script := range hoards {
 		t.Run(name, func(t *testing.T) {
 			c := up(t, "--workers", "1")
@@ -101,4 +105,26 @@ func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A login session's cgroup is not delegated, and holds a shell. Under version 2 no worker can make groups in it.
+func TestAClusterStartedFromALoginSessionHasCgroups(t *testing.T) {
+	scope := []string{"--scope", "--quiet", "--collect", "--no-ask-password"}
+	if os.Geteuid() != 0 {
+		scope = append(scope, "--user")
+	}
+	const needs = `cd /sys/fs/cgroup$(cut -d: -f3 /proc/self/cgroup) && grep -w cpu cgroup.controllers | grep memory`
+	if said, err := exec.Command("systemd-run", append(scope, "-p", "Delegate=yes", "sh", "-c", needs)...).CombinedOutput(); err != nil {
+		t.Skipf("systemd delegates no cgroup v2 with cpu and memory: %v: %s", err, said)
+	}
+	c := newCluster(t)
+	session := exec.Command("systemd-run", append(scope, "sh", "-ec", `"$0" doctor; "$0" up; true`, program)...)
+	session.Env = c.env
+	if said := string(succeeds(session.CombinedOutput())(t)); strings.Contains(said, "cannot create cgroups") {
+		t.Error(said)
+	}
+	// Only a cgroup counts scratch files.
+	c.ok("tenant", "set", "small", "--memory", "128MiB")
+	c.try("run", "--tenant", "small", "--id", "large", "--", "sh", "-c", "head -c 200M /dev/zero >/tmp/hoard")
+	ended(t, c.receipt("large"), api.Killed, api.ReasonMemoryLimit)
 }

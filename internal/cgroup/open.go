@@ -20,23 +20,18 @@ const leaf = "branchyard.worker"
 func New() (*Tree, error) {
 	t := &Tree{tops: map[string]string{}, meminfo: "/proc/meminfo"}
 	if err := t.open(); err != nil {
-		return nil, fmt.Errorf("cannot create cgroups: %w: run the worker as root or alone in a delegated cgroup "+
-			"(systemd's Delegate=yes) with the cpu, memory and pids controllers", errors.Join(err, t.Close()))
+		advice := "run the worker as root"
+		if t.version != &version1 {
+			advice = "run the worker alone in a cgroup that is delegated to it (systemd's Delegate=yes) with the cpu, memory and pids controllers"
+		}
+		return nil, fmt.Errorf("cannot create cgroups: %w: %s", errors.Join(err, t.Close()), advice)
 	}
 	return t, nil
 }
 
-func (t *Tree) open() error {
-	membership, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return err
-	}
-	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	if err != nil {
-		return err
-	}
+func (t *Tree) open() (err error) {
 	var own map[string]string
-	if t.version, own, err = locate(string(membership), string(mounts)); err != nil {
+	if t.version, own, err = locateSelf(); err != nil {
 		return err
 	}
 	if t.version == &version2 {
@@ -79,13 +74,22 @@ func (t *Tree) limitAll() error {
 	// oom_kill_disable. Version 2 has no such setting, but stalls the programs of a group that is past memory.high.
 	wait, setting := version1.memoryEvents, uint64(1)
 	if t.version == &version2 {
-		wait, setting = "memory.high", t.sandboxBytes()/32*31
+		wait, setting = memoryStall, t.sandboxBytes()/32*31
 	}
 	return errors.Join(
 		writeNumber(filepath.Join(t.tops[pids], pidsLimit), tasks/2),
 		writeNumber(filepath.Join(t.tops[memory], t.version.memoryLimit), t.sandboxBytes()),
 		writeNumber(filepath.Join(t.tops[memory], wait), setting),
 	)
+}
+
+func locateSelf() (*version, map[string]string, error) {
+	membership, membershipErr := os.ReadFile("/proc/self/cgroup")
+	mounts, mountsErr := os.ReadFile("/proc/self/mountinfo")
+	if err := errors.Join(membershipErr, mountsErr); err != nil {
+		return nil, nil, err
+	}
+	return locate(string(membership), string(mounts))
 }
 
 // locate finds the process's own group for each controller, given its cgroup and mountinfo files in /proc.

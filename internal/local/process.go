@@ -10,9 +10,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/node"
 )
@@ -47,7 +49,8 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 	if member.Role == folder.Sequencer && !c.Founded {
 		flags = append(flags, "--bootstrap")
 	}
-	command := exec.Command(c.Program, append([]string{"serve", "--config", c.SettingsPath(name), "--data", c.DataDir(name)}, flags...)...)
+	words := slices.Concat(c.prefix(member), []string{c.Program, "serve", "--config", c.SettingsPath(name), "--data", c.DataDir(name)}, flags)
+	command := exec.Command(words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = "/", log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if c.Attached {
@@ -70,6 +73,17 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 		}
 	}
 	return done, nil
+}
+
+// prefix returns what goes before a node's command. It asks for every role, since that must precede any node's start.
+func (c *Cluster) prefix(member folder.Member) []string {
+	if c.NoCgroups {
+		return nil
+	}
+	if words := cgroup.WorkerPrefix(); member.Role == folder.Worker {
+		return words
+	}
+	return nil
 }
 
 func openLog(path string) (*os.File, error) {

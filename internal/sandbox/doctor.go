@@ -62,6 +62,9 @@ func trySandbox(mount bool) error {
 }
 
 func tryCgroups() error {
+	if cgroup.WorkerPrefix() != nil {
+		return nil // systemd gives each worker a group, and has just given one
+	}
 	groups, err := cgroup.New()
 	if err != nil {
 		return err
