@@ -50,6 +50,14 @@ func (t *Ticket) Committed(latency time.Duration) {
 	}
 }
 
+// Heavy reports whether a sandbox that the tenant asks for now is likely to use much CPU, or too new to tell.
+func (c *Controller) Heavy(tenant string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	l := c.line(tenant)
+	return l.heavyUntil == 0 || c.heavy(l)
+}
+
 func (c *Controller) heavy(l *line) bool {
 	return l.sandboxCost >= heavyCost || c.progress < l.heavyUntil
 }

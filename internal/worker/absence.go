@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,9 @@ import (
 //
 // It may have left for good, so that wait is paid for from credit, which it earns by computing. Only an outage, which
 // no tenant can cause, makes it longer. At other times, waiting takes less than a tenth of the worker's CPU.
+//
+// A newcomer has no credit, and the first windows of its share hold little but its wait to be accepted and to get
+// a sandbox. So the worker keeps a small credit of its own, for a heavy tenant whose runs are all late to begin.
 
 const (
 	// An agent computes once it has been runnable for computingAfter, and its tenant for computingMemory after it.
@@ -23,6 +27,8 @@ const (
 	leastUse = time.Millisecond
 	// A tenant earns creditRate of the time for which it has the whole worker, and less for a part of it.
 	creditRate, mostCredit = 0.1, 3 * time.Second
+	// Runs are late once none has begun for longer than this. The worker earns lateRate of all time for those, up to mostCredit.
+	lateAfter, lateRate = 50 * time.Millisecond, 0.025
 	// After an outage, runs need this long to come back.
 	returnTime = 2 * time.Second
 	// No agent is throttled for longer in all, which is well within what the sequencer allows past a time limit.
@@ -41,8 +47,9 @@ type absences struct {
 	groups cpuGroups
 
 	mutex   sync.Mutex
-	tenants map[string]*presence // those that have agents, or have lately computed
+	tenants map[string]*presence // those that have or expect agents, or have lately computed
 	outage  time.Duration        // how long it has lasted
+	credit  time.Duration        // for tenants that are late
 }
 
 type presence struct {
@@ -50,6 +57,9 @@ type presence struct {
 	memory time.Duration // for how much longer it counts as computing
 	used   time.Duration // of CPU, as of the last tick at which it counted
 	credit time.Duration
+
+	expected atomic.Int64  // runs that have yet to begin
+	waited   time.Duration // for those, with no agent that has begun
 
 	absent, exempt, throttled bool
 }
@@ -62,12 +72,13 @@ type presentAgent struct {
 	// Others wait for an urgent one, so its tenant is not throttled.
 	urgent bool
 
+	begun     bool   // it has its sandbox
 	resume    func() // set while it is throttled
 	throttled time.Duration
 }
 
 func newAbsences(cores int, groups cpuGroups) *absences {
-	return &absences{cores: cores, groups: groups, tenants: map[string]*presence{}}
+	return &absences{cores: cores, groups: groups, credit: mostCredit, tenants: map[string]*presence{}}
 }
 
 func (a *presentAgent) setThrottled(throttled bool) {
@@ -80,15 +91,36 @@ func (a *presentAgent) setThrottled(throttled bool) {
 	}
 }
 
-// arrive notes that an agent runs, until leave is called.
-func (s *absences) arrive(tenant string, agent *presentAgent) (leave func()) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (s *absences) presence(tenant string) *presence {
 	p := s.tenants[tenant]
 	if p == nil {
 		p = &presence{agents: map[*presentAgent]struct{}{}}
 		s.tenants[tenant] = p
 	}
+	return p
+}
+
+// expect notes that a heavy run waits to begin, until over is called. That may be repeated, and never blocks.
+func (s *absences) expect(tenant string) (over func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.presence(tenant)
+	p.expected.Add(1)
+	return sync.OnceFunc(func() { p.expected.Add(-1) })
+}
+
+// begin notes that an agent which has arrived has its sandbox.
+func (s *absences) begin(tenant string, agent *presentAgent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	agent.begun, s.tenants[tenant].waited = true, 0
+}
+
+// arrive notes that an agent runs, until leave is called.
+func (s *absences) arrive(tenant string, agent *presentAgent) (leave func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := s.presence(tenant)
 	p.agents[agent] = struct{}{}
 	agent.setThrottled(p.throttled)
 	return func() {
@@ -99,7 +131,7 @@ func (s *absences) arrive(tenant string, agent *presentAgent) (leave func()) {
 	}
 }
 
-// tick passes time. Nobody is throttled unless the worker is saturated.
+// tick passes time. Nobody is throttled unless the worker is saturated, or late runs are about to saturate it.
 func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -118,18 +150,43 @@ func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err erro
 			awaited, p.credit = true, p.credit-elapsed
 		}
 	}
+	awaited = saturated && awaited || s.awaitLate(elapsed, outage)
 	for name, p := range s.tenants {
-		if throttled := saturated && awaited && p.memory > 0 && !p.absent && !p.exempt; throttled != p.throttled {
+		if throttled := awaited && p.memory > 0 && !p.absent && !p.exempt; throttled != p.throttled {
 			p.throttled, err = throttled, errors.Join(err, s.groups.Throttle(name, throttled))
 			for agent := range p.agents {
 				agent.setThrottled(throttled)
 			}
 		}
-		if p.memory <= 0 && len(p.agents) == 0 {
+		if p.memory <= 0 && len(p.agents) == 0 && p.expected.Load() == 0 {
 			delete(s.tenants, name)
 		}
 	}
 	return err
+}
+
+// awaitLate reports whether agents that compute should wait for runs that are late, and pays for that.
+func (s *absences) awaitLate(elapsed time.Duration, outage bool) bool {
+	s.credit = min(s.credit+time.Duration(lateRate*float64(elapsed)), mostCredit)
+	var late, computing int
+	for _, p := range s.tenants {
+		if p.waited > lateAfter {
+			late += int(p.expected.Load())
+		} else if p.memory > 0 && !p.exempt {
+			computing += len(p.agents)
+		}
+	}
+	switch {
+	case late == 0 || computing == 0 || late+computing <= s.cores:
+		return false
+	case outage:
+		s.credit = max(s.credit, returnTime)
+	case s.credit < elapsed:
+		return false
+	default:
+		s.credit -= elapsed
+	}
+	return true
 }
 
 // observe brings a tenant up to date with what it did in a tick.
@@ -139,7 +196,9 @@ func (s *absences) observe(name string, p *presence, elapsed time.Duration, outa
 		p.memory -= elapsed
 	}
 	p.absent, p.exempt = false, false
+	waiting := p.expected.Load() > 0
 	for agent := range p.agents {
+		waiting = waiting && !agent.begun
 		if p.throttled {
 			agent.throttled += elapsed
 		}
@@ -147,6 +206,9 @@ func (s *absences) observe(name string, p *presence, elapsed time.Duration, outa
 			p.memory = computingMemory
 		}
 		p.exempt = p.exempt || agent.urgent || agent.throttled >= longestThrottle
+	}
+	if p.waited += elapsed; !waiting {
+		p.waited = 0
 	}
 	if p.memory <= 0 {
 		return nil
@@ -157,7 +219,7 @@ func (s *absences) observe(name string, p *presence, elapsed time.Duration, outa
 		return err
 	}
 	if known {
-		p.absent = len(p.agents) == 0 || used-p.used < leastUse && !p.throttled
+		p.absent = len(p.agents) == 0 || p.waited > lateAfter || used-p.used < leastUse && !p.throttled
 		p.credit = min(p.credit+time.Duration(creditRate*float64(used-p.used)/float64(s.cores)), mostCredit)
 	}
 	p.used = used

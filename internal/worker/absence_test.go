@@ -101,6 +101,48 @@ func TestATenantThatComesAndGoesWastesLittleCPU(t *testing.T) {
 	}
 }
 
+// begin starts a spinner that has its sandbox.
+func (c *core) begin(tenant string) {
+	c.start(tenant, spinner)
+	for agent := range c.tenants[tenant].agents {
+		c.absences.begin(tenant, agent)
+	}
+}
+
+// The worker has no backlog yet, and the newcomer no credit.
+func TestNobodyTakesTheCPUOfANewcomerWhoseRunsAreLate(t *testing.T) {
+	for _, outage := range []time.Duration{0, 20 * time.Second} {
+		c := newCore()
+		c.saturated = false
+		c.begin("steady")
+		c.pass(t, 10*time.Second, false, "")
+		begun := c.expect("flood")
+		got := c.pass(t, isolatedAfter, false, "steady") + c.pass(t, outage, true, "steady") + c.pass(t, time.Second, false, "steady")
+		if got > lateAfter+admit.TickInterval || c.paused["steady"] != 1 {
+			t.Errorf("with an outage of %v, the other tenant got %v meanwhile, with %d time limits paused", outage, got, c.paused["steady"])
+		}
+		c.expect("flood") // its backlog
+		c.begin("flood")
+		begun()
+		if got := c.pass(t, time.Second, false, "steady"); got < 450*time.Millisecond || c.paused["steady"] != 0 {
+			t.Errorf("afterwards the other tenant got %v of a second, with %d time limits paused", got, c.paused["steady"])
+		}
+	}
+}
+
+func TestRunsThatAreAlwaysLateWasteLittleCPUAndNoneIfThereIsRoom(t *testing.T) {
+	const length = 10 * time.Minute
+	for cores, most := range map[int]time.Duration{1: mostCredit + length/40, 2: 0} {
+		c := newCore()
+		c.cores = cores
+		c.begin("steady")
+		c.expect("stuck")
+		if wasted := length - c.pass(t, length, false, "steady"); wasted > most {
+			t.Errorf("on %d cores, waiting took %v of %v", cores, wasted, length)
+		}
+	}
+}
+
 func TestWhoIsNotThrottledInAnOutage(t *testing.T) {
 	for name, test := range map[string]struct {
 		agent     presentAgent

@@ -25,7 +25,8 @@ type liveRun struct {
 	spec      *api.RunSpec
 	ticket    *ticket
 	admission *admit.Ticket
-	urgent    bool // its attempt holds reservations
+	urgent    bool   // its attempt holds reservations
+	begun     func() // says that its agent has a sandbox
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed
@@ -49,7 +50,9 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
 		return
 	}
+	begun := w.expect(request.Spec)
 	end := func(result *pb.Executed, answered bool) {
+		begun()
 		result.Behind = w.behind.Load()
 		w.metrics.ended(result)
 		if !answered {
@@ -74,7 +77,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 					return
 				}
 				answered := false
-				result := w.carry(request, admission, time.Since(queued.offered), func() {
+				result := w.carry(request, admission, time.Since(queued.offered), begun, func() {
 					w.queue.remove(queued)
 					if answered = request.Detach; answered {
 						reply(&pb.Executed{Behind: w.behind.Load()}, nil)
@@ -88,7 +91,15 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	})
 }
 
-func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, accepted func()) *pb.Executed {
+// expect has a run's share of CPU kept until over is called, if it is likely to compute and waits only for the cluster.
+func (w *worker) expect(spec *api.RunSpec) (over func()) {
+	if len(spec.GetCommand()) == 0 || len(spec.Reserve) > 0 || w.node.Settings.FIFO || !w.admission.Heavy(spec.Tenant) {
+		return func() {}
+	}
+	return w.absences.expect(spec.Tenant)
+}
+
+func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, begun, accepted func()) *pb.Executed {
 	spec := request.Spec
 	if err := w.check(spec); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
@@ -107,7 +118,7 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 		pool = w.sandboxes
 	}
 	host := metered(w.host, admission, admission.Waited()+pool.backlog(spec.Tenant))
-	run := &liveRun{spec: spec, admission: admission}
+	run := &liveRun{spec: spec, admission: admission, begun: begun}
 	if run.Run, err = lifecycle.New(lease, incarnation, host, machine{w, run}, request); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
 	}

@@ -47,8 +47,13 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		command.Proxy = allowed.Serve
 	}
 	naps := &napWatch{admission: m.run.admission}
-	command.Started = naps.start
-	leave := m.absences.arrive(c.Tenant.Name, &presentAgent{computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent})
+	agent := &presentAgent{computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent}
+	command.Started = func(runnable func() bool) {
+		m.absences.begin(c.Tenant.Name, agent)
+		m.run.begun()
+		naps.start(runnable)
+	}
+	leave := m.absences.arrive(c.Tenant.Name, agent)
 	result, err := m.runner.Run(ctx, command)
 	leave()
 	naps.end()
