@@ -27,6 +27,8 @@ const (
 	maxCorrection = 4
 	// One step changes it by this ratio at most, since a fault can make one second's totals very uneven.
 	maxStep = 1.3
+	// A tenant that has used nothing in idleSteps of a busy cluster has this correction when it comes back.
+	headStart, idleSteps = 1.5, 5
 )
 
 // cpuShares divides the worker's CPU among tenants: by cgroup for sandboxes, and by a fair gate for inline scripts.
@@ -98,11 +100,16 @@ func (c inlineClock) Burn(d time.Duration) error {
 // Equal weights on each worker are fair across the cluster only if every tenant's runs are spread evenly.
 // A tenant that runs on few workers gets less than its share, so there it is given more weight.
 // The correction moves in small steps, since the totals are a heartbeat old and respond to it.
+//
+// A newcomer's first runs wait where no worker sees them, as at a gateway during an election. Its head start makes up for that.
 type balancer struct {
 	totals      map[string]uint64
 	corrections map[string]float64
-	peak        float64 // the most CPU that the cluster has lately used in a step
+	idle        map[string]float64 // in steps, for the same tenants
+	peak        float64            // the most CPU that the cluster has lately used in a step
 }
+
+func (b *balancer) correction(tenant string) float64 { return cmp.Or(b.corrections[tenant], headStart) }
 
 // step takes the cluster's running totals, and corrects each tenant by its use since the last step.
 func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
@@ -118,19 +125,20 @@ func (b *balancer) step(use []*pb.TenantUse, tenants map[string]*api.Tenant) {
 	}
 	// A step in which little ran, as in an outage, says as little.
 	b.peak = max(sum, 0.95*b.peak)
-	corrections := make(map[string]float64, len(recent))
-	for tenant, previous := range b.corrections {
-		// Part of the old correction fades at each step, so being idle earns little credit.
-		if faded := math.Pow(previous, 0.8); math.Abs(faded-1) > 0.01 {
-			corrections[tenant] = faded
+	corrections, idle := make(map[string]float64, len(recent)), map[string]float64{}
+	// Part of the old correction fades at each step, so being idle earns little credit.
+	faded := func(tenant string) float64 { return math.Pow(b.correction(tenant), 0.8) }
+	for tenant := range b.corrections {
+		if steps := b.idle[tenant] + sum/max(b.peak, 1); recent[tenant] == 0 && steps < idleSteps {
+			corrections[tenant], idle[tenant] = faded(tenant), steps
 		}
 	}
 	for tenant, used := range recent {
 		// Tenants count towards the usual level by their use, so one that wants little does not pull the rest down.
 		change := math.Pow(within(math.Sqrt(usual/sum/used), maxStep), sum/b.peak)
-		corrections[tenant] = within(cmp.Or(corrections[tenant], 1)*change, maxCorrection)
+		corrections[tenant] = within(faded(tenant)*change, maxCorrection)
 	}
-	b.totals, b.corrections = totals, corrections
+	b.totals, b.corrections, b.idle = totals, corrections, idle
 }
 
 func within(ratio, most float64) float64 { return min(max(ratio, 1/most), most) }
@@ -148,7 +156,7 @@ func (w *worker) follow(ctx context.Context) {
 			w.admission.SetWeight(name, tenant.Weight)
 			w.sandboxes.setWeight(name, tenant.Weight)
 			w.inline.setWeight(name, tenant.Weight)
-			weight := float64(max(1, tenant.Weight)) * cmp.Or(balance.corrections[name], 1)
+			weight := float64(max(1, tenant.Weight)) * balance.correction(name)
 			if applied[name] == weight || w.cpu.fifo {
 				continue
 			}

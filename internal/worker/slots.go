@@ -41,7 +41,7 @@ const (
 //
 // Shares of slots are rounded, and one tenant's runs may last longer, as when its shard is slow. What is promised
 // is a share of commits. So a tenant that has a queue does not draw level, and takes headroom in its turn: those
-// whose turn comes first start too.
+// whose turn comes first start too. And where one is given a whole slot for a share of less, a tenant of twice its weight may have two.
 type slots struct {
 	quota    string // what refusals call it
 	capacity int
@@ -182,6 +182,19 @@ func (s *slots) trails(user *slotUser) bool {
 	return false
 }
 
+// roundedOut reports whether another tenant with a queue has more, for its weight, in its one slot than this one would run.
+func (s *slots) roundedOut(user *slotUser) bool {
+	if s.fifo || s.running >= 2*s.capacity || user.running >= user.weight {
+		return false
+	}
+	for _, other := range s.active {
+		if other.running > 0 && (user.running+1)*other.weight <= user.weight && s.queue.Waiting(other.name) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // mayKeepUp reports whether a tenant whose turn it is may start beside another that takes headroom.
 func (s *slots) mayKeepUp(user *slotUser) bool {
 	return !s.fifo && s.running < 2*s.capacity && user.running*s.weight < keepUpShares*s.capacity*user.weight
@@ -273,7 +286,7 @@ func (s *slots) dispatch(user *slotUser) {
 	if s.held {
 		return
 	}
-	for s.queue.Waiting(user.name) > 0 && s.belowShare(user) && s.hasHeadroom(user, false) {
+	for s.queue.Waiting(user.name) > 0 && (s.belowShare(user) && s.hasHeadroom(user, false) || s.roundedOut(user)) {
 		if _, next, _ := s.queue.Peek(); next.user == user || s.mayKeepUp(next.user) {
 			grant(s.pop())
 			continue

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -162,14 +163,20 @@ func TestTheBalancerFavoursATenantThatIsShortAcrossTheCluster(t *testing.T) {
 }
 
 // Rounded shares of what a third tenant leaves are 3 slots and 1, and a slow shard makes runs hold theirs for longer.
+// On the worker with two slots, both shares are rounded up to one.
 func TestTenantsWithQueuesStartByWeightWhateverSlotsTheyHold(t *testing.T) {
 	for _, c := range []struct {
-		others        int
-		steady, flood time.Duration
-	}{{3, time.Second, time.Second}, {8, time.Second, time.Second}, {3, time.Second, 1600 * time.Millisecond}, {3, 1600 * time.Millisecond, time.Second}} {
+		capacity, others int
+		othersWeight     uint32
+		steady, flood    time.Duration
+	}{
+		{12, 3, 4, time.Second, time.Second}, {12, 8, 4, time.Second, time.Second},
+		{12, 3, 4, time.Second, 1600 * time.Millisecond}, {12, 3, 4, 1600 * time.Millisecond, time.Second},
+		{2, 1, 8, time.Second, time.Second},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			s := newSlots("sandboxes", 12, false)
-			s.setWeight("main", 4)
+			s := newSlots("sandboxes", c.capacity, false)
+			s.setWeight("main", c.othersWeight)
 			s.setWeight("steady", 2)
 			crowd(t.Context(), s, "main", c.others, false)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -215,6 +222,27 @@ func TestTheBalancerKeepsTheRatioOfTenantsThatHaveTheirShares(t *testing.T) {
 		balance.step([]*pb.TenantUse{light, steady, flood}, map[string]*api.Tenant{"light": {Weight: 9}, "steady": {Weight: 3}})
 		if ratio := balance.corrections["flood"] / balance.corrections["steady"]; step > 0 && (ratio < 0.9 || ratio > 1.1) {
 			t.Fatalf("in step %d the corrections are %v", step, balance.corrections)
+		}
+	}
+}
+
+func TestOnlyATenantThatWasIdleInABusyClusterHasAHeadStart(t *testing.T) {
+	for othersUse, want := range map[uint64]float64{1e6: headStart, 1e4: 1} {
+		var balance balancer
+		other, newcomer := &pb.TenantUse{Tenant: "other"}, &pb.TenantUse{Tenant: "newcomer"}
+		pass := func(steps int, othersUse, newcomersUse uint64) float64 {
+			for range steps {
+				other.CpuUs, newcomer.CpuUs = other.CpuUs+othersUse, newcomer.CpuUs+newcomersUse
+				balance.step([]*pb.TenantUse{other, newcomer}, map[string]*api.Tenant{})
+			}
+			return balance.correction("newcomer") / balance.correction("other")
+		}
+		pass(30, 5e5, 5e5)
+		if ratio := pass(15, othersUse, 0); math.Abs(ratio-want) > 0.01 {
+			t.Errorf("beside a use of %d, an idle tenant came to %.2f times the weight", othersUse, ratio)
+		}
+		if ratio := pass(10, 5e5, 5e5); ratio > 1.05 {
+			t.Errorf("ten seconds later it had %.2f times the weight", ratio)
 		}
 	}
 }
