@@ -119,7 +119,7 @@ type line struct {
 	heavyUntil     int     // on the controller's progress
 	hasTurn        bool
 	waking         float64 // the part of its runs that have lately slept for long
-	// What its runs have lately cost, with and without a sandbox.
+	// What its attempts have lately cost, with and without a sandbox.
 	inlineCost, sandboxCost time.Duration
 	refusal                 *pb.Refusal
 }

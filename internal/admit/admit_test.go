@@ -98,6 +98,22 @@ func TestBusyTenantsShareByCostAndWeight(t *testing.T) {
 	}
 }
 
+func TestAnAttemptIsPaidForInAdvanceAtTheCostOfOneAttempt(t *testing.T) {
+	const attempt = 3 * time.Millisecond
+	c := New(1, false)
+	var last *Ticket
+	for range 200 {
+		c.Offer(&Offer{Tenant: "red", Start: func(ticket *Ticket) { last = ticket }})
+		last.Charge(attempt)
+		last.Again()
+		last.Charge(attempt)
+		last.Done()
+	}
+	if last.paid > 2*attempt {
+		t.Errorf("%v was paid in advance for two attempts of %v", last.paid, attempt)
+	}
+}
+
 func TestAStallGetsNobodyRefused(t *testing.T) {
 	m := newModel(false)
 	for tick := range 1000 {

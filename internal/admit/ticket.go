@@ -16,6 +16,7 @@ type Ticket struct {
 
 	// Guarded by the controller's mutex.
 	paid  time.Duration
+	again int // attempts after the first
 	busy  int // reasons to be busy, less reasons to be idle
 	since int // the tick at which it became busy or idle
 	slept int // in ticks
@@ -36,6 +37,7 @@ func (t *Ticket) Charge(cost time.Duration) { t.cost.Add(int64(cost)) }
 func (t *Ticket) Again() {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
+	t.again++
 	t.pay(time.Duration(t.cost.Load()) + *t.line.usualCost(t.sandbox))
 }
 
@@ -81,7 +83,7 @@ func (t *Ticket) Done() {
 	c.pacing.lastEnd = c.ticks
 	usual := t.line.usualCost(t.sandbox)
 	if cost > 0 { // or else it was killed before it started
-		*usual += (cost - *usual) / 16
+		*usual += (cost/time.Duration(1+t.again) - *usual) / 16
 	}
 	if t.done = true; t.busy > 0 {
 		t.rise()

@@ -17,7 +17,7 @@ import (
 //
 // Only a tenant whose runs have lately had to wait is ever held. A held commit goes stale, so it waits no longer
 // than its tenant's runs usually last. That cannot make up for a tenant whose runs cost more, or fail, and once
-// such a tenant has fallen well behind, nobody waits for it until it catches up.
+// such a tenant has fallen well behind, or most of its attempts are aborted, nobody waits for it until it catches up.
 
 const (
 	// A tenant is backlogged while its runs wait this long to start, and for backlogMemory after the last one.
@@ -32,6 +32,8 @@ const (
 	window                      = 10 * time.Second
 	// Arrears, in multiples of that tolerance.
 	outOfReach, mostArrears = 4, 12
+	// A tenant is out of reach at once if this part of its last few attempts were aborted.
+	hopeless = 0.6
 
 	// Held commits land at most this many times as fast as new ones come, or they would overrun a later window.
 	catchUp, mostAllowance = 1.25, 4
@@ -61,6 +63,7 @@ type account[T any] struct {
 	recent       float64       // its commits in about the window before landed
 	landed       time.Duration
 	arrears      float64
+	aborted      float64 // the part of its recent attempts
 	held         []hold[T]
 	allowance    float64 // held commits that may land while it is not in arrears
 	active       bool
@@ -191,10 +194,19 @@ func (l *Leveller[T]) next(now time.Duration) (neediest *account[T]) {
 	return neediest
 }
 
+// Aborted says that an attempt has lost a conflict.
+func (l *Leveller[T]) Aborted(tenant string) {
+	a := l.account(tenant)
+	if a.aborted += (1 - a.aborted) / 16; a.aborted > hopeless && a.behind() {
+		a.arrears = mostArrears * a.tolerance()
+	}
+}
+
 // Landed says that a commit of this cost has landed, whether or not it was held.
 func (l *Leveller[T]) Landed(now time.Duration, tenant string, cost uint32) {
 	lander := l.account(tenant)
 	lander.recent, lander.landed = lander.recent*math.Exp(-float64(now-lander.landed)/float64(window))+1, now
+	lander.aborted -= lander.aborted / 16
 	if !lander.active {
 		return
 	}

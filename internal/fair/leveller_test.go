@@ -128,6 +128,33 @@ func TestNobodyGoesOnWaitingForATenantThatLandsNothing(t *testing.T) {
 	}
 }
 
+func TestNobodyWaitsForATenantWhoseAttemptsAreMostlyAborted(t *testing.T) {
+	for abortsEach, wantHeld := range map[int]bool{0: true, 4: false} {
+		var l Leveller[struct{}]
+		held := false
+		for i := range 600 {
+			now := time.Duration(i) * 10 * time.Millisecond
+			l.Started(now, "sound", 1, time.Second)
+			l.Started(now, "other", 1, time.Second)
+			if i < 500 {
+				l.Landed(now, "other", 1)
+			} else {
+				for range abortsEach {
+					l.Aborted("other")
+				}
+			}
+			if l.Hold(now, "sound", time.Second, struct{}{}) {
+				held = true
+			} else {
+				l.Landed(now, "sound", 1)
+			}
+		}
+		if held != wantHeld {
+			t.Errorf("beside a tenant that lands nothing and loses %d attempts for each commit, commits were held: %v", abortsEach, held)
+		}
+	}
+}
+
 func TestHeldCommitsDoNotLandAllAtOnceWhenATenantIsGivenUp(t *testing.T) {
 	const perSecond = 50
 	var l Leveller[struct{}]

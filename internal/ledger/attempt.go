@@ -86,6 +86,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		}
 		aborted := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
 		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: aborted}})
+		l.leveller.Aborted(r.Tenant)
 	}
 	began := &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair}
 	switch {

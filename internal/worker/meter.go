@@ -42,7 +42,6 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
 	case *pb.Request_Retry:
 		call.Retry.OverShare = s.admission.OverShare()
-		defer s.admission.Again()
 		s.admission.Idle()
 		defer s.admission.Busy()
 	case *pb.Request_Reserve:
@@ -50,6 +49,9 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 		defer s.admission.Busy()
 	}
 	response, err := s.Sequencer.Call(ctx, request)
+	if err == nil && response.Status == pb.Response_OK && len(request.GetRetry().GetConflicts()) > 0 {
+		s.admission.Again()
+	}
 	if response.GetStatus() == pb.Response_WAITING && request.GetSubmit() != nil {
 		// The commit is parked, and waits for another run.
 		s.admission.Idle()
