@@ -68,6 +68,11 @@ type usage struct {
 	refusals                       []*Record
 }
 
+// attempted takes each failed attempt to be as large as the tenant's mean commit.
+func (u *usage) attempted(s span) float64 {
+	return u.accounts[commits].delivered.in(s) + u.accounts[commits].perRun*u.failed.in(s)
+}
+
 // measure turns records into curves. A run is due once it has had the time for each of its attempts.
 // Its commit is delivered when it is acknowledged, and its CPU time evenly after its waiting. A refused
 // run is taken to be as large as its tenant's mean.
@@ -127,7 +132,7 @@ func (u *usage) add(records []*Record, landedUs map[uint64]int64) {
 		dueUs := min(r.ArrivalUs+ownUs, r.EndedUs)
 		accepted, cpuUs = accepted+1, cpuUs+float64(r.CPUUs)
 		ofCPU.due.spread(r.ArrivalUs, dueUs, float64(r.CPUUs))
-		ofCPU.delivered.spread(min(r.ArrivalUs+r.WaitedUs, r.EndedUs), r.EndedUs, float64(r.CPUUs))
+		u.addCPU(r, landedUs)
 		u.addAborts(r, landedUs)
 		if r.Outcome != api.Committed {
 			u.failed.spread(r.EndedUs, 0, 1)
@@ -146,6 +151,20 @@ func (u *usage) add(records []*Record, landedUs map[uint64]int64) {
 		}
 		ofCPU.refused.spread(r.ArrivalUs, 0, max(ofCPU.perRun, float64(r.BurnUs)))
 	}
+}
+
+// addCPU spreads a run's CPU time over its life after waiting. Some of the waiting may have come between attempts,
+// so one that lost to an earlier commit takes its part of the time to that commit.
+func (u *usage) addCPU(r *Record, landedUs map[uint64]int64) {
+	delivered, fromUs := u.accounts[cpu].delivered, min(r.ArrivalUs+r.WaitedUs, r.EndedUs)
+	left, each := float64(r.CPUUs), float64(r.CPUUs)/float64(max(int(r.Attempts), len(r.LostTo), 1))
+	for _, version := range r.LostTo {
+		if at, known := landedUs[version]; known && version > 0 && at < fromUs {
+			delivered.spread(max(at-r.OwnUs, r.ArrivalUs), at, each)
+			left -= each
+		}
+	}
+	delivered.spread(fromUs, r.EndedUs, left)
 }
 
 // addAborts dates each aborted attempt by the commit that it lost to. A run may wait for a minute between
