@@ -23,7 +23,8 @@ type settings struct {
 	duration, drain      time.Duration
 	longShare, wideShare float64
 	capacity, flood      float64
-	spell                time.Duration
+	floodFrom, spell     time.Duration
+	floodThinks          bool
 	shares               bool
 	redraw               float64
 	redrawAll            bool
@@ -53,6 +54,8 @@ func main() {
 	flag.Float64Var(&s.capacity, "capacity", 0, "runs that can start, as a multiple of the mix's rate; 0 is no limit")
 	flag.DurationVar(&s.spell, "spell", 0, "for this long in each minute, the capacity is a quarter")
 	flag.Float64Var(&s.flood, "flood", 0, "one more tenant offers short runs, at this multiple of the mix's rate")
+	flag.DurationVar(&s.floodFrom, "flood-from", 0, "when the flood begins")
+	flag.BoolVar(&s.floodThinks, "flood-thinks", false, "the flood's runs are ordinary ones, which read, think and rewrite")
 	flag.BoolVar(&s.shares, "shares", false, "judge fair shares of commits, as the benchmark does")
 	flag.Float64Var(&s.redraw, "redraw", 0, "share of its paths that a long run chooses anew in each attempt")
 	flag.BoolVar(&s.redrawAll, "redraw-all", false, "every run redraws, not only long ones")

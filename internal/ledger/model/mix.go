@@ -49,15 +49,17 @@ type script struct {
 	others          []*pb.Mutation
 }
 
-// A mix draws scripts. Redraws have a source of their own, so that one seed gives every policy the same arrivals.
+// A mix draws scripts. Redraws and the flood have sources of their own, so that one seed gives every policy the same arrivals.
 type mix struct {
 	settings
 	random, redraws *rand.Rand
+	floods          *rand.Rand
 	paths           []string
 	fileKeys        []keys.Key
 	read, written   ranking
 	entries         int
 	tenants         []trace.Tenant
+	weights         map[string]int
 	lots            []string // each tenant of the mix, as often as its weight
 }
 
@@ -83,6 +85,7 @@ func (r ranking) draw(random *rand.Rand) int32 {
 
 func newMix(s settings) *mix {
 	m := &mix{settings: s, random: rand.New(rand.NewPCG(s.seed, 1)), redraws: rand.New(rand.NewPCG(s.seed, 2)), entries: int(20_000 * s.scale)}
+	m.floods, m.weights = rand.New(rand.NewPCG(s.seed, 3)), map[string]int{}
 	for i := range int(2e6 * s.scale / s.crowding) {
 		path := fmt.Sprintf("src/%d/%d/%d.txt", i/filesPerDir/100, i/filesPerDir, i)
 		m.paths, m.fileKeys = append(m.paths, path), append(m.fileKeys, keys.File(path))
@@ -90,14 +93,14 @@ func newMix(s settings) *mix {
 	m.read, m.written = newRanking(m.random, len(m.paths), 0.9), newRanking(m.random, len(m.paths), 0.2)
 	for i, weight := range slices.Concat(slices.Repeat([]int{4}, 4), slices.Repeat([]int{2}, 12), slices.Repeat([]int{1}, 24)) {
 		tenant := trace.Tenant{ID: "t" + strconv.Itoa(i), Weight: int64(weight)}
+		m.weights[tenant.ID] = weight
 		m.tenants, m.lots = append(m.tenants, tenant), append(m.lots, slices.Repeat([]string{tenant.ID}, weight)...)
 	}
 	m.tenants = append(m.tenants, trace.Tenant{ID: floodTenant, Weight: floodWeight})
 	return m
 }
 
-func (m *mix) next(id string) script {
-	random := m.random
+func (m *mix) next(random *rand.Rand, id string) script {
 	seconds := min(60, 3.3*math.Exp(0.8*random.NormFloat64()))
 	s, reads := script{tenant: m.lots[random.IntN(len(m.lots))], entry: random.IntN(m.entries)}, 8
 	switch lot := random.Float64(); {
@@ -140,8 +143,14 @@ func (m *mix) next(id string) script {
 
 func (m *mix) rate() float64 { return 4000 * m.scale }
 
-// flooding returns a run of the flood, which only counts.
-func flooding() script {
+// flooding returns a run of the flood, which only counts unless it is to be an ordinary one.
+func (m *mix) flooding(id string) script {
+	for m.floodThinks {
+		if s := m.next(m.floods, id); s.class == ordinary {
+			s.tenant = floodTenant
+			return s
+		}
+	}
 	return script{tenant: floodTenant, others: []*pb.Mutation{{Op: pb.Mutation_ADD_COUNTER, Key: "flood", Amount: 1}}}
 }
 

@@ -24,6 +24,7 @@ type tally struct {
 
 type report struct {
 	classes            [classes]tally
+	late               tally // how long past due the lightest tenants' wide runs ended, as the checker counts it
 	attempts, parked   int
 	killed, breaches   int
 	maxAborts          uint32
@@ -55,6 +56,9 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 		wait = float32((a.now - a.born - a.think).Seconds())
 	}
 	t.waits = append(t.waits, wait)
+	if due := a.born + a.think*time.Duration(receipt.GetAttempts()); a.class == wide && a.weights[a.tenant] == 1 && due > r.began+a.floodFrom {
+		r.late.waits = append(r.late.waits, float32(max(a.now-due, 0).Seconds()))
+	}
 	t.aborted += int(min(1, receipt.GetConflictAborts()))
 	r.attempts += int(receipt.GetAttempts())
 	r.maxAborts = max(r.maxAborts, receipt.GetConflictAborts())
@@ -100,6 +104,9 @@ func (r *report) printShares(out io.Writer) {
 	}
 	fmt.Fprintf(out, "saturated windows %d of %d, refused %d, tenants short of a share %d; the worst got %.0f%% (%.0f of %.0f) from %.0f s\n",
 		commits.SaturatedWindows, commits.Windows, r.refused, r.verdict.Counts[checker.KindFairness], 100*worst.Ratio, worst.Got, worst.Share, worst.StartS)
+	slices.Sort(r.late.waits)
+	fmt.Fprintf(out, "%d wide runs of tenants of weight 1 were late by p50 %.1f s, p90 %.1f s, max %.1f s\n",
+		len(r.late.waits), r.late.wait(0.5), r.late.wait(0.9), r.late.wait(1))
 }
 
 func (r *report) sample(w *world, quarter int) {

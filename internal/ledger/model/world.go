@@ -178,11 +178,12 @@ func (w *world) play() *report {
 	for runs := 0; w.now < end || len(w.live) > 0 && w.now < end+w.drain && !w.memory; {
 		for ; arrival <= w.now && arrival < end; runs++ {
 			id := "r" + strconv.Itoa(runs)
-			w.offer(&agent{world: w, script: w.next(id), id: id, born: w.now})
+			w.offer(&agent{world: w, script: w.next(w.random, id), id: id, born: w.now})
 			arrival += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second))
 		}
-		for ; float64(floods) < w.flood*rate*(min(w.now, end)-began).Seconds(); floods++ {
-			w.offer(&agent{world: w, script: flooding(), id: "f" + strconv.Itoa(floods), born: w.now})
+		for ; float64(floods) < w.flood*rate*(min(w.now, end)-began-w.floodFrom).Seconds(); floods++ {
+			id := "f" + strconv.Itoa(floods)
+			w.offer(&agent{world: w, script: w.flooding(id), id: id, born: w.now})
 		}
 		w.admit()
 		w.advance()
