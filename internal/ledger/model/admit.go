@@ -11,12 +11,15 @@ const (
 	floodWeight = 4
 	// longestQueue is how long a tenant's runs may wait to start before its new ones are refused.
 	longestQueue = 10 * time.Second
+	// Once a run has waited for backlogWait, its worker says for overShareMemory that its tenant is over its share.
+	backlogWait, overShareMemory = 200 * time.Millisecond, 20 * time.Second
 )
 
 // An admission stands for all the workers: it starts runs in fair order, at the cluster's capacity.
 type admission struct {
-	queue  *fair.Queue[*agent]
-	budget float64 // runs that may start
+	queue          *fair.Queue[*agent]
+	budget         float64 // runs that may start
+	overShareUntil map[string]time.Duration
 }
 
 func (w *world) offer(a *agent) {
@@ -35,6 +38,9 @@ func (w *world) admit() {
 	}
 	for w.budget = min(w.budget, 1) + perStep; w.queue.Len() > 0 && (w.budget >= 1 || w.capacity == 0); w.budget-- {
 		_, a, _ := w.queue.Pop()
+		if w.now-a.born > backlogWait {
+			w.overShareUntil[a.tenant] = w.now + overShareMemory
+		}
 		a.accept()
 	}
 }

@@ -210,7 +210,7 @@ func (a *agent) lose(stale []*pb.Stale) {
 	reads := slices.Concat(a.footprint.Reads, a.served)
 	slices.Sort(reads)
 	a.footprint.Reads = slices.Compact(reads)
-	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0, OverShare: a.tenant == floodTenant}
+	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0, OverShare: a.now < a.overShareUntil[a.tenant]}
 	a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}, a.begin)
 }
 

@@ -44,7 +44,7 @@ type world struct {
 
 func newWorld(s settings) *world {
 	w := &world{mix: newMix(s), state: ledger.NewState(12), live: map[string]*agent{}, lockVersions: []uint64{1}, report: &report{}}
-	w.queue = fair.NewQueue[*agent](fair.Options{})
+	w.admission = admission{queue: fair.NewQueue[*agent](fair.Options{}), overShareUntil: map[string]time.Duration{}}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
 	return w
 }
