@@ -25,3 +25,17 @@ for acceptance. So a refusal does not wait for a store to catch up.
 | after | 3 | 679 | 97% | 24 to 26 ms | 82 to 96 ms | 9.3, 21.4, 11.9 |
 
 Other work on the machine moved these more than the change did.
+
+## A copy that arrives after the refusal
+
+Under packet loss a worker sent one `Accept` twice. The second copy was refused for `live_runs`, and the first arrived 0.3 s later, when there was room.
+That run had no worker, and held its id and a place in the quota until its backstop.
+
+| option | why not |
+| --- | --- |
+| Log refusals | A flood is mostly refusals, and the log and the snapshot would need a new record |
+| Accept a repeated call and kill the run | Losing a gateway would then kill runs |
+| A new leader answers old calls with `LOOK_AGAIN` | Every queued run would lose its place at each election |
+| **The leader remembers refusals, and a new one challenges old calls** | Chosen. Nothing stored changes |
+
+A copy that is overtaken by more than 65,536 other refusals could still be accepted, if it is under 30 s old.

@@ -40,6 +40,9 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if refusal := l.admit(t, accept.Killed); refusal != nil {
 		return refusal
 	}
+	if doubt := l.refusals.doubt(accept); doubt != nil {
+		return doubt
+	}
 	accepted := &pb.Accepted{
 		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,
 		Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,

@@ -82,6 +82,7 @@ type Leader struct {
 
 	lastContested *pb.Commit // see handover
 	winners       winners
+	refusals      refusals
 
 	members     map[string]*member
 	diskLow     string // why new runs are refused
@@ -101,9 +102,10 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
 	l := &Leader{
 		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, timersDue: timerPeriod,
-		queue:   fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
-		members: map[string]*member{},
-		moves:   map[int]move{},
+		queue:    fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
+		members:  map[string]*member{},
+		moves:    map[int]move{},
+		refusals: refusals{firstIndex: state.index, challenge: uint64(now.UnixNano())},
 	}
 	if options.Policy != nil {
 		l.policy = *options.Policy
@@ -243,6 +245,9 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 	}
 	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
 	l.winners.name(response.Stale)
+	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
+		l.refusals.add(accept, response.Refusal)
+	}
 	l.replies = append(l.replies, Reply{c.reply, response, c.request.GetCheck() != nil && response.Status == pb.Response_OK})
 	c.reply = nil
 }

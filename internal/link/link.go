@@ -83,9 +83,13 @@ func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link 
 
 // Call sends a request to the leader, again if need be, until it is answered or ctx ends.
 func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	for {
+	for request = withChallenge(request, 1); ; {
 		target := l.target.Load()
 		response, err := target.method().Call(ctx, target.Client, request)
+		if err == nil && response.Challenge != 0 {
+			request = withChallenge(request, response.Challenge)
+			continue
+		}
 		if err == nil && response.Status != pb.Response_NOT_LEADER {
 			return response, nil
 		}
@@ -100,6 +104,15 @@ func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, err
 			return nil, context.Canceled
 		}
 	}
+}
+
+// withChallenge returns a copy of a request to accept a run, and any other as it is.
+func withChallenge(request *pb.Request, challenge uint64) *pb.Request {
+	if request.GetAccept() != nil {
+		request = request.CloneVT()
+		request.GetAccept().Challenge = challenge
+	}
+	return request
 }
 
 // Relay passes on a worker's request without blocking. When the leader is in doubt it answers

@@ -515,7 +515,9 @@ type Response struct {
 	// Recall: the ids that may have been accepted.
 	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
 	// Heartbeat: this leader has had one with whole_use from the caller.
-	KnowsUse      bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
+	KnowsUse bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
+	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
+	Challenge     uint64 `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +669,13 @@ func (x *Response) GetKnowsUse() bool {
 		return x.KnowsUse
 	}
 	return false
+}
+
+func (x *Response) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
+	}
+	return 0
 }
 
 type Start struct {
@@ -906,7 +915,9 @@ type Accept struct {
 	// The run was killed while it waited for its turn. It ends at once, and the answer is ENDED.
 	Killed bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
 	// How long the tenant's runs now wait for their turn on this worker.
-	BacklogMs     uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	BacklogMs uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
+	// Any value but zero says that the caller will repeat the call with a response's challenge here.
+	Challenge     uint64 `protobuf:"fixed64,12,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1025,13 @@ func (x *Accept) GetKilled() bool {
 func (x *Accept) GetBacklogMs() uint32 {
 	if x != nil {
 		return x.BacklogMs
+	}
+	return 0
+}
+
+func (x *Accept) GetChallenge() uint64 {
+	if x != nil {
+		return x.Challenge
 	}
 	return 0
 }
@@ -2215,7 +2233,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\xfe\x06\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\x9c\a\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2236,7 +2254,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"heartbeats\x12/\n" +
 	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
 	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
-	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\"\x9c\x01\n" +
+	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x1c\n" +
+	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\"\x9c\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2268,7 +2287,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb8\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd6\x02\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2284,7 +2303,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06killed\x18\n" +
 	" \x01(\bR\x06killed\x12\x1d\n" +
 	"\n" +
-	"backlog_ms\x18\v \x01(\rR\tbacklogMs\"r\n" +
+	"backlog_ms\x18\v \x01(\rR\tbacklogMs\x12\x1c\n" +
+	"\tchallenge\x18\f \x01(\x06R\tchallenge\"r\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12!\n" +

@@ -204,6 +204,7 @@ func (m *Response) CloneVT() *Response {
 	r.Refusal = m.Refusal.CloneVT()
 	r.Config = m.Config.CloneVT()
 	r.KnowsUse = m.KnowsUse
+	r.Challenge = m.Challenge
 	if rhs := m.Stale; rhs != nil {
 		tmpContainer := make([]*Stale, len(rhs))
 		for k, v := range rhs {
@@ -353,6 +354,7 @@ func (m *Accept) CloneVT() *Accept {
 	r.Nonce = m.Nonce
 	r.Killed = m.Killed
 	r.BacklogMs = m.BacklogMs
+	r.Challenge = m.Challenge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1360,6 +1362,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if this.KnowsUse != that.KnowsUse {
 		return false
 	}
+	if this.Challenge != that.Challenge {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1508,6 +1513,9 @@ func (this *Accept) EqualVT(that *Accept) bool {
 		return false
 	}
 	if this.BacklogMs != that.BacklogMs {
+		return false
+	}
+	if this.Challenge != that.Challenge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2621,6 +2629,14 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Challenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Challenge))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa9
+	}
 	if m.KnowsUse {
 		i--
 		if m.KnowsUse {
@@ -3041,6 +3057,12 @@ func (m *Accept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Challenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Challenge))
+		i--
+		dAtA[i] = 0x61
 	}
 	if m.BacklogMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogMs))
@@ -4600,6 +4622,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.KnowsUse {
 		n += 3
 	}
+	if m.Challenge != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4721,6 +4746,9 @@ func (m *Accept) SizeVT() (n int) {
 	}
 	if m.BacklogMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogMs))
+	}
+	if m.Challenge != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6547,6 +6575,16 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KnowsUse = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7292,6 +7330,16 @@ func (m *Accept) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11470,6 +11518,16 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KnowsUse = bool(v != 0)
+		case 21:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12243,6 +12301,16 @@ func (m *Accept) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Challenge", wireType)
+			}
+			m.Challenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Challenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -204,3 +204,17 @@ func BenchmarkCommit(b *testing.B) {
 	agents.Wait()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commits/s")
 }
+
+func TestALinkRepeatsACallThatMayBeOlderThanTheLeader(t *testing.T) {
+	g := newGroup(t)
+	incarnation, _, err := g.link.Lease(g.ctx)
+	accept := &pb.Accept{Run: "early", Node: "worker", Incarnation: must(incarnation, err), Challenge: 1}
+	request := &pb.Request{Tenant: api.DefaultTenant, Call: &pb.Request_Accept{Accept: accept}}
+	if response := must(link.Sequence.Call(g.ctx, g.operator.To(g.link.Leader()), request)); response.Start != nil {
+		t.Fatalf("a copy that nobody repeated was answered %v", response)
+	}
+	accept.Challenge = 0
+	if response := must(g.link.Call(g.ctx, request)); response.Start == nil {
+		t.Fatalf("the link gave %v", response)
+	}
+}
