@@ -29,6 +29,8 @@ const (
 	creditRate, mostCredit = 0.1, 3 * time.Second
 	// Runs are late once none has begun for longer than this. The worker earns lateRate of all time for those, up to mostCredit.
 	lateAfter, lateRate = 50 * time.Millisecond, 0.025
+	// After a restart nobody is known to compute yet, so an agent that has been runnable for workingAfter waits for late runs too.
+	workingAfter = 150 * time.Millisecond
 	// After an outage, runs need this long to come back.
 	returnTime = 2 * time.Second
 	// No agent is throttled for longer in all, which is well within what the sequencer allows past a time limit.
@@ -61,12 +63,12 @@ type presence struct {
 	expected atomic.Int64  // runs that have yet to begin
 	waited   time.Duration // for those, with no agent that has begun
 
-	absent, exempt, throttled bool
+	absent, working, exempt, throttled bool
 }
 
 // A presentAgent is a program in a sandbox.
 type presentAgent struct {
-	computing func() bool
+	working, computing func() bool
 	// pause stops its time limit.
 	pause func() (resume func())
 	// Others wait for an urgent one, so its tenant is not throttled.
@@ -150,9 +152,10 @@ func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err erro
 			awaited, p.credit = true, p.credit-elapsed
 		}
 	}
-	awaited = saturated && awaited || s.awaitLate(elapsed, outage)
+	awaited = awaited && saturated
+	late := s.awaitLate(elapsed, outage, awaited)
 	for name, p := range s.tenants {
-		if throttled := awaited && p.memory > 0 && !p.absent && !p.exempt; throttled != p.throttled {
+		if throttled := (awaited && p.memory > 0 && !p.absent || late && p.waitsForLate()) && !p.exempt; throttled != p.throttled {
 			p.throttled, err = throttled, errors.Join(err, s.groups.Throttle(name, throttled))
 			for agent := range p.agents {
 				agent.setThrottled(throttled)
@@ -165,14 +168,16 @@ func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err erro
 	return err
 }
 
-// awaitLate reports whether agents that compute should wait for runs that are late, and pays for that.
-func (s *absences) awaitLate(elapsed time.Duration, outage bool) bool {
+func (p *presence) waitsForLate() bool { return (p.memory > 0 || p.working) && !p.absent }
+
+// awaitLate reports whether agents that compute should wait for runs that are late, and pays for that unless it is paid for.
+func (s *absences) awaitLate(elapsed time.Duration, outage, paid bool) bool {
 	s.credit = min(s.credit+time.Duration(lateRate*float64(elapsed)), mostCredit)
 	var late, computing int
 	for _, p := range s.tenants {
 		if p.waited > lateAfter {
 			late += int(p.expected.Load())
-		} else if p.memory > 0 && !p.exempt {
+		} else if p.waitsForLate() && !p.exempt {
 			computing += len(p.agents)
 		}
 	}
@@ -181,6 +186,7 @@ func (s *absences) awaitLate(elapsed time.Duration, outage bool) bool {
 		return false
 	case outage:
 		s.credit = max(s.credit, returnTime)
+	case paid:
 	case s.credit < elapsed:
 		return false
 	default:
@@ -195,13 +201,14 @@ func (s *absences) observe(name string, p *presence, elapsed time.Duration, outa
 	if !outage {
 		p.memory -= elapsed
 	}
-	p.absent, p.exempt = false, false
+	p.absent, p.working, p.exempt = false, false, false
 	waiting := p.expected.Load() > 0
 	for agent := range p.agents {
 		waiting = waiting && !agent.begun
 		if p.throttled {
 			agent.throttled += elapsed
 		}
+		p.working = p.working || agent.working()
 		if agent.computing() {
 			p.memory = computingMemory
 		}

@@ -34,7 +34,7 @@ func (c *core) start(tenant string, agent presentAgent) (end func()) {
 		c.paused[tenant]++
 		return func() { c.paused[tenant]-- }
 	}
-	c.wants[tenant] = true
+	c.wants[tenant], agent.working = true, func() bool { return true }
 	leave := c.arrive(tenant, &agent)
 	return func() {
 		c.wants[tenant] = false
@@ -101,9 +101,9 @@ func TestATenantThatComesAndGoesWastesLittleCPU(t *testing.T) {
 	}
 }
 
-// begin starts a spinner that has its sandbox.
-func (c *core) begin(tenant string) {
-	c.start(tenant, spinner)
+// begin starts an agent that has its sandbox.
+func (c *core) begin(tenant string, agent presentAgent) {
+	c.start(tenant, agent)
 	for agent := range c.tenants[tenant].agents {
 		c.absences.begin(tenant, agent)
 	}
@@ -114,7 +114,7 @@ func TestNobodyTakesTheCPUOfANewcomerWhoseRunsAreLate(t *testing.T) {
 	for _, outage := range []time.Duration{0, 20 * time.Second} {
 		c := newCore()
 		c.saturated = false
-		c.begin("steady")
+		c.begin("steady", spinner)
 		c.pass(t, 10*time.Second, false, "")
 		begun := c.expect("flood")
 		got := c.pass(t, isolatedAfter, false, "steady") + c.pass(t, outage, true, "steady") + c.pass(t, time.Second, false, "steady")
@@ -122,11 +122,21 @@ func TestNobodyTakesTheCPUOfANewcomerWhoseRunsAreLate(t *testing.T) {
 			t.Errorf("with an outage of %v, the other tenant got %v meanwhile, with %d time limits paused", outage, got, c.paused["steady"])
 		}
 		c.expect("flood") // its backlog
-		c.begin("flood")
+		c.begin("flood", spinner)
 		begun()
 		if got := c.pass(t, time.Second, false, "steady"); got < 450*time.Millisecond || c.paused["steady"] != 0 {
 			t.Errorf("afterwards the other tenant got %v of a second, with %d time limits paused", got, c.paused["steady"])
 		}
+	}
+}
+
+func TestTheFirstTenantToGetASandboxAfterARestartWaitsForTheOther(t *testing.T) {
+	c := newCore()
+	c.expect("flood")
+	c.pass(t, time.Second, false, "")
+	c.begin("steady", presentAgent{computing: func() bool { return false }})
+	if got := c.pass(t, computingAfter, false, "steady"); got > admit.TickInterval {
+		t.Errorf("it got %v before it was seen to compute", got)
 	}
 }
 
@@ -135,7 +145,7 @@ func TestRunsThatAreAlwaysLateWasteLittleCPUAndNoneIfThereIsRoom(t *testing.T) {
 	for cores, most := range map[int]time.Duration{1: mostCredit + length/40, 2: 0} {
 		c := newCore()
 		c.cores = cores
-		c.begin("steady")
+		c.begin("steady", spinner)
 		c.expect("stuck")
 		if wasted := length - c.pass(t, length, false, "steady"); wasted > most {
 			t.Errorf("on %d cores, waiting took %v of %v", cores, wasted, length)

@@ -47,7 +47,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		command.Proxy = allowed.Serve
 	}
 	naps := &napWatch{admission: m.run.admission}
-	agent := &presentAgent{computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent}
+	agent := &presentAgent{working: naps.working.Load, computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent}
 	command.Started = func(runnable func() bool) {
 		m.absences.begin(c.Tenant.Name, agent)
 		m.run.begun()

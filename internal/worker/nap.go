@@ -15,7 +15,8 @@ const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 // too much to go on for every sleeper, so only a sandbox of a tenant whose runs are heavy is ever seen to wake.
 type napWatch struct {
 	admission *admit.Ticket
-	computing atomic.Bool // it has been runnable at every look, for computingAfter
+	// It has been runnable at every look, for workingAfter and for computingAfter.
+	working, computing atomic.Bool
 
 	mutex       sync.Mutex
 	timer       *time.Timer
@@ -40,6 +41,7 @@ func (n *napWatch) start(runnable func() bool) {
 			woke = time.Now()
 		}
 		n.idle = asleep
+		n.working.Store(!asleep && time.Since(woke) >= workingAfter)
 		if n.computing.Store(!asleep && time.Since(woke) >= computingAfter); n.computing.Load() {
 			n.admission.Computing()
 		}
