@@ -138,9 +138,10 @@ func TestAnAbortedAttemptsCPUIsNotDatedAfterItsWaitForTheNext(t *testing.T) {
 	history := &History{DurationUs: 30e6, Records: []*Record{
 		{Tenant: "calm", EndedUs: 1e6, Outcome: api.Committed, Attempts: 1, Version: 1},
 		{Tenant: "flood", EndedUs: 22e6, OwnUs: 1e6, WaitedUs: 20e6, CPUUs: 800, Outcome: api.Committed, Attempts: 2, ConflictAborts: 1, LostTo: []uint64{1}, Version: 2},
+		{Tenant: "flood", EndedUs: 22e6, OwnUs: 1e6, BurnUs: 100, Outcome: api.Killed, Attempts: 1, ConflictAborts: 1, LostTo: []uint64{1}},
 	}}
 	delivered := measure(contenders, history)[1].accounts[cpu].delivered
-	if early, late := delivered.in(windowAt(0)), delivered.in(windowAt(150)); math.Round(early) != 400 || math.Round(late) != 400 {
-		t.Errorf("two attempts of 400 were dated as %v and %v", early, late)
+	if early, late := delivered.in(windowAt(0)), delivered.in(windowAt(150)); math.Round(early) != 500 || math.Round(late) != 400 {
+		t.Errorf("two attempts of 400 and a killed run's of 100 were dated as %v and %v", early, late)
 	}
 }

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/trace"
 )
@@ -130,8 +132,8 @@ func (u *usage) add(records []*Record, landedUs map[uint64]int64) {
 		}
 		ownUs := r.OwnUs * int64(max(r.Attempts, 1))
 		dueUs := min(r.ArrivalUs+ownUs, r.EndedUs)
-		accepted, cpuUs = accepted+1, cpuUs+float64(r.CPUUs)
-		ofCPU.due.spread(r.ArrivalUs, dueUs, float64(r.CPUUs))
+		accepted, cpuUs = accepted+1, cpuUs+r.cpuUs()
+		ofCPU.due.spread(r.ArrivalUs, dueUs, r.cpuUs())
 		u.addCPU(r, landedUs)
 		u.addAborts(r, landedUs)
 		if r.Outcome != api.Committed {
@@ -153,11 +155,19 @@ func (u *usage) add(records []*Record, landedUs map[uint64]int64) {
 	}
 }
 
+// cpuUs is what the receipt says. One that the sequencer wrote for a kill says nothing, so aborted attempts count as their script's burning.
+func (r *Record) cpuUs() float64 {
+	return float64(cmp.Or(r.CPUUs, r.BurnUs*int64(r.ConflictAborts)))
+}
+
 // addCPU spreads a run's CPU time over its life after waiting. Some of the waiting may have come between attempts,
 // so one that lost to an earlier commit takes its part of the time to that commit.
 func (u *usage) addCPU(r *Record, landedUs map[uint64]int64) {
 	delivered, fromUs := u.accounts[cpu].delivered, min(r.ArrivalUs+r.WaitedUs, r.EndedUs)
-	left, each := float64(r.CPUUs), float64(r.CPUUs)/float64(max(int(r.Attempts), len(r.LostTo), 1))
+	left, each := r.cpuUs(), r.cpuUs()/float64(max(int(r.Attempts), len(r.LostTo), 1))
+	if r.CPUUs == 0 && r.ConflictAborts > 0 {
+		fromUs, each = r.EndedUs, float64(r.BurnUs)
+	}
 	for _, version := range r.LostTo {
 		if at, known := landedUs[version]; known && version > 0 && at < fromUs {
 			delivered.spread(max(at-r.OwnUs, r.ArrivalUs), at, each)
