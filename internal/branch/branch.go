@@ -88,10 +88,11 @@ type Branch struct {
 	snapshot Snapshot
 	failure  error
 	sealed   *Effects
-	program  func() string // names whoever makes the current call
-	onChange func(path string)
-	onSync   atomic.Value // func(path string)
-	notices  []string     // paths to pass to onChange when the current call ends
+	// lostWrite is set once the seal has refused a write whose program cannot be told.
+	lostWrite bool
+	program   func() string // names whoever makes the current call
+	mirror    atomic.Pointer[Mirror]
+	notices   []string // paths that the mirror is yet to hear of
 
 	paths   map[string]*entry
 	entries []*entry // in order of first use, so that effects do not depend on map order
@@ -156,33 +157,6 @@ func (b *Branch) Close() {
 	b.space.close()
 }
 
-// OnChange replaces the function that hears each path changed by anything but FS: a typed call or a repair.
-// It may be nil. It is called with no lock held, before that call returns. The kernel's entry, attributes
-// and pages for the path and its ancestors are then out of date.
-func (b *Branch) OnChange(changed func(path string)) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.onChange = changed
-}
-
-// OnSync replaces the function that writes, through FS, whatever the kernel still holds back of the files at or under
-// a path. It may be nil. It is called with no lock held, before anything but FS reads or changes their content.
-func (b *Branch) OnSync(sync func(path string)) { b.onSync.Store(sync) }
-
-func (b *Branch) sync(paths ...string) {
-	if sync, _ := b.onSync.Load().(func(string)); sync != nil {
-		for _, path := range paths {
-			sync(path)
-		}
-	}
-}
-
-func (b *Branch) notice(path string) {
-	if b.onChange != nil {
-		b.notices = append(b.notices, path)
-	}
-}
-
 var (
 	errOver   = fmt.Errorf("the attempt is over: %w", syscall.ESTALE)
 	errSealed = fmt.Errorf("the branch has been submitted: %w", syscall.ESTALE)
@@ -204,13 +178,9 @@ func (b *Branch) enter(program func() string) error {
 }
 
 func (b *Branch) leave() {
-	notices, onChange := b.notices, b.onChange
-	b.notices, b.program = nil, nil
+	b.program = nil
 	b.space.repay()
 	b.mu.Unlock()
-	for _, path := range notices {
-		onChange(path)
-	}
 }
 
 // call runs body as one call on a path or key.

@@ -166,8 +166,7 @@ func (b *Branch) listTyped(dir string) ([]agent.DirEntry, error) {
 
 // WriteFile implements agent.Calls.
 func (b *Branch) WriteFile(path string, data []byte) error {
-	b.sync(path)
-	return b.do(nil, "write", path, func() error {
+	return b.change("write", []string{path}, func() error {
 		e, err := b.findToWrite(path, strict)
 		if err == nil {
 			e, err = b.rewrite(e, data)
@@ -197,7 +196,7 @@ func (b *Branch) rewrite(e *entry, data []byte) (*entry, error) {
 
 // Remove implements agent.Calls.
 func (b *Branch) Remove(path string) error {
-	return b.do(nil, "remove", path, func() error {
+	return b.change("remove", []string{path}, func() error {
 		e, err := b.findTyped(path, strict)
 		switch {
 		case err != nil:
@@ -215,8 +214,7 @@ func (b *Branch) Remove(path string) error {
 
 // Rename implements agent.Calls.
 func (b *Branch) Rename(from, to string) error {
-	b.sync(from, to)
-	return b.do(nil, "rename", from, func() error {
+	return b.change("rename", []string{from, to}, func() error {
 		source, err := b.findTyped(from, strict)
 		if err != nil {
 			return err

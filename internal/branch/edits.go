@@ -153,8 +153,7 @@ func (b *Branch) findToEdit(path string) (*file, error) {
 
 // Append implements agent.Calls.
 func (b *Branch) Append(path string, data []byte) error {
-	b.sync(path)
-	return b.do(nil, "append to", path, func() error {
+	return b.change("append to", []string{path}, func() error {
 		f, err := b.findToEdit(path)
 		if err != nil {
 			return err
@@ -192,8 +191,7 @@ func (b *Branch) Line(path string, number int) (text string, found bool, err err
 
 // SetLine implements agent.Calls.
 func (b *Branch) SetLine(path string, number int, text string) error {
-	b.sync(path)
-	return b.do(nil, "set a line of", path, func() error {
+	return b.change("set a line of", []string{path}, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
 			return err
@@ -233,8 +231,7 @@ func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
 
 // SetEntry implements agent.Calls.
 func (b *Branch) SetEntry(path, key, value string) error {
-	b.sync(path)
-	return b.do(nil, "set an entry of", path, func() error {
+	return b.change("set an entry of", []string{path}, func() error {
 		e, draft, err := b.findDraft(path)
 		if err != nil {
 			return err
@@ -260,8 +257,7 @@ func (b *Branch) SetEntry(path, key, value string) error {
 
 // EditFile implements agent.Calls.
 func (b *Branch) EditFile(path string, data []byte) error {
-	b.sync(path)
-	return b.do(nil, "edit", path, func() error { return b.editFile(path, data) })
+	return b.change("edit", []string{path}, func() error { return b.editFile(path, data) })
 }
 
 func (b *Branch) editFile(path string, data []byte) error {

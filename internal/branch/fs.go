@@ -82,6 +82,13 @@ func (f FS) Fail(cause error) {
 	_ = f.Branch.fail(cause) // the world hears of it
 }
 
+// LoseWrite notes that a write was refused, and that its program cannot be told. A sealed branch is then past repair.
+func (f FS) LoseWrite() {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	f.Branch.lostWrite = f.Branch.sealed != nil
+}
+
 // WriteAt writes all of p into an existing file.
 func (f FS) WriteAt(path string, p []byte, offset int64) error {
 	return f.withFile("write", path, func(found *file) error {

@@ -2,6 +2,7 @@ package branch
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -22,14 +23,23 @@ const (
 // Only a new branch will do.
 var ErrCannotRepair = errors.New("the conflict is in directories that this run changed")
 
+type lostWriteError struct{}
+
+func (lostWriteError) Error() string {
+	return "a mapped file was written while the branch was submitted"
+}
+func (lostWriteError) Unwrap() error { return ErrCannotRepair }
+
 // Restart makes the branch a fresh one at a version, for a new attempt of an agent that is still running.
 func (b *Branch) Restart(version uint64, guard Guard) {
-	b.mu.Lock()
-	defer b.leave()
+	_ = b.changeAll(func() { b.restart(version, guard) }) // the world hears of a failure
+}
+
+func (b *Branch) restart(version uint64, guard Guard) {
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
 	b.moveTo(version)
 	b.takeHanded()
-	b.sealed = nil
+	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
 		b.unlink(e)
 		b.notice(e.path)
@@ -43,11 +53,17 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 // still true at the head, so the branch goes on showing one prefix of the commit order. A stale file
 // whose read a rule excuses is not the agent's concern: its edit is merged into the new content here.
 // The result has everything but the names of the runs.
-func (b *Branch) Repair(guard Guard) ([]agent.Stale, error) {
-	b.mu.Lock()
-	defer b.leave()
+func (b *Branch) Repair(guard Guard) (stale []agent.Stale, err error) {
+	refusal := b.changeAll(func() { stale, err = b.repair(guard) })
+	return stale, cmp.Or(refusal, err)
+}
+
+func (b *Branch) repair(guard Guard) ([]agent.Stale, error) {
 	if b.failure != nil {
 		return nil, b.failure
+	}
+	if b.lostWrite {
+		return nil, lostWriteError{}
 	}
 	spared := b.sealed.spared
 	b.dependOnEntriesSet()

@@ -26,8 +26,7 @@ type Blob struct {
 // Transplant makes a change that was made elsewhere: from before to after. The path must hold before,
 // or else something with which the change merges under the path's rule.
 func (b *Branch) Transplant(path string, before, after Blob) error {
-	b.sync(path)
-	return b.do(nil, "change", path, func() error {
+	return b.change("change", []string{path}, func() error {
 		e, err := b.findTyped(path, excusable)
 		if err != nil {
 			return err

@@ -61,11 +61,7 @@ func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut
 		if r.node.pushBytes > 0 && !r.removed {
 			m.push(r, nil)
 		}
-		err := m.describe(r, out)
-		if err == nil {
-			m.tellSize(r, int64(out.Size))
-		}
-		return err
+		return m.describe(r, out)
 	})
 }
 
@@ -93,9 +89,7 @@ func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut
 				return err
 			}
 		}
-		err := m.describe(r, out)
-		r.node.size.Store(int64(out.Size)) // the kernel drops its pages if this reply changes the size
-		return err
+		return m.describe(r, out)
 	})
 }
 

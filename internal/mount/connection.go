@@ -20,6 +20,8 @@ const (
 	transferBytes = 128 << 10
 	// messageBytes leaves room for the headers too.
 	messageBytes = transferBytes + 4096
+	// mostWrites is how many requests it takes to write the largest file.
+	mostWrites = limits.FileSize / transferBytes
 )
 
 // buffers are held only while a mount is busy.
@@ -85,7 +87,7 @@ func (c *connection) serve() {
 func (c *connection) between(change func()) { c.answerQueued(math.MaxInt, change) }
 
 // catchUp waits for those writes too, while programs still run and may never leave the queue empty.
-func (c *connection) catchUp() { c.answerQueued(limits.FileSize/transferBytes, func() {}) }
+func (c *connection) catchUp() { c.answerQueued(mostWrites, func() {}) }
 
 func (c *connection) answerQueued(most int, change func()) {
 	c.wanted.Add(1)

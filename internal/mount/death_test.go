@@ -16,6 +16,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sandbox"
 )
@@ -47,8 +48,9 @@ func TestWorkerCanDieInTheMiddleOfAnInvalidation(t *testing.T) {
 	if dir := os.Getenv(doomedVariable); dir != "" {
 		beDoomedWorker(t, dir)
 	}
-	if unavailable != "" || os.Geteuid() != 0 {
-		t.Skip("this needs root and a mount")
+	hosttest.NeedMount(t)
+	if os.Geteuid() != 0 {
+		t.Skip("this needs root")
 	}
 	worker := exec.Command(os.Args[0], "-test.run", t.Name())
 	worker.Env = append(os.Environ(), doomedVariable+"="+t.TempDir(), "TMPDIR="+t.TempDir())

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -25,6 +26,8 @@ type Options struct {
 	Owner uint32
 	// Program names a process, given its id in the sandbox.
 	Program func(pid uint32) string
+	// Pause calls a function while none of the sandbox's threads is running, or inside a system call.
+	Pause func(func()) error
 	// Charge hears of the CPU that serving costs.
 	Charge func(time.Duration)
 }
@@ -45,6 +48,7 @@ type Device struct {
 
 	options    Options
 	kernel     *connection
+	top        *os.File
 	generation uint64
 }
 
@@ -83,8 +87,7 @@ func (d *Device) use(m *Mount) { d.RawFileSystem, d.serving = m, m }
 func (d *Device) Serve(b *branch.Branch) *Mount {
 	d.generation++
 	m := newMount(d, b, d.generation)
-	b.OnChange(m.invalidate)
-	b.OnSync(m.sync)
+	b.SetMirror(m)
 	d.kernel.between(func() { d.use(m) })
 	return m
 }
@@ -98,8 +101,14 @@ func (d *Device) Sweep() {
 	d.options.Charge(time.Since(start))
 }
 
+// KeepTop takes over a descriptor of the top folder. It must be called before Serve.
+func (d *Device) KeepTop(folder int) { d.top = os.NewFile(uintptr(folder), "top folder") }
+
 // Close ends the connection.
-func (d *Device) Close() { d.kernel.close() }
+func (d *Device) Close() {
+	d.kernel.close()
+	d.top.Close()
+}
 
 func (d *Device) owner() fuse.Owner { return fuse.Owner{Uid: d.options.Owner, Gid: d.options.Owner} }
 

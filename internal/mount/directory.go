@@ -46,7 +46,6 @@ func (m *Mount) enter(dir request, name string, info agent.Info, out *fuse.Entry
 	if m.planPush(r, info); n.pushBytes > 0 {
 		out.AttrValid = 0
 	}
-	m.tellSize(r, info.Size)
 	n.seen = true
 	return n
 }

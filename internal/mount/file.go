@@ -3,7 +3,6 @@ package mount
 import (
 	"fmt"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -54,7 +53,6 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 		if err == nil {
 			count, err = file.ReadAt(buffer[:in.Size], int64(in.Offset))
 		}
-		r.node.lastRead.Store(new(time.Now()))
 		return err
 	})
 	return fuse.ReadResultData(buffer[:count]), status
@@ -82,11 +80,7 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 				offset = info.Size
 			}
 		}
-		err = file.WriteAt(data, offset)
-		if end := offset + int64(len(data)); err == nil && end > r.node.size.Load() {
-			r.node.size.Store(end)
-		}
-		return err
+		return file.WriteAt(data, offset)
 	})
 }
 
@@ -94,7 +88,11 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 // without them, unless their file is gone anyway.
 func writeBack(r request, file content, data []byte, offset int64) error {
 	err := file.WriteAt(data, offset)
-	if errno := branch.Errno(err); err != nil && !r.removed && errno != syscall.ENOENT && errno != syscall.ESTALE {
+	switch errno := branch.Errno(err); {
+	case err == nil, r.removed, errno == syscall.ENOENT:
+	case errno == syscall.ESTALE:
+		r.fs.LoseWrite()
+	default:
 		r.fs.Fail(fmt.Errorf("save the pages of a mapped file: %w", err))
 	}
 	return err

@@ -8,17 +8,16 @@ import (
 // invalidate makes the kernel forget what it knows of a path that changed behind its back, and of the
 // directories above it, which may have appeared or vanished with it.
 //
-// It holds no lock, because the kernel makes a notification wait for the requests in progress. That wait
+// Requests must be answered meanwhile, because the kernel makes a notification wait for the requests in progress. That wait
 // is also what makes it exact: once a name's entry is dropped, any lookup that saw the old state has been
-// answered and its node is in the tree. A placeholder's lookup is not waited for, but its node is in the tree
-// already, and dropping its content makes the kernel ignore the attributes in that answer.
+// answered and its node is in the tree.
+// Unless programs are paused, the kernel held no such file at the change, and so has no old content of it.
 // Notifications fail only if the kernel has nothing to drop.
-func (m *Mount) invalidate(path string) {
-	m.changes.Add(1)
+func (m *Mount) invalidate(path string, paused bool) {
 	dir, walked := m.nodes.root, ""
 	for name := range namesIn(path) {
 		walked = keys.Child(walked, name)
-		child := m.invalidateName(dir, name, walked)
+		child := m.invalidateName(dir, name, walked, paused)
 		m.invalidateListing(dir)
 		if dir = child; dir == nil {
 			return
@@ -38,7 +37,7 @@ func (m *Mount) invalidateListing(dir *node) {
 
 // invalidateName drops one name, unless it was a directory and still is. It then returns that directory,
 // since dropping it would break getcwd for the processes inside.
-func (m *Mount) invalidateName(dir *node, name, path string) *node {
+func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node {
 	n := m.nodes.referenced(dir, name)
 	if n == nil || n.kind != agent.ModeDir {
 		m.kernel.dropEntry(dir, name)
@@ -47,8 +46,11 @@ func (m *Mount) invalidateName(dir *node, name, path string) *node {
 		}
 	}
 	if n.kind != agent.ModeDir {
-		size, last := m.fs.WrittenEnd(path)
-		m.resize(n, size, last)
+		if n.kind == agent.ModeLink {
+			m.kernel.dropContent(n)
+		} else if paused {
+			m.resize(n, path)
+		}
 		return nil
 	}
 	// The kernel goes on relying on the answer, so it is right that this counts as a read.

@@ -6,14 +6,14 @@
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
 // that nobody recorded. Writes go straight through to the branch, except those to mapped pages, and
 // locks stay in the kernel.
-// Changes that do not come through the mount are pushed to the kernel as invalidations.
+// Changes that do not come through the mount are pushed to the kernel as invalidations: see Change.
 //
 // A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,
 // scout, push, prime and linger are there only for speed, and none of them changes what is recorded.
 package mount
 
 import (
-	"sync/atomic"
+	"sync"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -39,8 +39,8 @@ type Mount struct {
 	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
 	nextInOrder *node
 	scouts      *scouts
-	// changes counts the invalidations begun.
-	changes atomic.Uint64
+	// changing is held throughout each change that does not come through the mount.
+	changing sync.Mutex
 }
 
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
@@ -53,13 +53,10 @@ func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 // Close takes the last writes, and then never touches the branch again. Call it once the processes are gone.
 //
 // Mapped pages are written when a process's memory is freed, which the kernel may put off until after the
-// process has been waited for. It does not say which files are mapped, but writes a page before it drops it.
+// process has been waited for.
 func (m *Mount) Close() {
-	m.fs.Branch.OnChange(nil)
-	m.fs.Branch.OnSync(nil)
-	for _, n := range m.nodes.files() {
-		m.kernel.dropContent(n)
-	}
+	m.fs.Branch.SetMirror(nil)
+	m.Sync("")
 	m.device.vacate()
 	m.scouts.stop()
 	m.nodes.closeHandles()

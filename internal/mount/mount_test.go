@@ -3,7 +3,6 @@ package mount_test
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -16,15 +15,13 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/sandbox"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
 var runner *sandbox.Runner
-
-// unavailable says why the machine cannot mount, if it cannot.
-var unavailable string
 
 func TestMain(m *testing.M) {
 	confine.Main()
@@ -39,11 +36,6 @@ func TestMain(m *testing.M) {
 			os.Exit(askTyped(os.Args[3:]))
 		}
 		return
-	}
-	for _, check := range sandbox.Doctor(context.Background()) {
-		if check.Name == sandbox.CheckMount {
-			unavailable = check.Problem
-		}
 	}
 	dir, err := os.MkdirTemp("", "branchyard-test-")
 	if err == nil {
@@ -115,9 +107,7 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 // run runs a script on a branch and returns what it printed. Each program in needs must be installed.
 func run(t *testing.T, b *branch.Branch, script string, needs ...string) string {
 	t.Helper()
-	if unavailable != "" {
-		t.Skip(unavailable)
-	}
+	hosttest.NeedMount(t)
 	for _, program := range needs {
 		script = "command -v " + program + " >/dev/null || exit 99\n" + script
 	}

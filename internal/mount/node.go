@@ -1,9 +1,6 @@
 package mount
 
 import (
-	"sync/atomic"
-	"time"
-
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/branchyard/branchyard/internal/branch"
@@ -39,11 +36,6 @@ type node struct {
 	pushBytes           int // the size of a push that is planned
 	// A directory is expected once a walk may come to it next, and scouted once it has been fetched for that.
 	expected, scouted bool
-
-	// size is a file's, as the kernel was last told it. None of its cached pages is from a shorter file.
-	size atomic.Int64
-	// lastRead is when the kernel last asked for its content.
-	lastRead atomic.Pointer[time.Time]
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle

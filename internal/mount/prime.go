@@ -31,7 +31,6 @@ func (m *Mount) primeAfter(dir request, n *node) {
 	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
 	m.kernel.shortcut = func(device int, request []byte) bool {
 		if !isLookup(request, dir.node, name) || !m.fs.Confirm(forecast, func() {
-			next.size.Store(forecast.Info.Size)
 			copy(unique(reply), unique(request))
 			_, _ = transfer(syscall.SYS_WRITE, device, reply) // it fails if the caller has died
 		}) {

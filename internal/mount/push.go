@@ -71,7 +71,7 @@ func padding(size int) []byte { return zeroPage[:-size&(len(zeroPage)-1)] }
 
 // push carries out that plan. No process can have opened the file yet, so none holds a lock on its pages.
 func (m *Mount) push(r request, padding []byte) {
-	changes, size := m.changes.Load(), r.node.pushBytes
+	size := r.node.pushBytes
 	r.node.pushBytes = 0
 	spare := spareBuffers.Get().(*buffers)
 	defer spareBuffers.Put(spare)
@@ -81,7 +81,4 @@ func (m *Mount) push(r request, padding []byte) {
 	}
 	m.kernel.storeContent(r.node, 0, spare.reply[:size], padding)
 	r.node.primed = false
-	if m.changes.Load() != changes {
-		m.kernel.dropContent(r.node) // an invalidation may have overtaken the content
-	}
 }

@@ -2,9 +2,7 @@ package mount_test
 
 import "testing"
 
-// Each script holds the file a open while a typed call changes its size, and prints how often it saw a wrong thing.
-func TestOpenFilesFollowTypedChangesOfSize(t *testing.T) {
-	const prelude = `
+const typedPrelude = `
 import os, socket, threading
 def typed(*words):
     with socket.socket(socket.AF_UNIX) as s:
@@ -13,6 +11,9 @@ def opened(size):
     fd = os.open('a', os.O_RDWR | os.O_APPEND | os.O_TRUNC); os.write(fd, b'a' * size); os.fstat(fd)
     return fd
 wrong = 0`
+
+// Each script holds the file a open while a typed call changes its size, and prints how often it saw a wrong thing.
+func TestOpenFilesFollowTypedChangesOfSize(t *testing.T) {
 	for name, script := range map[string]string{
 		"append after growth": `
 for _ in range(200):
@@ -39,7 +40,7 @@ while writer.is_alive():
     wrong += 0 in os.pread(fd, os.fstat(fd).st_size, 0) + open('a', 'rb').read()`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			if got := run(t, newBranch(t), "python3 - <<'END'"+prelude+script+"\nprint(wrong)\nEND", "python3"); got != "0" {
+			if got := run(t, newBranch(t), "python3 - <<'END'"+typedPrelude+script+"\nprint(wrong)\nEND", "python3"); got != "0" {
 				t.Errorf("it was wrong %s times", got)
 			}
 		})

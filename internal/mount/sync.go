@@ -1,40 +1,47 @@
 package mount
 
-import "github.com/branchyard/branchyard/agent"
+import (
+	"fmt"
 
-// sync brings the branch the pages that programs have written through mappings of the files at or under a path.
+	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// Sync brings the branch the pages that programs have written through mappings, if the kernel holds a file at or
+// under a path.
 //
-// The kernel does not say which files are mapped, but writes a page before it drops it. Like an invalidation,
-// this holds no lock.
-func (m *Mount) sync(path string) {
-	files := m.nodes.filesUnder(path)
-	for _, n := range files {
-		m.kernel.dropContent(n)
-	}
-	if len(files) > 0 {
-		m.kernel.catchUp()
+// Dropping the files' pages would do that too, but only a pause makes it safe: see Change.
+func (m *Mount) Sync(path string) {
+	if m.nodes.holdsFile(path) {
+		m.writeBackAll()
 	}
 }
 
-// filesUnder returns the regular files that the kernel knows at or under a path.
-func (t *tree) filesUnder(path string) []*node {
+func (m *Mount) writeBackAll() {
+	raw, err := m.device.top.SyscallConn()
+	if err == nil {
+		err = raw.Control(func(top uintptr) { _ = unix.Syncfs(int(top)) }) // its errors are those that writeBack has seen
+	}
+	if err != nil {
+		m.fs.Fail(fmt.Errorf("collect the pages of mapped files: %w", err))
+	}
+	m.kernel.catchUp()
+}
+
+// holdsFile reports whether the kernel knows a regular file at or under a path.
+func (t *tree) holdsFile(path string) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n := t.root
-	for name := range namesIn(path) {
-		if n = n.children[name]; n == nil {
-			return nil
-		}
-	}
-	return n.appendFiles(nil)
+	n := t.find(path)
+	return n != nil && n.holdsFile()
 }
 
-func (n *node) appendFiles(files []*node) []*node {
-	if n.kind == agent.ModeFile && n.references > 0 {
-		return append(files, n)
-	}
+func (n *node) holdsFile() bool {
 	for _, child := range n.children {
-		files = child.appendFiles(files)
+		if child.holdsFile() {
+			return true
+		}
 	}
-	return files
+	return n.kind == agent.ModeFile && n.references > 0
 }

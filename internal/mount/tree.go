@@ -56,6 +56,16 @@ func (t *tree) locate(n *node) (path string, removed bool) {
 	return strings.Join(names, "/"), false
 }
 
+func (t *tree) find(path string) *node {
+	n := t.root
+	for name := range namesIn(path) {
+		if n = n.children[name]; n == nil {
+			break
+		}
+	}
+	return n
+}
+
 // namesIn yields the names that make up a path. The root's has none.
 func namesIn(path string) iter.Seq[string] {
 	return strings.FieldsFuncSeq(path, func(r rune) bool { return r == '/' })
@@ -141,18 +151,6 @@ func (t *tree) handle(n *node) *branch.Handle {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return n.handle
-}
-
-// files returns the regular files that the kernel knows.
-func (t *tree) files() (files []*node) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, n := range t.byID {
-		if n.kind == agent.ModeFile {
-			files = append(files, n)
-		}
-	}
-	return files
 }
 
 func (t *tree) closeHandles() {

@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/mount"
+	"github.com/branchyard/branchyard/internal/pause"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
@@ -145,11 +146,20 @@ func (s *sandbox) setUp() (err error) {
 	}
 	_, devices, err := s.control.Receive(s.setup.Devices())
 	if len(devices) > 0 {
-		s.device, err = mount.Open(devices[0],
-			mount.Options{Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge})
+		s.device, err = mount.Open(devices[0], mount.Options{
+			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge,
+			Pause: pause.Under(s.initPID, s.tenant.Charge).During,
+		})
 	}
 	if err != nil {
 		return err
+	}
+	_, folders, err := s.control.Receive(s.setup.Devices())
+	if err != nil {
+		return err
+	}
+	if len(folders) > 0 {
+		s.device.KeepTop(folders[0])
 	}
 	return s.awaitReady()
 }

@@ -9,6 +9,7 @@
 //	                                    <-   Launched, with a pidfd of init
 //	Proceed                             ->
 //	                                    <-   Built, with the FUSE device
+//	                                    <-   Opened, with the FUSE file system's top folder
 //	                                    <-   Ready, with the listeners
 //	Start, with the standard streams    ->
 //	                                    <-   Started, with a pidfd of the program

@@ -26,9 +26,9 @@ type initProcess struct {
 	// start is a buffer for Start messages.
 	start []uintptr
 
-	// Init carries out detach and setUp once, and furnish, attach and clear around each command.
+	// Init carries out detach, setUp and open once, and furnish, attach and clear around each command.
 	// Each program's process carries out enter.
-	detach, setUp, furnish, attach, enter, clear plan
+	detach, setUp, open, furnish, attach, enter, clear plan
 
 	// The rest is here because the stack has no room for it.
 	birth   cloneArguments
@@ -102,6 +102,9 @@ func (n *initProcess) live() {
 	n.receive()
 	n.carryOut(&n.setUp)
 	n.rights.fds[0] = 0
+	n.send(n.devices, "")
+	closeStreams()
+	n.carryOut(&n.open)
 	n.send(n.devices, "")
 	closeStreams()
 	for {

@@ -35,7 +35,7 @@ type Features struct {
 	DataBytes uint64
 }
 
-// Devices counts the descriptors in a Built message.
+// Devices counts the descriptors in a Built message, and in an Opened one.
 func (f *Features) Devices() int {
 	if f.Mount {
 		return 1

@@ -52,6 +52,8 @@ func planInit(features *Features, inherited *inheritance, start []uintptr) (*ini
 	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(features))
 	if features.Mount {
 		n.setUp.mountWorkspace(inherited.fuse)
+		// The kernel lets no process outside the sandbox open anything there.
+		n.open.add("open "+Workspace, unix.SYS_OPENAT, unix.AT_FDCWD, Workspace, unix.O_RDONLY|unix.O_DIRECTORY)
 	}
 	n.setUp.restrictPrograms(password)
 	n.furnish.furnish(features)

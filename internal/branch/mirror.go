@@ -1,0 +1,73 @@
+package branch
+
+import "io/fs"
+
+// Mirror holds copies of what FS has served, as the kernel does for a mount. It is called with no lock held.
+type Mirror interface {
+	// Sync writes, through FS, whatever it still holds back of the files at or under a path.
+	// It is called before anything but FS reads their content.
+	Sync(path string)
+	// Change surrounds each change that FS does not make: a typed call or a repair. That touches only the files at or
+	// under paths, which must be synced first. Apply makes it, and returns the paths whose copies are then out
+	// of date, with those of their ancestors. An error means that apply was not called.
+	Change(paths []string, apply func() (changed []string)) error
+}
+
+// SetMirror replaces the branch's mirror. It may be nil.
+func (b *Branch) SetMirror(mirror Mirror) {
+	if mirror == nil {
+		b.mirror.Store(nil)
+	} else {
+		b.mirror.Store(&mirror)
+	}
+}
+
+func (b *Branch) sync(paths ...string) {
+	if mirror := b.mirror.Load(); mirror != nil {
+		for _, path := range paths {
+			(*mirror).Sync(path)
+		}
+	}
+}
+
+// change is do for a typed call that may change the files at or under some paths.
+func (b *Branch) change(verb string, paths []string, body func() error) (err error) {
+	if refusal := b.mirrored(paths, func() { err = b.do(nil, verb, paths[0], body) }); refusal != nil {
+		return &fs.PathError{Op: verb, Path: paths[0], Err: refusal}
+	}
+	return err
+}
+
+// changeAll runs body under the lock, for a change to any file. The branch fails if the mirror cannot follow.
+func (b *Branch) changeAll(body func()) error {
+	refusal := b.mirrored([]string{""}, func() {
+		b.mu.Lock()
+		defer b.leave()
+		body()
+	})
+	if refusal != nil {
+		FS{Branch: b}.Fail(refusal)
+	}
+	return refusal
+}
+
+func (b *Branch) mirrored(paths []string, apply func()) error {
+	mirror := b.mirror.Load()
+	if mirror == nil {
+		apply()
+		return nil
+	}
+	return (*mirror).Change(paths, func() (changed []string) {
+		apply()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		changed, b.notices = b.notices, nil
+		return changed
+	})
+}
+
+func (b *Branch) notice(path string) {
+	if b.mirror.Load() != nil {
+		b.notices = append(b.notices, path)
+	}
+}

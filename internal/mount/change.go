@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// The kernel's copy of a file cannot be replaced under a program that is using it:
+//
+//   - A read takes a page and then the size, with no lock, and a file's last page has zeros after its end. A reader
+//     that holds the old page when the size is raised returns those zeros, however long ago the page was dropped.
+//   - A page that is written through a mapping goes back whole, over whatever has changed in the branch.
+//   - An append goes to the size that the kernel knows.
+//
+// So the kernel is first asked to let the file go, which it does unless a program has it open or mapped. If it has,
+// the change is made before any other request is answered, and whoever looks the file up next gets a new inode.
+// Otherwise the sandbox is paused until the kernel is up to date.
+
+// Change implements branch.Mirror.
+func (m *Mount) Change(paths []string, apply func() []string) error {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	queued := 0
+	for _, path := range paths {
+		if dir, name := m.nodes.placeOfFile(path); dir != nil {
+			m.kernel.dropEntry(dir, name)
+			queued = mostWrites
+		}
+	}
+	var changed []string
+	var held bool
+	m.kernel.answerQueued(queued, func() {
+		if held = slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
+			changed = apply()
+		}
+	})
+	for _, path := range changed {
+		m.invalidate(path, false)
+	}
+	if !held {
+		return nil
+	}
+	err := m.device.options.Pause(func() {
+		m.writeBackAll()
+		for _, path := range apply() {
+			m.invalidate(path, true)
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("a program has the file open, and the worker cannot pause it: %w", err)
+	}
+	return nil
+}
+
+// placeOfFile returns the directory and name of a regular file that the kernel knows, or nil.
+func (t *tree) placeOfFile(path string) (dir *node, name string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if n := t.find(path); n != nil && n.kind == agent.ModeFile && n.references > 0 {
+		return n.parent, n.name
+	}
+	return nil, ""
+}
