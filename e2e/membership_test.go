@@ -2,8 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/local"
 )
 
 // underLoad commits runs until work returns. Every one of them must land, exactly once.
@@ -59,4 +63,15 @@ func TestEveryKindOfNodeCanBeReplaced(t *testing.T) {
 	c.ok("down")
 	c.ok("up")
 	c.prints("kept\n", "cat", "early")
+}
+
+func TestANodeThatNeverStartedCanBeRemoved(t *testing.T) {
+	c := up(t)
+	added := succeeds(local.Open(c.dir))(t)
+	worker := succeeds(added.Add(folder.Worker))(t)
+	c.must(added.Save())
+	c.ok("node", "remove", worker.Name)
+	if nodes := c.nodes(); slices.ContainsFunc(nodes, func(n nodeStatus) bool { return n.Name == worker.Name }) {
+		t.Errorf("got %v", nodes)
+	}
 }

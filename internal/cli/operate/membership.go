@@ -130,7 +130,7 @@ func newNodeDrain() *cobra.Command {
 	return &cobra.Command{
 		Use:     "drain NAME",
 		Short:   "Move a store's shards elsewhere, or give a worker no more runs",
-		Long:    "Start moving a node's work elsewhere, and return. `node remove` drains too, and waits for it.",
+		Long:    "Start moving a node's work elsewhere, and return. `node remove` drains too, and waits for it.\nA worker takes runs again once it has restarted. A store stays drained.",
 		Example: "  branchyard node drain store-2",
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Connected(func(c cli.Call) error {
@@ -187,6 +187,13 @@ func removeNode(c cli.Call) error {
 
 // drain returns when the member holds no shard and no run.
 func drain(c cli.Call, member folder.Member) error {
+	status, err := c.Cluster.Status(c.Context())
+	if err != nil {
+		return err
+	}
+	if status.Note == "" && !slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Name == member.Name }) {
+		return nil // it has never joined
+	}
 	if err := c.Cluster.Configure(c.Context(), &api.ConfigureRequest{DrainNode: member.Name}); err != nil {
 		return err
 	}
