@@ -47,6 +47,9 @@ func newStatus() *cobra.Command {
 			if err != nil && !isLocal {
 				return err
 			}
+			if !isLocal && status.Note != "" {
+				fmt.Fprintln(c.ErrOrStderr(), "branchyard: each sequencer says what it waits for at /healthz, on its HTTP address")
+			}
 			var nodes []nodeStatus
 			for _, node := range status.GetNodes() {
 				nodes = append(nodes, nodeStatus{NodeStatus: node})
