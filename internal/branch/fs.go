@@ -57,22 +57,16 @@ func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// WrittenEnd returns the size and last byte of a file that the branch has changed, and otherwise zeros.
-// It records no read.
-func (f FS) WrittenEnd(path string) (size int64, last byte) {
-	_ = f.Branch.do(nil, "read", path, func() error { // after an error there is no such file
-		e := f.Branch.paths[path]
-		if e == nil || !e.changed || e.file == nil {
-			return nil
-		}
-		var end [1]byte
-		_, err := f.Branch.readAt(e.file, end[:], e.file.size()-1)
-		if err == nil {
-			size, last = e.file.size(), end[0]
+// Peek describes the file or link at a path, and records no read. It returns nil if there is none.
+func (f FS) Peek(path string) (info *agent.Info) {
+	_ = f.Branch.do(nil, "stat", path, func() error { // after an error there is no such file
+		e, err := f.Branch.peekEntry(path)
+		if err == nil && e.isFile() {
+			info = new(f.Branch.fileOf(e).info())
 		}
 		return err
 	})
-	return size, last
+	return info
 }
 
 // Fail ends the branch, for an error that its program cannot be told of.

@@ -31,6 +31,10 @@ for _ in range(300): typed('append', 'a', 'more')`,
 		"reading as it grows and shrinks": `
 fd = opened(6); meanwhile(zeros, 4)
 for i in range(300): typed('write', 'a', 'x' * (1 + i * 1777 % 9000))`,
+		"reading pieces as it shrinks": `
+fd = opened(1 << 14); os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_RANDOM)
+for page in range(4): meanwhile(lambda: 0 in os.pread(fd, 99, page * 4096))
+for i in range(300): typed('write', 'a', 'x' * (9 if i % 2 else 1 << 14))`,
 		"appending as it grows": `
 fd = opened(6); seen = b''
 def follow():

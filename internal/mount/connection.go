@@ -4,7 +4,6 @@ import (
 	"errors"
 	"math"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -43,9 +42,6 @@ type connection struct {
 	// wanted counts those who wait for that lock, to whom the server gives way.
 	wanted   atomic.Int32
 	lingerer lingerer
-	// beforeReply, if the request in progress sets it, runs before its reply is sent. Other requests are
-	// answered meanwhile, so it may send notifications that wait for them.
-	beforeReply func()
 	// afterReply, if the request in progress sets it, runs once its reply is on its way.
 	afterReply func()
 	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
@@ -144,14 +140,7 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		size = copy(b.reply[:], encodeMessage(int32(status), struct{}{}, 0))
 		copy(unique(b.reply[:]), unique(request))
 	}
-	if before := c.beforeReply; before != nil {
-		c.beforeReply = nil
-		reply := slices.Clone(b.reply[:size])
-		go func() {
-			before()
-			c.send(reply)
-		}()
-	} else if size > 0 {
+	if size > 0 {
 		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
 	}
 	if after := c.afterReply; after != nil {

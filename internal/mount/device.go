@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -103,6 +104,14 @@ func (d *Device) Sweep() {
 
 // KeepTop takes over a descriptor of the top folder. It must be called before Serve.
 func (d *Device) KeepTop(folder int) { d.top = os.NewFile(uintptr(folder), "top folder") }
+
+func (d *Device) withTop(use func(folder int) error) (err error) {
+	raw, rawErr := d.top.SyscallConn()
+	if rawErr == nil {
+		rawErr = raw.Control(func(folder uintptr) { err = use(int(folder)) })
+	}
+	return errors.Join(rawErr, err)
+}
 
 // Close ends the connection.
 func (d *Device) Close() {

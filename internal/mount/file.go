@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 
@@ -69,15 +70,11 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 			return writeBack(r, file, data, offset)
 		}
-		// The kernel appends at the size that it last heard of, which a typed call may have changed since.
+		// The kernel appends at the size that it last heard of. After a repair that was only peeked at, so the
+		// snapshot may have moved on from it.
 		if in.Flags&syscall.O_APPEND != 0 {
-			info, err := file.Stat()
-			if err != nil {
-				return err
-			}
-			if offset != info.Size {
-				m.dropMisplaced(r.node, offset, offset+int64(len(data)))
-				offset = info.Size
+			if info, err := file.Stat(); err != nil || offset != info.Size {
+				return cmp.Or(err, error(syscall.ESTALE))
 			}
 		}
 		return file.WriteAt(data, offset)

@@ -41,6 +41,9 @@ func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node 
 	n := m.nodes.referenced(dir, name)
 	if n == nil || n.kind != agent.ModeDir {
 		m.kernel.dropEntry(dir, name)
+		if paused {
+			m.kernel.catchUp() // to hear whether the kernel has let it go
+		}
 		if n = m.nodes.referenced(dir, name); n == nil {
 			return nil
 		}

@@ -14,6 +14,7 @@ package mount
 
 import (
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -41,6 +42,7 @@ type Mount struct {
 	scouts      *scouts
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
+	alias    atomic.Pointer[alias]
 }
 
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {

@@ -15,13 +15,6 @@ func (c *connection) dropContent(n *node) {
 	c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID()})
 }
 
-// dropFirst is dropContent for only the pages that hold a file's first bytes.
-func (c *connection) dropFirst(n *node, bytes int64) {
-	if bytes > 0 { // to the kernel, none means all
-		c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Length: bytes})
-	}
-}
-
 // storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
 func (c *connection) storeContent(n *node, offset int64, content, padding []byte) {
 	size := len(content) + len(padding)
@@ -34,9 +27,6 @@ func (c *connection) notify(code int32, body any, payload ...[]byte) {
 	for _, part := range payload {
 		size += len(part)
 	}
-	c.send(append([][]byte{encodeMessage(code, body, size)}, payload...)...)
-}
-
-func (c *connection) send(parts ...[]byte) {
+	parts := append([][]byte{encodeMessage(code, body, size)}, payload...)
 	_ = c.raw.Control(func(device uintptr) { _, _ = unix.Writev(int(device), parts) })
 }

@@ -1,28 +1,73 @@
 package mount
 
-import "os"
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"syscall"
 
-// The kernel keeps a size for each file, apart from its attributes and pages, and no invalidation resets it.
-// When a typed call changes the size of a file that is open, that matters in two ways:
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// The kernel keeps a size for each file, apart from its attributes and pages. Reads, appends, sendfile, splice and
+// page faults use it without asking, no invalidation resets it, and no notification can lower it. Only a reply can.
 //
-//   - Appends, sendfile, splice and page faults use the kernel's size without asking. It can be raised by a
-//     notification. It cannot be lowered, but the next read that comes back short does that.
-//   - An append at the wrong size puts its bytes in the wrong pages, though the branch puts them right.
+// So the worker makes the kernel ask. It lists the top folder, which no program can reach, and answers itself with
+// a second name for the file's inode, and the new size.
 
-// resize drops a file's content, and raises the kernel's size by storing the last byte. Programs must be paused.
+const aliasName = "resized"
+
+// resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
 func (m *Mount) resize(n *node, path string) {
-	if size, last := m.fs.WrittenEnd(path); size > 0 {
-		m.kernel.storeContent(n, size-1, []byte{last}, nil)
-	}
 	m.kernel.dropContent(n)
+	info := m.fs.Peek(path)
+	if info == nil || info.Mode&agent.ModeType != n.kind {
+		return
+	}
+	// These attributes have already expired, so a program that looks at them is recorded.
+	m.alias.Store(&alias{n, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, *info)}})
+	if err := m.device.listTop(); err != nil || m.alias.Swap(nil) != nil {
+		m.fs.Fail(fmt.Errorf("tell the kernel the size of %q: %w", path, cmp.Or(err, error(syscall.EIO))))
+	}
+	m.kernel.dropEntry(top, aliasName)
 }
 
-// dropMisplaced is called for a write that the kernel has cached from start to end, but that belongs elsewhere.
-// A last page that the write does not fill is left. The kernel has it locked until the reply, and does not trust it.
-func (m *Mount) dropMisplaced(n *node, start, end int64) {
-	page := int64(os.Getpagesize())
-	if last := (end - 1) / page * page; start > last || end < last+page {
-		end = last
+// alias is what the top folder's next listing holds.
+type alias struct {
+	node  *node
+	entry fuse.EntryOut
+}
+
+// listTop reads only the start, because the kernel would cache a whole listing.
+func (d *Device) listTop() error {
+	if os.Geteuid() == 0 { // the kernel takes requests only from ids that the sandbox knows
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		former, _ := unix.SetfsgidRetGid(0) // it reports no error
+		defer func() { _ = unix.Setfsgid(former) }()
 	}
-	m.kernel.beforeReply = func() { m.kernel.dropFirst(n, end) }
+	return d.withTop(func(folder int) error {
+		_, err := unix.Seek(folder, 0, io.SeekStart)
+		if err == nil {
+			_, err = unix.Getdents(folder, make([]byte, blockBytes))
+		}
+		return err
+	})
+}
+
+// ReadDirPlus answers for the top folder, and leaves the others to the branch.
+func (d *Device) ReadDirPlus(cancel <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if in.NodeId != top.id {
+		return d.serving.ReadDirPlus(cancel, in, out)
+	}
+	if a := d.serving.alias.Swap(nil); a != nil {
+		d.serving.nodes.referenceAgain(a.node)
+		*out.AddDirLookupEntry(fuse.DirEntry{Name: aliasName, Mode: a.node.kind, Ino: a.node.id, Off: 1}) = a.entry
+	}
+	return fuse.OK
 }

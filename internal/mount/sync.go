@@ -1,8 +1,6 @@
 package mount
 
 import (
-	"fmt"
-
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/agent"
@@ -19,13 +17,7 @@ func (m *Mount) Sync(path string) {
 }
 
 func (m *Mount) writeBackAll() {
-	raw, err := m.device.top.SyscallConn()
-	if err == nil {
-		err = raw.Control(func(top uintptr) { _ = unix.Syncfs(int(top)) }) // its errors are those that writeBack has seen
-	}
-	if err != nil {
-		m.fs.Fail(fmt.Errorf("collect the pages of mapped files: %w", err))
-	}
+	_ = m.device.withTop(unix.Syncfs) // it fails once the sandbox is gone, or with an error that writeBack has seen
 	m.kernel.catchUp()
 }
 

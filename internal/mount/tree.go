@@ -76,11 +76,22 @@ func (t *tree) reference(dir *node, name string, kind uint32) *node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	n := t.child(dir, name, kind)
+	t.count(n)
+	delete(dir.absent, name)
+	return n
+}
+
+// referenceAgain is reference for a node that the kernel is told of by another name.
+func (t *tree) referenceAgain(n *node) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count(n)
+}
+
+func (t *tree) count(n *node) {
 	if n.references++; n.references == 1 {
 		t.byID[n.kernelID()] = n
 	}
-	delete(dir.absent, name)
-	return n
 }
 
 // referenced returns the node of a name, if the kernel may know it.
