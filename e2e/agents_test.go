@@ -196,6 +196,21 @@ func TestExploreThenApply(t *testing.T) {
 	c.prints("work\n", "cat", "result")
 }
 
+func TestTheOperatorsCheckHasOnlyItsTenantsRights(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("secret/file", "hidden\n")
+	c.ok("tenant", "set", "red")
+	c.ok("tenant", "set", api.DefaultTenant, "--read-prefix", "open")
+	c.sh("branchyard context put private/red/key mine; branchyard message send red mine", "--tenant", "red")
+	c.sh("mkdir open; echo work > open/result", "--tenant", "red", "--dry-run", "--id", "plan")
+	for _, check := range []string{
+		"branchyard context get private/red/key", "branchyard message receive red", "cat secret/file", "git log -p | grep hidden",
+	} {
+		c.aborts(api.ReasonCheckFailed, "apply", "plan", "--check", check)
+	}
+	c.ok("apply", "plan", "--check", "test -f open/result")
+}
+
 func TestRevert(t *testing.T) {
 	c := up(t)
 	c.put("NEWS", "old\n", "a", "1\n", "d/file", "x\n")

@@ -10,7 +10,7 @@ var _ agent.History = socket{}
 
 func (k socket) past() lookback.Past {
 	s := k.session
-	return lookback.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant, Operator: s.request.Operator}, Head: k.Origin()}
+	return lookback.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant}, Head: k.Origin()}
 }
 
 func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {

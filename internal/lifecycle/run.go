@@ -215,7 +215,8 @@ func (w world) Settings() *branch.Settings {
 }
 
 func (r *Run) branchOptions(version uint64) branch.Options {
-	options := branch.Options{Version: version, Tenant: r.tenant, Operator: r.request.Operator}
+	// The operator's check may well run an agent's code, so no program gets a branch that has the operator's rights.
+	options := branch.Options{Version: version, Tenant: r.tenant, Operator: r.request.Operator && !r.NeedsSandbox()}
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
 	if !r.spec.DryRun {
 		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
