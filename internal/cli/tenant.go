@@ -73,9 +73,10 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits may add to the history (default: no limit)")
 	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one attempt may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
-	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", "memory of one run (default 4GiB)")
-	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", "temporary files of one run (default 2GiB), and as much again in its branch (default 4GiB)")
-	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, "processes and threads of one run (default 1024)")
+	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", fmt.Sprintf("memory of one run (default %s)", humanize.IBytes(limits.DefaultMemoryBytes)))
+	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", fmt.Sprintf("temporary files of one run (default %s), and as much again in its branch (default %s)",
+		humanize.IBytes(limits.DefaultScratchBytes), humanize.IBytes(limits.CommitBytes)))
+	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, fmt.Sprintf("processes and threads of one run (default %d)", limits.DefaultProcesses))
 	flags.StringArrayVar(&tenant.ReadPrefixes, "read-prefix", nil, "let it read only under this path (repeatable)")
 	flags.StringArrayVar(&tenant.WritePrefixes, "write-prefix", nil, "let it write only under this path (repeatable)")
 	flags.BoolVar(&tenant.AllowApply, "allow-apply", false, "let it land kept changes whose reads were not validated")

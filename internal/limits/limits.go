@@ -31,6 +31,13 @@ const (
 	DefaultLiveRuns = 50_000  // live runs of one tenant, unless it says otherwise
 )
 
+// What one sandbox may use, unless its tenant says otherwise.
+const (
+	DefaultMemoryBytes  = 4 << 30
+	DefaultProcesses    = 1024
+	DefaultScratchBytes = 2 << 30
+)
+
 // Time limits of one attempt.
 const (
 	DefaultTimeout = 10 * time.Minute

@@ -43,7 +43,7 @@ type Command struct {
 	Limits Limits
 }
 
-// Limits bounds one command. A zero field means its default.
+// Limits bounds one command. A zero field means its default in package limits.
 type Limits struct {
 	// MemoryBytes covers all of the command's processes and its scratch files.
 	MemoryBytes uint64
@@ -52,13 +52,6 @@ type Limits struct {
 	// ScratchBytes covers /tmp, HOME and /dev/shm together.
 	ScratchBytes uint64
 }
-
-// The limits of a command that sets none.
-const (
-	DefaultMemoryBytes  = 4 << 30
-	DefaultProcesses    = 1024
-	DefaultScratchBytes = 2 << 30
-)
 
 // Result says how a command ended.
 type Result struct {

@@ -29,9 +29,9 @@ func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
 		limits: Limits{
-			MemoryBytes:  cmp.Or(command.Limits.MemoryBytes, DefaultMemoryBytes),
-			Processes:    cmp.Or(command.Limits.Processes, DefaultProcesses),
-			ScratchBytes: cmp.Or(command.Limits.ScratchBytes, DefaultScratchBytes),
+			MemoryBytes:  cmp.Or(command.Limits.MemoryBytes, limits.DefaultMemoryBytes),
+			Processes:    cmp.Or(command.Limits.Processes, limits.DefaultProcesses),
+			ScratchBytes: cmp.Or(command.Limits.ScratchBytes, limits.DefaultScratchBytes),
 		},
 	}
 }
