@@ -52,3 +52,17 @@ Beside other work, 192 gave inline runs 17% and 23% more, so a slow disk or netw
 **Refusing by age refused the wrong tenant.** A run was refused after waiting 10 s while others started. The audit cut off three sequencers for 14 s,
 and a tenant that sent only 20 runs a second was refused four times: its 280 delayed runs arrived after the stall, so they did not count as part of it.
 A run is now refused for its age only while its tenant's backlog is not shrinking, or after a minute (1218c66). Two more such trials refused none.
+
+**A flood of conflicts paid twice.** `--variant conflicts --agents inline --rate 850` on 4 busy cores once gave the flood 53% of its share, and the others a commit p99 of 340 ms.
+It comes back whenever `--rate` is so far above the capacity that the quiet tenants are over their shares too. Other busy processes alone did not bring it back. There were three causes.
+
+- Each attempt was paid for in advance at the usual cost of a whole run, and the next one even while it waited in line. Thousands waited. Attempts are now paid for singly, as they start.
+- Levelling parked the others' commits for a tenant that could land one commit at a time. It now gives up on a tenant that loses 60% of its attempts.
+- The checker [did not charge failed attempts](judging-fairness.md).
+
+| 4 cores, about 650 commits/s, judged by the new checker | the flood's commits and CPU | quiet commit p99 |
+| --- | --- | ---: |
+| before, `--rate 1200` and `1500` | 78%, 61% and 73%, 57% | 741 and 903 ms |
+| after | 100%, 98% both times | 36 and 40 ms |
+
+With all ten nodes on two busy cores, attempts last over a second, outlive their seats and pile up. One such run still gave the flood 79% of its CPU.

@@ -28,3 +28,8 @@ writes and write one of 25 files for each run a second, which gave 1.01 attempts
 **An aborted attempt was dated wrongly.** It was spread over its run's whole life. A flood whose runs then waited a minute to reserve
 seemed to fail 21 attempts a second, when it failed 250, so it lost its excuse and was reported at 64% of its share. Each abort is now dated by
 the commit that it lost to (e498b03). An independent review found that right and as strict as the promise: it excuses some windows that were judged, and judges some that were excused.
+
+**Failed attempts were all or nothing.** The promise charges them to their tenant, but the checker ignored them up to half of all attempts, and excused everything above.
+A flood that loses once for each commit sat on that edge, and was reported at 46% where it had made 84% of its part of the attempts. A tenant over its share is now credited with that part,
+and excused only above two thirds. An aborted attempt's CPU was also dated after its run's wait for the next, or not counted if the run was killed in line: 98% looked like 66%.
+Histories of [a real overcharge](admission.md) still fail.

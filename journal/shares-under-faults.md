@@ -60,6 +60,31 @@ and 176, 160 and 45 ms with that mistake. With every end counted it was 90 ms, i
 
 A CPU quota does the throttling, since a process in a version 1 freezer cannot be killed.
 
+## CPU: the start of a flood
+
+One more such trial, on `8be2fbd` and a machine with a full disk, had 22 short windows in the flood's first seconds, the worst at 46%. Its record was lost.
+A share is first judged at one second of CPU, which this flood is owed after 1.3 s. Starting 0.7 s late gives 46% then, and 22 short windows.
+
+To repeat that, a throwaway driver struck just before the flood began. Anything that delayed its first runs by 0.3 s failed the trial, since the other tenant's agents
+computed on. They wait in two places, and each needed a cure of its own.
+
+- *At the worker,* to be accepted and for a new sandbox. A newcomer has no credit, so the worker now keeps some, and throttles the others for it.
+- *At the gateway,* which asks the leader before it believes a token. We overlooked that, and throttling alone did nothing for an election. A newcomer now has a head start in weight.
+
+| the flood's worst window, one trial each | before | throttling | and a head start |
+| --- | ---: | ---: | ---: |
+| the leader is killed | 80%, just short | 81% | 98% |
+| the leader is paused for 0.5 s | 76% | 92% | 92% |
+| one worker is paused for 1 s | 76% | 64% | 95% |
+| 16 other busy processes on the four cores | 85% | 79% | 100% |
+| syncs of 50 to 500 ms on sequencers and stores | | | 84% |
+| every sequencer is paused for 2 s | 0% | 0% | |
+
+The steady tenant's worst fell from 98% to 94%. The last row is not cured: no worker can know of the flood, so only throttling every agent in every outage would do.
+
+Seed 7 then had 3 short windows, at 77%. After a blackout sandboxes were slow to make, and the first tenant to get one ran alone until it was seen to compute, after 0.65 s.
+An agent now waits for late runs once it has been runnable for 0.15 s. The next trial had none, and 94% for both tenants.
+
 ## Commits: the window that ends in a stall
 
 With `-load commits`, the steady tenant asks for 300 runs a second and the flood for 900, at weights of 3 to 1. Both get it all until a stall.
