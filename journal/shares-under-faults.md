@@ -85,6 +85,8 @@ The steady tenant's worst fell from 98% to 94%. The last row is not cured: no wo
 Seed 7 then had 3 short windows, at 77%. After a blackout sandboxes were slow to make, and the first tenant to get one ran alone until it was seen to compute, after 0.65 s.
 An agent now waits for late runs once it has been runnable for 0.15 s. The next trial had none, and 94% for both tenants.
 
+Seed 11 had 95, and gave the steady tenant 60%. Three seconds after a blackout a paused gateway kept its requests, and the restart had taken its credit. Tenants now start with full credit then.
+
 ## Commits: the window that ends in a stall
 
 With `-load commits`, the steady tenant asks for 300 runs a second and the flood for 900, at weights of 3 to 1. Both get it all until a stall.

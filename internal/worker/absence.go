@@ -52,6 +52,8 @@ type absences struct {
 	tenants map[string]*presence // those that have or expect agents, or have lately computed
 	outage  time.Duration        // how long it has lasted
 	credit  time.Duration        // for tenants that are late
+	// A restart loses every credit. For this much longer, not counting time in which nobody computes, a tenant starts with the most.
+	lending time.Duration
 }
 
 type presence struct {
@@ -92,6 +94,9 @@ func (a *presentAgent) setThrottled(throttled bool) {
 		a.resume = nil
 	}
 }
+
+// restarted is called before the first tick.
+func (s *absences) restarted() { s.lending = computingMemory }
 
 func (s *absences) presence(tenant string) *presence {
 	p := s.tenants[tenant]
@@ -141,9 +146,10 @@ func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err erro
 		s.outage = 0
 	}
 	outage = outage && s.outage < longestThrottle
-	var awaited bool
+	var awaited, computing bool
 	for name, p := range s.tenants {
 		err = errors.Join(err, s.observe(name, p, elapsed, outage))
+		computing = computing || p.memory > 0
 		switch {
 		case !p.absent:
 		case outage:
@@ -151,6 +157,9 @@ func (s *absences) tick(elapsed time.Duration, saturated, outage bool) (err erro
 		case p.credit >= elapsed:
 			awaited, p.credit = true, p.credit-elapsed
 		}
+	}
+	if computing {
+		s.lending = max(s.lending-elapsed, 0)
 	}
 	awaited = awaited && saturated
 	late := s.awaitLate(elapsed, outage, awaited)
@@ -228,6 +237,8 @@ func (s *absences) observe(name string, p *presence, elapsed time.Duration, outa
 	if known {
 		p.absent = len(p.agents) == 0 || p.waited > lateAfter || used-p.used < leastUse && !p.throttled
 		p.credit = min(p.credit+time.Duration(creditRate*float64(used-p.used)/float64(s.cores)), mostCredit)
+	} else if s.lending > 0 {
+		p.credit = mostCredit
 	}
 	p.used = used
 	return nil

@@ -86,6 +86,22 @@ func TestNobodyTakesTheCPUOfATenantThatAnOutageKeepsAway(t *testing.T) {
 	}
 }
 
+func TestATenantIsWaitedForSoonAfterARestart(t *testing.T) {
+	for busyFor, waited := range map[time.Duration]bool{0: true, computingMemory: false} {
+		c := newCore()
+		c.restarted()
+		c.pass(t, time.Minute, false, "") // the rest of the cluster is still down
+		c.start("flood", spinner)
+		c.pass(t, busyFor, false, "")
+		end := c.start("steady", spinner)
+		c.pass(t, 2*time.Second, false, "")
+		end()
+		if got := c.pass(t, mostCredit, false, "flood"); got <= admit.TickInterval != waited {
+			t.Errorf("the other tenant came %v after the flood, which got %v of its absence", busyFor, got)
+		}
+	}
+}
+
 func TestATenantThatComesAndGoesWastesLittleCPU(t *testing.T) {
 	c := newCore()
 	c.start("flood", spinner)

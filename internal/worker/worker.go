@@ -96,6 +96,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	if restarted {
 		w.gather()
+		w.absences.restarted()
 	}
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
