@@ -91,7 +91,7 @@ func (n *Namespace) stop(deadline time.Time) error {
 			return err
 		}
 		if last, wereStill = threads, areStill; !areStill && sweeps >= eagerSweeps {
-			time.Sleep(time.Duration(sweeps) * 10 * time.Microsecond)
+			nap(time.Duration(sweeps) * 10 * time.Microsecond)
 		}
 	}
 	return errImpatient
@@ -175,8 +175,13 @@ func onDoomedThread(run func()) int {
 
 func awaitEnd(tid int) {
 	for unix.Tgkill(unix.Getpid(), tid, 0) == nil {
-		time.Sleep(10 * time.Microsecond)
+		nap(10 * time.Microsecond)
 	}
+}
+
+// nap is for waits under the millisecond to which Go rounds an idle process's timers.
+func nap(length time.Duration) {
+	_ = unix.Nanosleep(new(unix.NsecToTimespec(length.Nanoseconds())), nil) // a signal only makes it shorter
 }
 
 func threadTime() time.Duration {
