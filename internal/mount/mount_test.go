@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -109,20 +110,28 @@ func run(t *testing.T, b *branch.Branch, script string, needs ...string) string 
 	t.Helper()
 	hosttest.NeedMount(t)
 	for _, program := range needs {
-		script = "command -v " + program + " >/dev/null || exit 99\n" + script
+		if !installed(program) {
+			t.Skipf("this machine has no %s under /usr", program)
+		}
 	}
 	var stdout, stderr bytes.Buffer
 	result, err := runner.Run(t.Context(), &sandbox.Command{
 		Argv: []string{"sh", "-ec", script}, Env: []string{"GORACE=atexit_sleep_ms=0"}, Stdout: &stdout, Stderr: &stderr,
 		Branch: b, Socket: func(conn net.Conn) { serveTyped(b, conn) },
 	})
-	if result.ExitCode == 99 {
-		t.Skipf("a sandbox here lacks one of %v", needs)
-	}
 	if err != nil || result.ExitCode != 0 {
 		t.Fatalf("%+v, %v\n%s%s", result, err, &stdout, &stderr)
 	}
 	return strings.Join(strings.Fields(stdout.String()), " ")
+}
+
+// installed asks the machine, so that a sandbox which has lost a program fails its tests.
+func installed(program string) bool {
+	folders := []string{"/", "/usr/local/bin", "/usr/bin", "/usr/local/go/bin"}
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		file, err := filepath.EvalSymlinks(filepath.Join(folder, program))
+		return err == nil && strings.HasPrefix(file, "/usr/")
+	})
 }
 
 var sample = map[string]string{"a": "alpha\n", "d/b": "beta\n", "d/e/c": "gamma\n"}
