@@ -42,22 +42,14 @@ func (b *Branch) ChangedFiles() ([]string, error) {
 	})
 }
 
-// peekEntry returns the entry at a path without recording it.
-func (b *Branch) peekEntry(path string) (*entry, error) {
-	if e := b.paths[path]; e != nil && e.known() {
-		return e, nil
-	}
-	found, err := b.snapshot.Lookup(b.ctx, []string{path}, true)
-	if err != nil {
-		return nil, b.fail(err)
-	}
-	return &entry{path: path, base: found[0]}, nil
-}
-
 func (b *Branch) peekIgnoreFile(path string) ([]byte, error) {
-	e, err := b.peekEntry(path)
-	if err != nil {
-		return nil, err
+	e := b.paths[path]
+	if e == nil || !e.known() {
+		found, err := b.snapshot.Lookup(b.ctx, []string{path}, true)
+		if err != nil {
+			return nil, b.fail(err)
+		}
+		e = &entry{path: path, base: found[0]}
 	}
 	if !e.isFile() || b.fileOf(e).isLink() || e.file.size() > ignoreFileSize {
 		return nil, nil

@@ -57,16 +57,19 @@ func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-// Peek describes the file or link at a path, and records no read. It returns nil if there is none.
-func (f FS) Peek(path string) (info *agent.Info) {
-	_ = f.Branch.do(nil, "stat", path, func() error { // after an error there is no such file
-		e, err := f.Branch.peekEntry(path)
-		if err == nil && e.isFile() {
-			info = new(f.Branch.fileOf(e).info())
+// Restat is Stat for a file that is open, when no program has asked. It records the read, but leaves it owed.
+func (f FS) Restat(path string) (agent.Info, error) {
+	b := f.Branch
+	return call(b, nil, "stat", path, func() (agent.Info, error) {
+		if b.owed[path] {
+			defer func() { b.owed[path] = true }()
 		}
-		return err
+		found, err := b.findFile(path, excusable)
+		if err != nil {
+			return agent.Info{}, err
+		}
+		return found.info(), nil
 	})
-	return info
 }
 
 // Fail ends the branch, for an error that its program cannot be told of.

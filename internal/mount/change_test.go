@@ -2,10 +2,13 @@ package mount_test
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/keys"
 )
 
 // Each script makes typed calls on the file a while other processes use it, and prints how many saw a wrong thing.
@@ -78,6 +81,25 @@ os.close(opened(6)); print(interrupted('append', 'a', 'more'))
 opened(6); print(interrupted('append', 'd/b', 'more'), interrupted('read', 'a'), interrupted('append', 'a', 'more'))`
 	if got := run(t, newBranch(t), "python3 - <<'END'"+script+"\nEND", "python3"); got != "False False False True" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAFileThatStaysOpenThroughARepairIsReadButStillOwed(t *testing.T) {
+	w := branchtest.New(t, sample)
+	b, rival := w.Branch(branch.Options{}), w.Branch(branch.Options{})
+	if err := errors.Join(rival.WriteFile("a", []byte("a longer text")), rival.WriteFile("d/b", nil)); err != nil {
+		t.Fatal(err)
+	}
+	w.Commit(rival)
+	judges.Store(b, w)
+	run(t, b, `exec 3<a; cat d/b; branchyard typed seal; branchyard typed repair`)
+	owed := b.Owed()
+	effects, err := b.Seal()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.Equal(owed, []string{"a", "d/b"}) || !slices.Contains(effects.Reads, keys.File("a")) || slices.Contains(effects.Reads, keys.File("d/b")) {
+		t.Errorf("it owes %q, and has read %q", owed, slices.Collect(maps.Values(b.Names())))
 	}
 }
 

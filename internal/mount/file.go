@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"fmt"
 	"syscall"
 
@@ -69,13 +68,6 @@ func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32,
 		offset := int64(in.Offset)
 		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 			return writeBack(r, file, data, offset)
-		}
-		// The kernel appends at the size that it last heard of. After a repair that was only peeked at, so the
-		// snapshot may have moved on from it.
-		if in.Flags&syscall.O_APPEND != 0 {
-			if info, err := file.Stat(); err != nil || offset != info.Size {
-				return cmp.Or(err, error(syscall.ESTALE))
-			}
 		}
 		return file.WriteAt(data, offset)
 	})

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/branchyard/branchyard/agent"
@@ -65,6 +66,9 @@ func askTyped(words []string) int {
 	return 0
 }
 
+// judges holds the workspace of each branch that is to be repaired.
+var judges sync.Map
+
 func serveTyped(b *branch.Branch, conn net.Conn) {
 	line, err := bufio.NewReader(conn).ReadString('\n')
 	var content []byte
@@ -94,6 +98,9 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 		}
 	case "restart":
 		b.Restart(b.Version(), branch.Guard{})
+	case "repair":
+		judge, _ := judges.Load(b)
+		_, err = b.Repair(branch.Guard{Judge: judge.(branch.Judge)})
 	case "rename":
 		err = b.Rename(words[1], words[2])
 	default:

@@ -25,12 +25,11 @@ const aliasName = "resized"
 // resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
 func (m *Mount) resize(n *node, path string) {
 	m.kernel.dropContent(n)
-	info := m.fs.Peek(path)
-	if info == nil || info.Mode&agent.ModeType != n.kind {
-		return
+	info, err := m.fs.Restat(path)
+	if err != nil || info.Mode&agent.ModeType != n.kind {
+		return // with its pages gone, the file no longer works
 	}
-	// These attributes have already expired, so a program that looks at them is recorded.
-	m.alias.Store(&alias{n, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, *info)}})
+	m.alias.Store(&alias{n, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}})
 	if err := m.device.listTop(); err != nil || m.alias.Swap(nil) != nil {
 		m.fs.Fail(fmt.Errorf("tell the kernel the size of %q: %w", path, cmp.Or(err, error(syscall.EIO))))
 	}
