@@ -49,7 +49,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 		}
 	})
 	if err != nil {
-		return fmt.Errorf("a program has the file open, and the worker cannot pause it: %w", err)
+		return fmt.Errorf("the worker cannot pause the programs that use the mount: %w", err)
 	}
 	return nil
 }

@@ -100,7 +100,7 @@ func (n *Namespace) stop(deadline time.Time) error {
 // sweep tells threads to stop, and reports whether all have. It notes the same of each process in still.
 func (n *Namespace) sweep(still map[int]bool) (threads []int, all bool, err error) {
 	members, err := n.processes()
-	all = true
+	all, err = true, unlessGone(err) // once init has ended, no thread returns to its program
 	for i := 0; err == nil && i < len(members); i++ {
 		pid, parent, own := members[i], 0, []int(nil)
 		_, parent, err = stateOf(pid)

@@ -126,6 +126,16 @@ time.sleep(0.1); print(); time.sleep(0.2); open(fifo, 'w'); sys.stdin.read()`)
 	}
 }
 
+func TestANamespaceThatHasEndedNeedsNoPause(t *testing.T) {
+	n, _, input, output := start(t, "print(); sys.stdin.read()")
+	input.Close()
+	_, _ = io.Copy(io.Discard, output) // it ends with init's parent
+	called := false
+	if err := n.During(func() { called = true }); err != nil || !called {
+		t.Errorf("called: %v, with %v", called, err)
+	}
+}
+
 func TestThreadThatCannotBeTracedIsAnError(t *testing.T) {
 	n, _, _, _ := start(t, "print(); sys.stdin.read()")
 	members, err := n.processes()
