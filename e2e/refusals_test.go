@@ -81,3 +81,13 @@ func TestAnImportThatWasAcceptedIsNeverRefused(t *testing.T) {
 		t.Fatalf("the receipt was %v, and then %v", first.Receipt, again.Receipt)
 	}
 }
+
+func TestALowerTimeLimitHidesNoReceipt(t *testing.T) {
+	c := up(t, "--gateways", "1")
+	first := c.run("true", "--id", "long", "--timeout", "1h")
+	c.ok("tenant", "set", api.DefaultTenant, "--max-timeout", "1m")
+	contains(t, c.exits(2, "run", "--timeout", "1h", "--", "true").stderr, "over the 1m0s")
+	if again := c.run("true", "--id", "long", "--timeout", "1h"); !again.EqualVT(first) {
+		t.Fatalf("the receipt was %v, and then came %v", first, again)
+	}
+}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -53,11 +54,11 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if spec.Id, err = runID(spec.Id); err != nil {
 		return nil, err
 	}
-	if err := checkSpec(spec, tenant, g.node.Settings.AllowInline); err != nil {
+	if err := checkSpec(spec, g.node.Settings.AllowInline); err != nil {
 		return nil, err
 	}
 	quotas := g.quotas.of(tenant.Name)
-	refusal := who.refusal
+	refusal := cmp.Or(checkTimeout(spec, tenant), who.refusal)
 	if refusal == nil {
 		refusal = quotas.runs.enter(time.Now())
 	}

@@ -40,23 +40,20 @@ func checkMessage(message string) error {
 }
 
 // checkSpec refuses what no worker could run.
-func checkSpec(spec *api.RunSpec, tenant *api.Tenant, allowInline bool) error {
+func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	kinds := 0
 	for _, set := range [...]bool{len(spec.Command) > 0, len(spec.InlineScript) > 0, spec.Apply != nil, spec.Revert != nil, len(spec.Effects) > 0} {
 		if set {
 			kinds++
 		}
 	}
-	longest := cmp.Or(time.Duration(tenant.MaxTimeoutMs)*time.Millisecond, limits.MaxTimeout)
-	switch timeout := time.Duration(spec.TimeoutMs) * time.Millisecond; {
+	switch {
 	case kinds != 1:
 		return invalid("a run needs exactly one of command, inline_script, apply, revert and effects")
 	case len(spec.InlineScript) > 0 && !allowInline:
 		return invalid("inline agents need a cluster that was started with --allow-inline")
 	case spec.MaxAttempts > limits.Attempts:
 		return invalid("a run has at most %d attempts, not %d", limits.Attempts, spec.MaxAttempts)
-	case timeout > longest:
-		return invalid("the time limit %v is over the %v that the tenant %q may ask for", timeout, longest, tenant.Name)
 	case slices.ContainsFunc(spec.Command, hasNUL) || slices.ContainsFunc(spec.Env, hasNUL):
 		return invalid("a command and its environment cannot hold a NUL byte")
 	case slices.ContainsFunc(spec.Env, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 }):
@@ -64,6 +61,15 @@ func checkSpec(spec *api.RunSpec, tenant *api.Tenant, allowInline bool) error {
 	}
 	return cmp.Or(checkMessage(spec.Message),
 		limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize))
+}
+
+// checkTimeout rests on a setting that can change, so the run that it rejects may have been accepted before.
+func checkTimeout(spec *api.RunSpec, tenant *api.Tenant) error {
+	longest := cmp.Or(time.Duration(tenant.MaxTimeoutMs)*time.Millisecond, limits.MaxTimeout)
+	if timeout := time.Duration(spec.TimeoutMs) * time.Millisecond; timeout > longest {
+		return invalid("the time limit %v is over the %v that the tenant %q may ask for", timeout, longest, tenant.Name)
+	}
+	return nil
 }
 
 func hasNUL(text string) bool { return strings.IndexByte(text, 0) >= 0 }
