@@ -38,7 +38,19 @@ func TestSettingsThatNoRunCouldUseAreRefused(t *testing.T) {
 	contains(t, c.exits(2, "tenant", "set", "default", "--memory", "lots").stderr, "512MiB")
 	contains(t, c.exits(1, "tenant", "set", "default", "--allow-host", "https://model.test/").stderr, "NAME, *.NAME")
 	contains(t, c.exits(1, "tenant", "set", "default", "--rootfs", "root").stderr, "absolute")
+	contains(t, c.exits(2, "node", "drain", "gateway-1").stderr, "a store or a worker")
 	c.sh("true")
+}
+
+func TestAFailedPipeKeepsThePolicy(t *testing.T) {
+	c := up(t)
+	contains(t, c.ok("policy", "suggest"), "#") // never empty, so that it can be piped
+	rules := "[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n"
+	c.setPolicy(rules)
+	contains(t, c.exits(2, "policy", "set", "-").stderr, "standard input is empty")
+	c.prints(rules, "policy", "show")
+	c.ok("policy", "set", "/dev/null")
+	c.prints("", "policy", "show")
 }
 
 func TestDemo(t *testing.T) {

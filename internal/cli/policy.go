@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -47,7 +48,9 @@ func newPolicy() *cobra.Command {
 func setPolicy(c Call) (err error) {
 	var text []byte
 	if c.Operands[0] == "-" {
-		text, err = io.ReadAll(c.InOrStdin())
+		if text, err = io.ReadAll(c.InOrStdin()); err == nil && len(text) == 0 {
+			return UsageError("standard input is empty, so the policy was kept. To remove every rule, give /dev/null as the file")
+		}
 	} else {
 		text, err = os.ReadFile(c.Operands[0])
 	}
@@ -74,7 +77,7 @@ func suggestPolicy(c Call) error {
 		return err
 	}
 	slices.Sort(paths)
-	return printPolicy(c, &api.Policy{Text: policy.Starter(paths), Version: version})
+	return printPolicy(c, &api.Policy{Text: cmp.Or(policy.Starter(paths), "# No file in the workspace has a usual merge rule.\n"), Version: version})
 }
 
 func printPolicy(c Call, p *api.Policy) error {

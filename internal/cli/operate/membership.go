@@ -134,6 +134,15 @@ func newNodeDrain() *cobra.Command {
 		Example: "  branchyard node drain store-2",
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Connected(func(c cli.Call) error {
+			status, err := c.Cluster.Status(c.Context())
+			if err != nil {
+				return err
+			}
+			for _, node := range status.Nodes {
+				if node.Name == c.Operands[0] && node.Role != folder.Store && node.Role != folder.Worker {
+					return cli.UsageError("%s is a %s, and only a store or a worker has work to move", node.Name, node.Role)
+				}
+			}
 			return c.Cluster.Configure(c.Context(), &api.ConfigureRequest{DrainNode: c.Operands[0]})
 		}),
 	}
