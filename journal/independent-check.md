@@ -4,10 +4,87 @@
 [`audit/`](../audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
 public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run it.
 
-The [last check](#the-last-check) ran on separate machines. In all the others the hosts were network namespaces on one machine, a 32-core
+The checks of [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
 virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
 
-## The last check
+## The check of `d62d9c2`
+
+Another model, which wrote none of the system, ran it once on separate machines: **69 faults in 9 minutes and 93,798 commits, with no wrong
+answer. Promise 4 was missed in five episodes.** `verify` passed for all 36 replicas.
+
+Five sequencers and four stores each had a virtual machine of one core. Two gateways and the client each had one of two cores, and 18 workers
+shared six more. Workers had no cgroups, and reached the leader only through the gateways: 3,405 packets in 3 s, and none directly. The load was
+[`clauses`](#the-finer-clauses). A throwaway script struck 24 fixed rounds, and one fault could hit a minority of every role at once.
+
+| count | fault |
+| ---: | --- |
+| 4 | power loss: three times of every node, two of them with a lost disk, and once of a minority of every role |
+| 5 | partitions: one whole, two one-way, and two that parted the gateways from the leader or from six workers |
+| 13, 13 | pauses of up to 16 s; kills, among them both gateways for 16 s |
+| 4, 2, 2, 4 | disks that were full, empty, damaged, or an old copy |
+| 1, 1, 2 | loss of 20%; delay of 40 to 60 ms, with repeated and reordered packets; slow disks |
+| 15 | clock jumps of a minute to a day |
+| 3 | a store lost for good, and then the leader with a machine of three workers. The store's shards were copied elsewhere in 37 s with no operator |
+
+Another 14 short pauses of the leader, to move it to a chosen machine, are not counted.
+
+| promise | what was checked | result |
+| --- | --- | --- |
+| 1 | Receipts, the watcher, the final log and the model agree. But for the lost store, the cluster settled within 4.0 s of each mending | held |
+| 2 | 87,832 values that agents read, and 11,962 snapshots. 735 stale reads were excused, and each was listed. 182 repairs | held |
+| 3 | 106,593 runs each had one receipt. Each of 4,142 lost runs was on a worker with a fault, so the loss of both gateways killed none | held |
+| 4 | Both busy tenants' commits in 11,859 windows, and those of a tenant behind reservations in 4,682 | **missed: 164 windows of the busy tenants, and three episodes behind a reservation** |
+| 5 | 127 runs lost five times, and none a sixth. 814 waited for longer than their time limit, and committed with no abort | held |
+| 6 | 127,301 refusals, all of the busy tenants or of one at its quota. With a majority of every role, the longest time without a commit was 1.7 s | held |
+
+These ran once each on four cores of one machine, whose load average was between 30 and 540. `verify` passed after each, and no read was wrong.
+
+| commit | load and faults | commits | result, and the worst share |
+| --- | --- | ---: | --- |
+| `8f31854` | `neighbours`, 18 workers; 43 of `basic` | 22,290 | **a refused run was accepted; 112 of 3,162 windows short, 33%** |
+| `8f31854` | `clauses`, 18 workers; the 69 above, without real power loss, loss, delay, slow disks or clock jumps | 77,630 | **a refused run was accepted; 1 of 11,106 windows short, 79%; the held tenant 73%** |
+| `8f31854` | `basic`; the 3 that the manual names for `-strike` | 10,629 | held; 93% |
+| `d62d9c2` | `commits`; 17 of `changes` | 267,477 | held; 95% |
+| `d62d9c2` | `sandboxes`; 203 of `rough` | 35,027 | held; 81% |
+| `d62d9c2` | `basic`; 202 of `basic` | 39,434 | held; 88% |
+| `4225024` | `sandboxes`; the leader killed and a worker paused as the flood starts | 2,923 | held; 97% |
+| `4225024` | `clauses`, 18 workers; 63 of `basic` | 31,478 | **130 of 4,817 windows short, 29%** |
+| `d9ff4ff` | the first again, after its fixes; 44 of `basic` | 21,637 | **217 of 3,440 windows short, 24%** |
+
+### What it found
+
+**A refused run could be accepted afterwards, against promises 3 and 6.** A worker sent its call through a second gateway, was refused, and told the
+client. The first copy reached the leader later: by 0.3 s under packet loss, and by 15 s from a paused gateway. Nobody executed that run, and it held a place in its tenant's
+quota until its worker restarted. `4c5248f` mends it. `d62d9c2` still had the bug, and the separate machines did not show it.
+
+Promise 4 fell short in four ways.
+
+| kind | what happened | worst share |
+| --- | --- | ---: |
+| a shard has no majority | The flood writes to that shard and lands nothing, while the other tenant goes on | 24% |
+| new runs cannot arrive | The gateways are down, or one is paused as the leader dies. A tenant with no backlog soon has no run at the workers. Afterwards the flood's backlog starts about a second before that tenant's requests come | 55% |
+| a holder beside an election | The holder is killed after it has held back 53 to 91 commits, where about 30 are a tenth of the window. The inferred causes are that a new leader watches for a second before it judges, and takes a burst after a stall for the usual rate | 73% |
+| rounded shares | On workers with two slots, weights of 2 and 1 got a slot each, which was most of the cause. `a6e41d5` mends that | 73% |
+
+Mending the last uncovered the second: the steady tenant's own backlog had kept the workers busy.
+
+### The finer clauses
+
+The load `clauses` covers what no outside check did. Each bug here was planted in the real binary, several at a time, and found in 30 s with no faults.
+
+| planted bug | the audit |
+| --- | --- |
+| a file that is only given to `stat` is not validated | 1 wrong size, 7 wrong modes |
+| a context range is not recorded; a mailbox's listing does not conflict with sends | 6 wrong reads of each |
+| a tolerant reader passes a replacement | 9 wrong reads |
+| receipts list no excused read | 36 unlisted |
+| equal changes to one line merge | 33 wrong reads |
+| an item of a changelog is sometimes dropped; a renamed directory leaves its file behind | 12 and 30 wrong snapshots |
+| `--max-attempts` is ignored | 16 runs with an attempt too many |
+| waiting is under-reported; it uses up the time limit | 56 short reports; 60 runs killed |
+| the quota of live runs is one too high | passed 47 times |
+
+## The check of `8874bf6`
 
 A second model, which also wrote none of the system, ran it once on `8874bf6`: **205 faults in 12 minutes and 59,213 commits, with no
 violation.** `verify` passed for all 36 replicas.
@@ -38,8 +115,17 @@ Up to five ran at once, and 43 hit the leader. Another 38 short pauses of the le
 | 5 | 247 runs lost five times, and none a sixth | held |
 | 6 | 284,249 refusals, all of the two saturating tenants; 546 runs stopped by the read quota. With a majority of every role, the longest time without a commit was 3.1 s | held |
 
-[guarantees.md](../docs/guarantees.md#results) has the five trials on one machine for the same commit. **Promise 4 does not hold under every
-fault and load:**
+Five trials ran once each on one machine, on the same commit. None had a wrong answer, and `verify` passed after each.
+
+| load | faults | commits | short windows, and the worst share |
+| --- | --- | ---: | --- |
+| `basic` | 204 of `basic` | 41,819 | none of 5,362; 86% |
+| `sandboxes` | 203 of `rough` | 34,940 | **5 of 8,623; 79%** |
+| `commits` | 17 of `changes` | 218,953 | none of 3,962; 87% |
+| `cpu` | 61 of `basic` | 5,073 | **314 of 3,168; 0%** |
+| `basic` | 3 named by `-strike` | 9,583 | none of 797; 93% |
+
+**Promise 4 did not hold under every fault and load:**
 
 - With `cpu`, the steady tenant got no CPU in some windows inside a 14 s loss of three sequencers. Its agents had finished and could not commit, while the flood's went on. Six more
   runs of windows were short under other faults; the flood's worst was 43%.
@@ -232,6 +318,13 @@ Reading the same commits, it found two faults in the product. Each now has a tes
   A test asserted the kill. Its two holders now belong to another tenant, with the same assertions.
 - **A run that waited for a slot could fork before its acceptance** (`86d1244`), if a deposed leader answered its check. This was shown with a fake leader only.
 
+A fifth model judged the rest, up to `8be2fbd`. Only one line of an existing test changed, and `audit/` did not change.
+
+| change | verdict |
+| --- | --- |
+| The two holders that `TestALargeCommitPassesHoldersOnceTheClusterIsSaturated` expects to be killed belong to another tenant (`e8b92bc`) | **Right, and as strict.** The old test required a kill that promise 5 forbids. The new one fails if another tenant's holder is spared after four losses, or after five. With the fix undone, `TestALargeCommitKillsNoHolderOfItsOwnTenant` fails |
+| `TestSharesOutrankReservations` has two more cases, and eight tests are new | Stricter. Nothing was taken away |
+
 ## A lost commit that the harness caused
 
 `faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
@@ -301,6 +394,10 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 | 6: refusals; the majority goes on; the read quota | every load and mix; the quota in all but `basic` |
 | 1, 2, 3 with workers' calls relayed | `-workers 18` |
 | 4, 5: reservations and wide runs that hold up another tenant; kills for fairness | `neighbours` |
+| 2: metadata, context ranges, mailbox listings, renames, `lines`, `changelog`, tolerant readers, the list of excused reads | `clauses` |
+| 5: waiting is no abort, is reported and spares the time limit; fewer attempts | `clauses` |
+| 4: a fault as the flood starts | `-calm 9.9s` |
+| 6: the quota of live runs is never passed | `neighbours` |
 | 6: an accepted id is never refused; refusals for live runs | `neighbours` |
 | the manual: nothing of an earlier run shows in a sandbox | `neighbours`; stale files in every load |
 | the manual: nodes are added, drained, removed and restarted while commits flow, and no run fails | `changes` |
@@ -309,10 +406,10 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 
 - Physical machines, a real cut of power, and sectors torn by a device. On separate machines: shares of CPU, failed syncs and adding nodes.
 - Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
-- A large commit's own share while it waits, that the quota of live runs is never passed, the quota of bytes, pausing a tenant, refusals for slow stores, memory limits, and tenants' isolation.
-- Mapped files, socket-only runs, and resends through a pipeline while a tenant is refused.
-- Reads of metadata and context ranges, the `lines` and `changelog` rules, lockfiles, `readers = "tolerate"`, `revert`, git, backups and `retain`.
-- That a receipt lists every excused read, that waiting is reported and spares the time limit, `--max-attempts`, that runs waiting for a hot file hold no sandbox, and kills of queued runs.
+- A large commit's own share while it waits, the quota of bytes, pausing a tenant, refusals for slow stores, memory limits, and tenants' isolation.
+- Mapped files, files that stay open through a typed call or a repair, an agent's own `submit`, socket-only runs, and resends through a pipeline while a tenant is refused.
+- Lockfiles, required checks, `revert`, git, backups and `retain`.
+- That runs waiting for a hot file hold no sandbox, and kills of queued runs.
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
 - That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
 - A trimmed log.
