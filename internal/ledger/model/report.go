@@ -24,7 +24,7 @@ type tally struct {
 
 type report struct {
 	classes            [classes]tally
-	late               tally // how long past due the lightest tenants' wide runs ended, as the checker counts it
+	late               tally // for how long the lightest tenants' wide runs were overdue during the flood, as the checker counts it
 	attempts, parked   int
 	killed, breaches   int
 	maxAborts          uint32
@@ -56,8 +56,9 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 		wait = float32((a.now - a.born - a.think).Seconds())
 	}
 	t.waits = append(t.waits, wait)
-	if due := a.born + a.think*time.Duration(receipt.GetAttempts()); a.class == wide && a.weights[a.tenant] == 1 && due > r.began+a.floodFrom {
-		r.late.waits = append(r.late.waits, float32(max(a.now-due, 0).Seconds()))
+	due, end := a.born+a.think*time.Duration(receipt.GetAttempts()), r.began+a.duration
+	if a.class == wide && a.weights[a.tenant] == 1 && due > r.began+a.floodFrom && due < end {
+		r.late.waits = append(r.late.waits, float32(max(min(a.now, end)-due, 0).Seconds()))
 	}
 	t.aborted += int(min(1, receipt.GetConflictAborts()))
 	r.attempts += int(receipt.GetAttempts())
