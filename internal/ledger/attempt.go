@@ -100,10 +100,10 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		loser := reserve.Loser{
 			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Writes: len(retry.Footprint.GetWrites()), Lost: len(retry.Conflicts),
 			Reserved: r.began.GetReserving() || r.owner.Waits(),
-			Hot:      lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine),
+			Hot:      lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine), Saturated: l.saturated(),
 		}
 		began.Reserving, began.Token = l.policy.Decide(loser)
-		began.Defers = !retry.Repair && !retry.OverShare && l.policy.Defers(loser)
+		began.Defers = !retry.Repair && !l.overShare(r.tenant, retry) && l.policy.Defers(loser)
 	}
 	if !began.Reserving {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})

@@ -22,6 +22,8 @@ type tenant struct {
 	cpuUs         uint64
 	cpuShownUntil time.Duration
 	pace          pace
+	startWait     startWait
+	waitingCost   float64       // of its commits that reservations hold back, while it is modest
 	barredUntil   time.Duration // it may start no reserving attempt before this
 	pacedUntil    time.Duration // until then it is paced, whenever it is over its share
 	nextPaced     time.Duration // when it may next reserve, if it is paced

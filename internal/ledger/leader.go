@@ -63,14 +63,14 @@ type Leader struct {
 	options Options
 	policy  reserve.Policy
 
-	now           time.Time
-	clock         time.Duration // since the term began
-	timersDue     time.Duration
-	swept         time.Duration
-	guarded       time.Duration
-	lastLateStart time.Duration
-	unsaturated   time.Duration // when the cluster last was
-	allCommits    float64       // the sum of the tenants' paces
+	now         time.Time
+	clock       time.Duration // since the term began
+	timersDue   time.Duration
+	swept       time.Duration
+	guarded     time.Duration
+	longestWait time.Duration // of any tenant's runs, to start
+	unsaturated time.Duration // when the cluster last was
+	allCommits  float64       // the sum of the tenants' paces
 
 	queue    *fair.Queue[*call]
 	held     []*call // calls that wait, soonest due first
@@ -114,7 +114,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	for _, tenant := range state.config.Tenants {
 		l.queue.SetWeight(tenant.Name, tenant.Weight)
 		t := state.tenants[tenant.Name]
-		t.pace.counted = t.commits
+		t.pace.counted, t.pace.countedCost = t.commits, t.cost
 	}
 	for _, node := range state.config.Nodes {
 		l.members[node.Name] = &member{}

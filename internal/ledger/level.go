@@ -16,11 +16,10 @@ type heldCommit struct {
 }
 
 func (l *Leader) noteBacklog(t *tenant, accept *pb.Accept) {
-	if accept.BacklogMs > 0 {
-		l.lastLateStart = l.clock
-	}
+	waited := time.Duration(accept.BacklogMs) * time.Millisecond
+	t.noteStart(l.clock, waited)
 	if !l.options.FirstComeFirstServed {
-		l.leveller.Started(l.clock, t.Name, t.Weight, time.Duration(accept.BacklogMs)*time.Millisecond)
+		l.leveller.Started(l.clock, t.Name, t.Weight, waited)
 	}
 }
 

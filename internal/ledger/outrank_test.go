@@ -9,13 +9,18 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// backlog has a tenant's runs start after long waits, for a while.
-func (c *cluster) backlog(tenant string) {
+// startAfter starts some of a tenant's runs, which have waited for their turns.
+func (c *cluster) startAfter(tenant, prefix string, waited time.Duration) {
 	for i := range 40 {
-		request := c.acceptance(tenant, fmt.Sprint("late", i))
-		request.GetAccept().BacklogMs = 5000
+		request := c.acceptance(tenant, fmt.Sprint(prefix, i))
+		request.GetAccept().BacklogMs = uint32(waited.Milliseconds())
 		c.send(request).ok()
 	}
+}
+
+// backlog has a tenant's runs start after long waits, for a while.
+func (c *cluster) backlog(tenant string) {
+	c.startAfter(tenant, "late", 5*time.Second)
 	c.pass(lastingSaturation + 2*guardPeriod)
 }
 
@@ -42,7 +47,84 @@ func TestALargeCommitPassesHoldersOnceTheClusterIsSaturated(t *testing.T) {
 	large.commits()
 	small.waits()
 	same(t, fresh.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
-	same(t, fmt.Sprint(c.reason("worn"), " ", c.reason("last"), " ", c.reason("bystander")), "fairness fairness ")
+	same(t, worn.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
+	same(t, fmt.Sprint(c.reason("worn"), " ", c.reason("last"), " ", c.reason("bystander")), " fairness ")
+	worn.began(worn.retry("f1", files("f1"), nil)).submit(files("f1"), create("more")).commits()
+}
+
+func TestALastAttemptIsKilledOnlyOnceAShareIsAtStake(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.setTenant(&api.Tenant{Name: "other"})
+	c.pass(shareWindow)
+	c.startAs("other", "last").losing(5).reserve(files("f2"), nil).ok()
+	for i := range 180 {
+		c.start(fmt.Sprint("landed", i)).submit(nil).commits()
+	}
+	large := c.start("large").submit(nil, largeCommit()...)
+	c.backlog("flood")
+	same(t, c.leader.state.runs.byID["large"].promoted, true)
+	same(t, c.reason("last"), "") // it costs 26, and its tenant has landed over four times that
+	large.waits()
+
+	for i := range 20 {
+		c.start(fmt.Sprint("small", i)).submit(nil, create("f2")).waits()
+	}
+	c.pass(2 * guardPeriod)
+	same(t, c.reason("last"), api.ReasonFairness)
+}
+
+func TestNobodyIsKilledForALargeCommitAfterTheSaturation(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.setTenant(&api.Tenant{Name: "other"})
+	c.start("holder").holding(files("f0"), nil)
+	wide, all := c.start("wide"), manyFiles("f")
+	turn := wide.began(wide.retry("f1", all, all)).reserve(all, all)
+	c.backlog("flood")
+	turn.ok()
+	c.pass(endedSaturation)
+	c.startAs("other", "last").losing(5).reserve(files("f2"), nil).ok()
+	wide.submit(all, largeCommit()...).waits()
+	same(t, c.reason("last"), "")
+}
+
+func TestARunReservesWithAnAbortToSpareWhileSaturated(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.backlog("flood")
+	same(t, c.start("two").losing(2).start.Reserving, false)
+	same(t, c.start("three").losing(3).start.Reserving, true)
+}
+
+// After a stall every tenant has had a backlog, and its workers say for a while that it is over its share.
+func TestABacklogThatHasClearedDoesNotHoldBackALargeCommit(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.setTenant(&api.Tenant{Name: "other"})
+	for i := range 2 * fewestLost {
+		c.startAs("other", fmt.Sprint("landed", i)).submit(nil).commits()
+	}
+	c.startAfter(api.DefaultTenant, "stalled", time.Second)
+	c.startAfter("flood", "flooding", 5*time.Second)
+	c.startAfter(api.DefaultTenant, "prompt", 0)
+	c.start("holder").holding(files("f0"), nil)
+	c.pass(lastingSaturation + 2*guardPeriod)
+
+	all := manyFiles("f")
+	retry := func(a *agent) *answer {
+		return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{
+			Conflicts: []*api.Conflict{{Path: "f1"}}, Footprint: &pb.Footprint{Reads: all, Writes: all}, OverShare: true,
+		}}})
+	}
+	wide := c.start("wide")
+	turn := wide.began(retry(wide)).reserve(all, all)
+	c.pass(2 * guardPeriod)
+	turn.ok()
+	wide.submit(all, largeCommit()...).commits()
+
+	c.startAs("flood", "first").holding(files("x"), nil)
+	retry(c.startAs("flood", "paced")).waits()
 }
 
 func TestALargeCommitKillsNoHolderOfItsOwnTenant(t *testing.T) {

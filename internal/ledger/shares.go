@@ -40,10 +40,12 @@ const (
 
 // A pace describes about the last window of a tenant's work. Its sums decay instead of sliding.
 type pace struct {
-	commits   float64
-	shortfall float64 // commits fewer than going on would give, since several were parked
-	live      float64 // mean
-	counted   uint64  // its total of commits at the last update
+	commits     float64
+	cost        float64
+	shortfall   float64 // commits fewer than going on would give, since several were parked
+	live        float64 // mean
+	counted     uint64  // its total of commits at the last update
+	countedCost uint64
 }
 
 // updatePace scales up what a leader younger than a window has seen, or every tenant would look idle to it.
@@ -55,7 +57,8 @@ func (t *tenant) updatePace(elapsed, termAge time.Duration) {
 	}
 	p.commits += weight * (commits/share - p.commits)
 	p.live += weight * (float64(t.live) - p.live)
-	p.counted = t.commits
+	p.cost += weight * (float64(t.cost-p.countedCost)/share - p.cost)
+	p.counted, p.countedCost = t.commits, t.cost
 }
 
 // A grievance counts one tenant's commits that are parked behind another's holders.
@@ -81,8 +84,12 @@ func (g *grievance) costsAShare() bool {
 func (l *Leader) mustWaitToReserve(t *tenant, retry *pb.Retry) bool {
 	amongOthers := l.allCommits-t.pace.commits >= fewestLost
 	harmful := l.clock < t.pacedUntil || amongOthers && footprintSize(retry.Footprint) > wideFootprint
-	return l.clock < t.barredUntil || retry.OverShare && harmful && (l.clock < t.nextPaced || amongOthers && t.debt > 0)
+	return l.clock < t.barredUntil || l.overShare(t, retry) && harmful && (l.clock < t.nextPaced || amongOthers && t.debt > 0)
 }
+
+// overShare takes a worker's word, unless the saturation is plainly others' doing. A worker remembers any backlog for
+// many seconds, and after a stall every tenant has had one.
+func (l *Leader) overShare(t *tenant, retry *pb.Retry) bool { return retry.OverShare && !l.modest(t) }
 
 func (l *Leader) noteParked(r *run) {
 	if blocker, _ := r.owner.Blocker(); blocker != nil {

@@ -21,6 +21,8 @@ const (
 type Policy struct {
 	// ReserveAfter is how many aborts make any run reserve.
 	ReserveAfter uint32
+	// Spare has runs reserve one abort sooner in a saturated cluster, so that one that is overridden need not wait for the token.
+	Spare bool
 	// LargeFootprint is how many keys make a run reserve after its first abort. Zero turns that off.
 	LargeFootprint int
 	// HotKeys makes a run reserve once it has lost the same path twice running, or writes a key that has a line.
@@ -41,7 +43,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
+	return Policy{ReserveAfter: 4, Spare: true, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
 }
 
 // A Loser describes a run that is about to try again.
@@ -55,12 +57,15 @@ type Loser struct {
 	Reserved bool
 	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
 	Hot bool
+	// Saturated says that large commits may now go past holders.
+	Saturated bool
 }
 
 // Decide says whether a run's next attempt reserves, and whether it needs the token.
 func (p Policy) Decide(run Loser) (reserves, token bool) {
 	token = run.Aborts >= limits.Attempts-1
-	reserves = token || run.Reserved || run.Aborts >= p.ReserveAfter ||
+	spares := p.Spare && run.Saturated && run.Aborts+1 >= p.ReserveAfter
+	reserves = token || spares || run.Reserved || run.Aborts >= p.ReserveAfter ||
 		p.HotKeys && run.Hot || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
 	return reserves, token
 }
