@@ -15,12 +15,12 @@ func TestRunsThatLoseAFileWhichTheyOnlyReadShareIt(t *testing.T) {
 		c.ok("run", "--detach", "--id", id, "--", "sh", "-c", `cat popular; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
 		defer c.try("kill", id)
 	}
-	// Losing it twice makes both reserve, and neither ends, so both third attempts start only if they share it.
-	for attempt := 1; attempt <= 3; attempt++ {
+	// Losing it three times makes both reserve, and neither ends, so both fourth attempts start only if they share it.
+	for attempt := 1; attempt <= 4; attempt++ {
 		for _, id := range runs {
 			c.awaitOutput(id, fmt.Sprint("attempt ", attempt))
 		}
-		if attempt < 3 {
+		if attempt < 4 {
 			c.sh("echo changed >> popular")
 		}
 	}

@@ -100,7 +100,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		loser := reserve.Loser{
 			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Writes: len(retry.Footprint.GetWrites()), Lost: len(retry.Conflicts),
 			Reserved: r.began.GetReserving() || r.owner.Waits(),
-			Hot:      lostSamePath(r) || slices.ContainsFunc(retry.Footprint.GetWrites(), s.reservations.HasLine), Saturated: l.saturated(),
+			Hot:      s.wantsHotKey(r, retry.Footprint), Saturated: l.saturated(),
 		}
 		began.Reserving, began.Token = l.policy.Decide(loser)
 		began.Defers = !retry.Repair && !l.overShare(r.tenant, retry) && l.policy.Defers(loser)
@@ -167,11 +167,24 @@ func numbered(conflicts []*api.Conflict, attempt uint32) (kept []*api.Conflict) 
 	return kept
 }
 
-// lostSamePath reports whether the run's last two attempts conflicted on one path.
-func lostSamePath(r *run) bool {
-	return slices.ContainsFunc(r.conflicts, func(last *api.Conflict) bool {
-		return last.Attempt == r.aborts && slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
-			return c.Attempt == r.aborts-1 && c.Path == last.Path
-		})
+// wantsHotKey reports whether a run has rivals for one key, and has not just been unlucky.
+//
+// One run in ten that reads ten files and loses twice loses the same one. Those are slow runs that were stopped before
+// they wrote anything, and they would hold popular files for long. So they need a line at some key, or a third loss.
+func (s *State) wantsHotKey(r *run, footprint *pb.Footprint) bool {
+	hasLine, writes := s.reservations.HasLine, footprint.GetWrites()
+	return slices.ContainsFunc(writes, hasLine) || lostSamePath(r, 3) ||
+		lostSamePath(r, 2) && (len(writes) > 0 || slices.ContainsFunc(footprint.GetReads(), hasLine))
+}
+
+// lostSamePath reports whether the run's last few attempts all conflicted on one path.
+func lostSamePath(r *run, attempts uint32) bool {
+	return r.aborts >= attempts && slices.ContainsFunc(r.conflicts, func(last *api.Conflict) bool {
+		for attempt := r.aborts - attempts + 1; attempt <= r.aborts; attempt++ {
+			if !slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool { return c.Attempt == attempt && c.Path == last.Path }) {
+				return false
+			}
+		}
+		return true
 	})
 }
