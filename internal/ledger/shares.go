@@ -26,6 +26,8 @@ const (
 	pacedFor    = time.Minute
 	// warmUp is how long a new leader watches before it judges.
 	warmUp = time.Second
+	// A tenant that lands nothing for longer than this may then catch up in a burst.
+	shortestStall = time.Second
 
 	// For each commit that a flood parks, others land this many before it reserves again, up to mostParked.
 	landedPerParked, mostParked = 500, 32
@@ -46,6 +48,9 @@ type pace struct {
 	live        float64 // mean
 	counted     uint64  // its total of commits at the last update
 	countedCost uint64
+	// settled is like commits, but soon forgets the start of the term, or of the time for which commits have been flowing.
+	settled         float64
+	flowing, silent time.Duration
 }
 
 // updatePace scales up what a leader younger than a window has seen, or every tenant would look idle to it.
@@ -59,6 +64,26 @@ func (t *tenant) updatePace(elapsed, termAge time.Duration) {
 	p.live += weight * (float64(t.live) - p.live)
 	p.cost += weight * (float64(t.cost-p.countedCost)/share - p.cost)
 	p.counted, p.countedCost = t.commits, t.cost
+	p.noteFlow(elapsed, commits/share)
+}
+
+func (p *pace) noteFlow(elapsed time.Duration, commits float64) {
+	if p.silent += elapsed; commits > 0 {
+		if p.silent > shortestStall {
+			p.flowing = 0
+		}
+		p.silent = 0
+	}
+	p.flowing += elapsed
+	p.settled += min(1, float64(elapsed)/float64(min(p.flowing/3, shareWindow))) * (commits - p.settled)
+}
+
+// usual returns the tenant's commits in a window, leaving out most of a burst that made up for a stall.
+func (p *pace) usual() float64 {
+	if p.flowing < warmUp {
+		return p.commits
+	}
+	return min(p.commits, max(p.settled, p.commits/4))
 }
 
 // A grievance counts one tenant's commits that are parked behind another's holders.
@@ -71,7 +96,7 @@ type grievance struct {
 
 func (g *grievance) costsAShare() bool {
 	p, parked, recent := g.victim.pace, float64(g.parked), float64(g.recent)
-	piles := recent >= max(fewestLost, lostShare*(p.commits+recent))
+	piles := recent >= max(fewestLost, lostShare*(p.usual()+recent))
 	pilesSlowly := parked >= fewestLost && recent >= max(fewestStopped, p.commits)
 	stopped := parked >= max(fewestStopped, p.live/2, float64(g.victim.live)/2)
 	return piles || pilesSlowly || stopped && p.shortfall >= goingOn*max(fewestLost, lostShare*p.commits)

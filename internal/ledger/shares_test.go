@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+)
+
+func TestABurstAfterAStallDoesNotHideASquatter(t *testing.T) {
+	const perSecond, stalled = 30, 15
+	for name, interrupt := range map[string]func(*cluster){"a new leader": (*cluster).failOver, "the same leader": func(*cluster) {}} {
+		t.Run(name, func(t *testing.T) {
+			c, runs := newCluster(t, Options{}), 0
+			c.setTenant(&api.Tenant{Name: "hog"})
+			next := func() *answer {
+				runs++
+				return c.start(fmt.Sprint("r", runs)).submit(nil, create(fmt.Sprint("f", runs)))
+			}
+			flow := func(seconds int) {
+				for range seconds * perSecond {
+					next().commits()
+					c.pass(time.Second / perSecond)
+				}
+			}
+			flow(20)
+			c.pass(stalled * time.Second)
+			interrupt(c)
+			for range stalled * perSecond {
+				next().commits()
+			}
+			flow(4)
+
+			c.startAs("hog", "hog").holding([]keys.Key{keys.Tree("")}, nil)
+			for range 200 { // so many are live that the tenant does not look stopped
+				runs++
+				c.start(fmt.Sprint("thinking", runs))
+			}
+			parked := 0
+			for ; c.reason("hog") == "" && parked < 10*perSecond; parked++ {
+				next()
+				c.pass(time.Second / perSecond)
+			}
+			if parked >= 2*perSecond {
+				t.Errorf("the squatter held back %d commits, a fifth of a window's", parked)
+			}
+		})
+	}
+}
