@@ -24,8 +24,8 @@ const (
 	shareWindow = 10 * time.Second
 	guardPeriod = 200 * time.Millisecond
 	pacedFor    = time.Minute
-	// warmUp is how long a new leader watches before it judges.
-	warmUp = time.Second
+	// warmUp is how long a new leader watches before it judges. A holder may have parked commits since before the election.
+	warmUp = 2 * guardPeriod
 	// A tenant that lands nothing for longer than this may then catch up in a burst.
 	shortestStall = time.Second
 
@@ -80,7 +80,7 @@ func (p *pace) noteFlow(elapsed time.Duration, commits float64) {
 
 // usual returns the tenant's commits in a window, leaving out most of a burst that made up for a stall.
 func (p *pace) usual() float64 {
-	if p.flowing < warmUp {
+	if p.flowing < shortestStall {
 		return p.commits
 	}
 	return min(p.commits, max(p.settled, p.commits/4))

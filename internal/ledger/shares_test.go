@@ -49,3 +49,19 @@ func TestABurstAfterAStallDoesNotHideASquatter(t *testing.T) {
 		})
 	}
 }
+
+func TestANewLeaderSoonJudgesWhatWasParkedBeforeIt(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "hog"})
+	c.startAs("hog", "hog").holding([]keys.Key{keys.Tree("")}, nil)
+	var held []*agent
+	for i := range 2 * fewestLost {
+		held = append(held, c.start(fmt.Sprint("r", i)))
+	}
+	c.failOver()
+	for i, a := range held {
+		a.submit(nil, create(fmt.Sprint("f", i))).waits()
+	}
+	c.pass(time.Second / 2)
+	same(t, c.reason("hog"), api.ReasonFairness)
+}
