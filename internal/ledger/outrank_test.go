@@ -189,3 +189,18 @@ func TestALargeCommitWaitsOnceTheFloodHasStopped(t *testing.T) {
 	c.pass(time.Second)
 	large.waits()
 }
+
+func TestALargeCommitWaitsWhileACommonBacklogClears(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "other"})
+	c.start("holder").holding(files("f0"), nil)
+	large := c.start("large")
+	large.submit(nil, largeCommit()...).waits()
+	c.startAfter(api.DefaultTenant, "stalled", time.Second)
+	c.backlog("other")
+	c.startAfter(api.DefaultTenant, "prompt", 0)
+	c.pass(2 * guardPeriod)
+	c.startAfter("other", "prompt too", 0)
+	c.pass(endedSaturation)
+	large.submit(nil, largeCommit()...).waits()
+}

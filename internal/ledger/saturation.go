@@ -14,7 +14,11 @@ const (
 )
 
 // A startWait is how long a tenant's runs have lately waited to start.
-type startWait struct{ mean, lastLate time.Duration }
+type startWait struct {
+	mean          time.Duration
+	lastLate      time.Duration // when one last started late
+	lastAmongLate time.Duration // when the mean was last over a quarter of the longest
+}
 
 func (w *startWait) at(now time.Duration) time.Duration {
 	if now-w.lastLate > endedSaturation {
@@ -42,11 +46,17 @@ func (l *Leader) noteSaturation() {
 	if l.longestWait < saturatedWait {
 		l.unsaturated = l.guarded
 	}
+	for _, t := range l.state.tenants {
+		if t.startWait.at(l.clock) >= l.longestWait/4 {
+			t.startWait.lastAmongLate = l.guarded
+		}
+	}
 }
 
 func (l *Leader) saturated() bool { return l.guarded-l.unsaturated >= lastingSaturation }
 
 // modest reports whether the cluster is saturated by others, while a tenant's own runs start much sooner.
+// That must have lasted, because tenants work off a common backlog at slightly different times.
 func (l *Leader) modest(t *tenant) bool {
-	return l.saturated() && t.startWait.at(l.clock) < l.longestWait/2
+	return l.saturated() && l.guarded-t.startWait.lastAmongLate >= lastingSaturation
 }
