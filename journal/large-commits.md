@@ -46,3 +46,53 @@ The checker allows for that with small commits, by not judging a share under 20 
 
 We left the checker as it is, so `tidewater` beside a flood can still be reported short below scale 0.8, and at scale 1 when a tenant has two wide runs
 outstanding or an unusually quiet window.
+
+## After a stall, nobody looked modest
+
+**Problem.** On 250 workers, with a flood and the loss of the leader, a store and ten workers, six tenants of weight 1 got 77 to 80%. Each had a wide run that took 6 to 21 s to land,
+and 33 holders were killed.
+
+**A wrong guess** was that a second attempt reads its 800 files again one by one, and needs read-ahead. The script fetches 256 at a time, and on an idle machine a whole pass takes 80 ms.
+Lost attempts are not the cause either, since the checker allows each its think time.
+
+**The causes** showed in the model once it had a flood of ordinary runs, a slow spell before a failover, and a worker's 20 s memory of a backlog. We have no trace of the 250 workers to confirm them.
+In seeds 1 and 2 of 150 s, the lightest tenants' wide runs waited 575 s in all:
+
+| why | seconds |
+| --- | ---: |
+| workers said that the tenant was over its share, so its reserving attempts were paced like a flood's | 523 |
+| the leader saw no saturation, because its mean wait included every tenant that had lately had a backlog | 44 |
+| the tenant still counted as backlogged, or waited for the next look at the queue | 8 |
+
+The leader now keeps each tenant's mean wait by itself, and overrules the workers for a tenant whose runs start promptly beside another's flood.
+The command in [the manual](../docs/reservations.md#measured), seeds 1 to 10:
+
+| | wide runs' lateness, p90 by seed | worst | tenants short, of 400 | worst window | killed |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| before | 12 to 34 s | 43 s | 13 | 68% | 28 |
+| after | 1.8 to 4.0 s | 6.4 s | 6 | 77% | 0 |
+
+Each of the six is short by a wide run or two, and by what the slow spell held up. The model takes 0.8 s for each of its two passes, and beside a flood 0.3 s earns the tenant the whole commit.
+Without the spell, three of those seeds give 83%. Letting the tenant's small commits past holders too would abort long runs for a few commits each, so we did not build it.
+
+**Who is modest.** A stall with no flood should abort nobody. With `-spell 2s -capacity 1.3 -duration 6m -seed 5`, which has six:
+
+| a tenant's wait, against the longest | holders aborted |
+| --- | ---: |
+| no backlog for 10 s, as before | 0 |
+| under half | 54 |
+| under a quarter | 20 |
+| **under a quarter, for a second** | 12 |
+
+## Killing only for a share
+
+Promise 5 allows a kill only for another tenant's share, and a holder with four aborts can be aborted instead. That sends it to the token, so while the cluster is saturated
+runs reserve after three aborts and keep one to spare. In seeds 2 and 6 above, one run each needed the token, against 10 and 7 with `-spare=false`.
+Only a sixth attempt is still killed, once the tenant's waiting commits are measured at a fifth of its demand. With the flood for 8 minutes and no faults:
+
+| | killed | needed the token | long runs' added wait, p50 | long and wide runs live, by quarter |
+| --- | ---: | ---: | ---: | --- |
+| before | 113 | 3 | 301 s | 28, 80, 124, 174 |
+| after | 0 | 16 | 344 s | 28, 78, 124, 168 |
+
+Either way the backlog of long runs grows while such a flood lasts.

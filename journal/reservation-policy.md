@@ -50,3 +50,28 @@ At scale 0.02 an hour gives p99 24.5 s against plain retry's 39.6 s, with 0.73% 
   stayed under 0.07 of its threshold through 12 minutes of load, and reached 0.95 when arrivals stopped during a cohort. It now
   counts recently parked commits, and the same hour kills none. In those 12 minutes the signs for a pile and for a stop
   reached 0.26 and 0.10 of their thresholds.
+
+## Two unlucky losses are not a hot file
+
+Ten minutes at scale 1, counted by who held the key, gave 52% of parked commits to long runs, 2% to wide ones, and 17% to ordinary runs with four aborts. The other 29% went to runs that had
+lost one path twice running. They had no rivals: of two losses among ten reads, one pair in ten is the same file.
+
+With that rule off altogether (`-hot-keys=false`) ten minutes parked as many, 0.50% and 0.43% against 0.50% and 0.45%, because long runs got their turns sooner. Only an hour shows the gain.
+Real hot files need the rule, so it now asks for a write, a line at some key, or a third loss.
+
+| an hour, seed 2 | parked | added wait p99 | long, p50 | wide, p50 |
+| --- | ---: | ---: | ---: | ---: |
+| any two losses of one path | 0.60% | 26.7 s | 100 s | 33 s |
+| **with a write, a line or a third** | 0.50% | 22.3 s | 91 s | 26 s |
+
+On a real cluster, `hot-files --variant none --hot-only` took 2.06 attempts a commit against 2.07 with `--think 20ms --rate 30`. With `--think 3s --rate 0.5`, where attempts are stopped
+before they write, it took 3.30 against 3.27, and the worst run had four aborts instead of three. One run each.
+
+## A squatter and a new leader
+
+The audit's `clauses` load left a tenant at 73 to 79% behind one holder, around stalls and elections. It had two causes.
+
+- The burst that makes up for a stall counted as the tenant's usual pace, so a tenth of it was too many. In a test at 30 commits a second, a holder parked 96 after an election and 56 after a stall. It now parks 40 and 32.
+- A holder that began just before an election was nearly due to be killed, and the new leader then watched for another second. It now watches for 0.4 s. A failover every 13 s for six minutes of the model kills nobody.
+
+The time before the election still adds to the election and the 0.4 s, so a slow election can pass the two seconds that a tenant may lose.
