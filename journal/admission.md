@@ -49,6 +49,9 @@ double when no such tenant is present. More does not help. On 8 quiet cores, thr
 
 Beside other work, 192 gave inline runs 17% and 23% more, so a slow disk or network may still want a larger window.
 
+On 4 cores, twice the seats was too few. In four alternating runs on a busy machine, 96 gave 3,750 to 4,040 commits/s with a p99 of 40 to 45 ms, 192 gave 3,960 to 5,290 with 66 to 82 ms,
+and 768 gave 4,160 to 4,700 with 135 to 176 ms. So a tenant that is alone now has 192 at least.
+
 **Refusing by age refused the wrong tenant.** A run was refused after waiting 10 s while others started. The audit cut off three sequencers for 14 s,
 and a tenant that sent only 20 runs a second was refused four times: its 280 delayed runs arrived after the stall, so they did not count as part of it.
 A run is now refused for its age only while its tenant's backlog is not shrinking, or after a minute (1218c66). Two more such trials refused none.

@@ -20,6 +20,8 @@ The leveller was all that kept the flood near 90%.
 `faults -seed 7 -faults 200 -mix rough -load sandboxes` then had no short window. The worst, for the steady tenant and the flood, were 89% and 85% on `c07f0ba`,
 and 93% and 84% on `4a11e14`. So the aim of 90% is missed.
 
+With two slots on each of 18 workers, both shares were rounded up to one, and the tenants landed about 23 and 18 commits a second. A tenant of twice the weight may now have two, which gives 33 and 18.
+
 ## CPU: seven causes
 
 We guessed at a long tail of the flood's agents, and at an overshoot of the weights. Both were there, but most short windows had other causes.
@@ -86,6 +88,7 @@ Seed 7 then had 3 short windows, at 77%. After a blackout sandboxes were slow to
 An agent now waits for late runs once it has been runnable for 0.15 s. The next trial had none, and 94% for both tenants.
 
 Seed 11 had 95, and gave the steady tenant 60%. Three seconds after a blackout a paused gateway kept its requests, and the restart had taken its credit. Tenants now start with full credit then.
+Seeds 7 and 11 to 14 then passed, at worst with 83%. Seed 15 had 51 short windows, at 74%: four faults at once kept the steady tenant from one worker for 6.5 s, which no credit covers.
 
 ## Commits: the window that ends in a stall
 

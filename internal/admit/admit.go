@@ -35,6 +35,8 @@ const (
 	maxSeats = seatsPerCore / 2
 	// Few seats keep the runs of modest tenants quick. With no such tenant present, this many times more make better batches.
 	unhurriedSeats = 2
+	// Batches need as many runs on a small worker as on a large one, so a tenant that is alone may have this many seats.
+	loneSeats = 192
 	// seatTicks is how long a busy run keeps its seats.
 	seatTicks = 10
 	// A tenant's busy runs, seated or not, may come to this many times all the seats.
@@ -240,7 +242,7 @@ func (c *Controller) hasRoom(l *line) bool {
 	if !c.fifo && !c.overShare(l) && l.weight < c.present && float64(l.busy)*c.present < float64(c.seats)*l.weight {
 		open := c.open + c.woken
 		if c.ticks-l.lastStart >= presentTicks {
-			open += c.seats // until its first run starts, the others have its CPU
+			open += c.openToOne() - c.seats // until its first run starts, the others have its CPU
 		}
 		return !c.held && c.seated < open
 	}
@@ -248,6 +250,11 @@ func (c *Controller) hasRoom(l *line) bool {
 		return !c.held && c.pacing.budget > 0 && c.seated < c.open+min(c.woken, wokenSlack*c.seats)
 	}
 	return !c.held && c.seated < c.open
+}
+
+// openToOne returns the seats of a tenant that is alone.
+func (c *Controller) openToOne() int {
+	return max(unhurriedSeats*c.seats, min(loneSeats, tenantOverrun*c.seats))
 }
 
 func (c *Controller) overShare(l *line) bool { return c.ticks < l.overShareUntil }

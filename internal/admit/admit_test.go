@@ -276,6 +276,18 @@ func TestTenantsWithHeavyRunsHaveTwoGoingAtLeastAndOtherwiseByWeight(t *testing.
 	}
 }
 
+func TestALoneTenantHasAsManySeatsOnFourCoresAsOnEight(t *testing.T) {
+	for cores, want := range map[int]int{4: loneSeats, 8: loneSeats, 16: 2 * loneSeats} {
+		c, started := New(cores, false), 0
+		for range 1000 {
+			c.Offer(&Offer{Tenant: "lone", Start: func(*Ticket) { started++ }})
+		}
+		if c.Tick(); started != want {
+			t.Errorf("on %d cores it started %d runs, want %d", cores, started, want)
+		}
+	}
+}
+
 func TestANewcomersFirstRunDoesNotWaitForAFloodsSeats(t *testing.T) {
 	m := newModel(false)
 	m.offer("flood", 100, time.Second)
@@ -284,7 +296,7 @@ func TestANewcomersFirstRunDoesNotWaitForAFloodsSeats(t *testing.T) {
 	m.Hold(true)
 	m.Tick()
 	flood := len(m.queue)
-	// The flood had twice the seats while it was alone. Half of its runs end, which leaves none free.
+	// The flood had more seats while it was alone. Half of its runs end, which leaves none free.
 	for _, run := range m.queue[:flood/2] {
 		run.ticket.Charge(inlineGuess)
 		run.ticket.Done()

@@ -90,6 +90,9 @@ func (c *Controller) restrain() {
 	if c.open = c.seats; tenants == 1 || tenants > 1 && modest == 0 {
 		c.open *= unhurriedSeats
 	}
+	if tenants == 1 && !c.fifo {
+		c.open = c.openToOne()
+	}
 	for _, l := range c.order {
 		l.limit = tenantOverrun * c.seats
 		if r.allowance < 1 && c.waited(l) > backlogTicks {
