@@ -26,4 +26,4 @@ Starting fewer of its runs would serve it better, and is not built.
 **`oom_score_adj`.** Only a process with `CAP_SYS_RESOURCE` on the host can set a floor under it, and containers drop that. So
 the sandbox's `/proc` is read-only instead.
 
-**Not run on cgroup v2**, which the test machine lacks for memory. Plain files stand in for it in `internal/cgroup`'s tests.
+**Cgroup v2** was first tested with plain files in place of the kernel's, which hid two faults. [contract-audit](contract-audit.md#on-a-real-cgroup-v2) has them.
