@@ -29,6 +29,8 @@ Linux's behaviour after a failed sync was modelled from its known behaviour, and
 | `ApplyConfChange` may commit at once under the new quorum | Each step of `forgetProgress` needs a majority of the real voters |
 | `ReadIndex` is confirmed by a counter in heartbeats that starts again each term | A repeated heartbeat has an old count, so confirms nothing new. Tickets only grow, and a flight dies with its term |
 | A follower that is never ticked stays in its leader's lease | `ForgetLeader` ends it |
+| A leader may have been deposed without knowing it, so only a quorum makes an answer current | **Relaxed** for a check that finds no change. It names a version that is committed, and a key unchanged in the leader's longer history is unchanged up to there. Both callers ignore a version below their own, and every commit is validated again |
+| Any message may be lost | A new life that holds out for the newest log only drops requests for votes, and puts off its own campaign |
 | An id is never used again | **Not kept.** A name that returns is a member with an old disk, which the rejoin rule covers |
 
 If a committed entry that is not yet applied, and not among the cached 64 MiB, fails its checksum, Raft panics instead of
@@ -63,8 +65,7 @@ each start was judged not worth that.
 
 These were read beside Linux 6.12's `fs/fuse`, parts of its `kernel/cgroup`, `mm` and `ipc`, and its cgroup guides; mainline's
 `fs/fuse/notify.c` and futex patches; go-fuse 2.12.1; and systemd 252's manual and change log. The rows on namespaces and
-seccomp that name no test rest mostly on known behaviour. Overlayfs is not used. Tests ran on Linux 7.3 with cgroup v1, and
-under QEMU on Debian's 6.1 and 6.12 with cgroup v2. Nothing ran on 5.14, on arm64 or in a container.
+seccomp that name no test rest mostly on known behaviour. Overlayfs is not used. [install.md](../docs/install.md#kernels-it-has-run-on) lists the kernels on which tests ran.
 
 ### Mismatches, fixed
 
@@ -90,15 +91,13 @@ reference to the memory would do the same. The older test had passed because Pyt
 
 Storing no bytes at the new end looked like the way to raise a size. The kernel ignores an empty store.
 
-**The cost.** Dropping every known file's pages took 90 ms after a `grep -r` of 20,000 files, which took 1.6 to 1.8 s in all. Init could call
-`syncfs` instead, but opening the folder adds two requests to every run, however small. That was not built.
+The fixes for sizes, and the way that mapped pages are written, have since been replaced: see package `pause`.
 
 ### Left as they are, and documented
 
 | what is so | why it stays |
 | --- | --- |
-| A write to a mapped page during a typed change to that page can undo the change | The kernel writes whole pages. Earlier writes were once lost too, even by `submit`. Each typed call now has the kernel write the files that it names first, and `submit` and `git status` all of them. That drops their cached pages: with 10,000 files read, `git status` went from 30 to 80 ms, and the next `grep -r` from 0.12 s to about 0.9 s, like the first |
-| `oom_kill` counts kills by any limit, so a run can end with `memory_limit` because others filled the worker. A program can also lower its `oom_score_adj` from 1000 to 0, since a floor needs a capability on the host | Reserving each run's limit would leave most memory idle. The receipt names both causes |
+| `oom_kill` counts kills by any limit, so a run can end with `memory_limit` because others filled the worker. | Reserving each run's limit would leave most memory idle. The receipt names both causes |
 | Version 1 does not charge TCP buffers to a group | Its setting for that is deprecated |
 | Version 2's weights are whole numbers up to 10,000 | Only weights under a thousandth of the largest are blurred much |
 
@@ -144,3 +143,27 @@ an invalidation.
 
 `systemd-analyze verify` passes both units. `pip install` of `python/` works in a new virtual environment with Python 3.11 and
 setuptools 66, and with 3.10 and 79. Both used local copies of setuptools, and no package index.
+
+## On a real cgroup v2
+
+Memory sharing, eviction and throttling were written on a machine with version 1, with plain files standing in for version 2.
+They were then run in QEMU 7.2 with software emulation, under systemd 252. The causes below rest on what the guest showed,
+and on known behaviour; the kernel's source was not opened again.
+
+| what we assumed | what is so | fix | test, and what it showed before |
+| --- | --- | --- | --- |
+| Root, or a delegated group, gives `up` cgroups | A group with a process in it gives its children no controllers, and the nodes shared one. **No local cluster had cgroups**, though in a delegated group `doctor` said that it would | `cgroup.WorkerPrefix` | `TestAClusterStartedFromALoginSessionHasCgroups`: a run wrote 200 MiB under a limit of 128, and committed |
+| A limit under what a group holds is refused | Only by version 1. Version 2 kills until it fits, and no kill frees a scratch file | `memory.high` first, and `memory.max` only once it fits | `TestALimitUnderWhatATenantHoldsKillsNobody`: the process was killed |
+| `slab_reclaimable` can be dropped | Not names on a tmpfs, and a hard link is little else. With four runs making links it reached 348 of 641 MiB | It counts as held, as under version 1 | `TestWhatTheKernelCannotDropIsHeld`: 8.3 of over 16.8 MB were seen |
+| Joining a group is cheap | A write to `cgroup.procs` took 17 to 25 ms on 6.1. It waits for an RCU grace period, under a lock that every fork needs | `CLONE_INTO_CGROUP`, unless a filter refuses `clone3` | `TestInitIsBornInItsGroup`. An emulated sandbox took 53 and 57 ms before, and 33 and 32 after |
+| A test that skips had no means to run | Tests asked `doctor`, which runs the code under test. The end-to-end test of memory also skipped on every version 2 | Package `hosttest` asks the machine | With a bug planted in making sandboxes and one in making groups, both packages passed, with 30 skips. Now 28 tests fail |
+
+For `up`, moving the shell and its neighbours into a leaf would need no systemd, but they are not ours to move, and a session's group is not delegated.
+
+**As assumed.** Under the packaged units, with `MemoryMax=1G` and swap, on 6.1 and 6.12: a run of 250 MiB outlived another tenant's floods
+of processes, scratch files, build cache and hard links, and a new run committed during each. On 6.12 the kernel killed nothing, and
+weights of 1 and 3 got CPU in the ratios 3.0 and 2.7 over 10 s each.
+
+**A wrong guess.** `bench noisy-tenant --variant cpu` froze the 6.1 guest three times, which looked like a throttled program holding a
+kernel lock. On 6.12 it was an `int3` oops in the scheduler, during the worker's write to `cpu.max`. A machine's first quota, and the
+end of its last, patch the scheduler's code, and this QEMU seems to run the stale code. With one other quota in place throughout, it did not freeze.
