@@ -147,8 +147,8 @@ setuptools 66, and with 3.10 and 79. Both used local copies of setuptools, and n
 ## On a real cgroup v2
 
 Memory sharing, eviction and throttling were written on a machine with version 1, with plain files standing in for version 2.
-They were then run in QEMU 7.2 with software emulation, under systemd 252. The causes below rest on what the guest showed,
-and on known behaviour; the kernel's source was not opened again.
+They were then run in QEMU 7.2 with software emulation, under systemd 252. Writes to `memory.max` and `memory.high` were read in the kernel's patches.
+The other causes rest on what the guest showed, and on known behaviour.
 
 | what we assumed | what is so | fix | test, and what it showed before |
 | --- | --- | --- | --- |
@@ -156,13 +156,22 @@ and on known behaviour; the kernel's source was not opened again.
 | A limit under what a group holds is refused | Only by version 1. Version 2 kills until it fits, and no kill frees a scratch file | `memory.high` first, and `memory.max` only once it fits | `TestALimitUnderWhatATenantHoldsKillsNobody`: the process was killed |
 | `slab_reclaimable` can be dropped | Not names on a tmpfs, and a hard link is little else. With four runs making links it reached 348 of 641 MiB | It counts as held, as under version 1 | `TestWhatTheKernelCannotDropIsHeld`: 8.3 of over 16.8 MB were seen |
 | Joining a group is cheap | A write to `cgroup.procs` took 17 to 25 ms on 6.1. It waits for an RCU grace period, under a lock that every fork needs | `CLONE_INTO_CGROUP`, unless a filter refuses `clone3` | `TestInitIsBornInItsGroup`. An emulated sandbox took 53 and 57 ms before, and 33 and 32 after |
-| A test that skips had no means to run | Tests asked `doctor`, which runs the code under test. The end-to-end test of memory also skipped on every version 2 | Package `hosttest` asks the machine | With a bug planted in making sandboxes and one in making groups, both packages passed, with 30 skips. Now 28 tests fail |
+| A test that skips had no means to run | Tests asked `doctor`, which runs the code under test. The end-to-end test of memory also skipped on every version 2 | Package `hosttest` asks the machine | With a bug planted in making sandboxes and one in making groups, 30 tests skipped. Now 28 fail |
 
 For `up`, moving the shell and its neighbours into a leaf would need no systemd, but they are not ours to move, and a session's group is not delegated.
 
 **As assumed.** Under the packaged units, with `MemoryMax=1G` and swap, on 6.1 and 6.12: a run of 250 MiB outlived another tenant's floods
 of processes, scratch files, build cache and hard links, and a new run committed during each. On 6.12 the kernel killed nothing, and
 weights of 1 and 3 got CPU in the ratios 3.0 and 2.7 over 10 s each.
+
+**Not shown: the bound on fair shares.** `bench noisy-tenant --variant cpu --duration 40s --scale 0.002` ran on 6.1 with the whole cluster on
+three emulated cores. Runs waited about a second to start, and a window's share was about 22 commits. It passed once under each version, so the
+guest cannot judge the bound, though commits were mostly lower under version 2. That needs real machines.
+
+| cgroups | the worst tenant's worst window of commits, in % of its share | of CPU |
+| --- | --- | --- |
+| version 2, six runs | 65, 71, 73, 81, 73, 74 | 80, 87, 81, 87, 85, 87 |
+| version 1, five runs | 83, 86, 75, 85, 72 | 77, 82, 79, 74, 73 |
 
 **A wrong guess.** `bench noisy-tenant --variant cpu` froze the 6.1 guest three times, which looked like a throttled program holding a
 kernel lock. On 6.12 it was an `int3` oops in the scheduler, during the worker's write to `cpu.max`. A machine's first quota, and the
