@@ -36,6 +36,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
 | [one-mount-a-sandbox](one-mount-a-sandbox.md) | How can a FUSE mount be used again with empty caches, and where does a run's CPU go? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
+| [pausing-a-sandbox](pausing-a-sandbox.md) | How does a typed call change a file that a program is reading or has mapped? |
 | [a-ready-reply](a-ready-reply.md) | What was left in a lookup's round trip, and in a build's waits for the stores? |
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |

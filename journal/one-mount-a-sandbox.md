@@ -55,3 +55,5 @@ A slack of 1 ms saved about 0.2 ms more in the worker and 0.3 in the agent, but 
 
 ## What is left
 The target is missed by about 4 ms. The agent takes about 6.5: 2 for its script, 1.7 for Go's runtime to start in so large a binary, 0.8 for initialisers that sort before the agent's, and 0.5 to exit. Only a second, small binary would cut much of that, and no real agent would gain. The worker takes about 5, of which the network, the agent's socket and the scheduler are 1 each. Init takes under 2, and no call of its stands out.
+
+A second look at 4225024 found nothing to take. One `perf record` of 20 s on the worker's core, during `bench tidewater --scale 0.005 --rate 16`, gave 12.5 ms a run: 6.5 for the agent, 4.1 for the worker, and 1.9 for init and the launcher. The agent's were 2.0 for its script, 1.6 before Go runs any initialiser, 1.0 for those before the agent's, and 0.6 to exit. Of the 1.6, `CPUID`, the table of interface types and Go's search for a cgroup were about 0.35 each, and no setting turns them off. The largest initialiser was Pebble's CRC table, at 0.26, which comes before `syscall`. In the worker, writing to the network was 0.5 and reading threads' states 0.3.

@@ -78,4 +78,4 @@ Planted bugs: skipping either kind of invalidation, recording what is fetched ah
 ## Zeros at the end of a growing file
 On two cores, a reader that followed typed appends saw zeros in 10 of 200 runs of its test. At 63ae69d it did in 1 of 250, before each typed call also dropped the file's pages to collect mapped writes. `filemap_read` takes a page and then the size, with no lock, so a drop and a larger size can both fall in between. The likely window is a reader that wakes the dropper as it unlocks the page.
 
-No exact fix was found. A store raises the size before it copies, and `sendfile` needs the size raised. A pause of 300 µs between the drop and the raise, for a file that was just read, gave no failure in 146 runs. The manual lists what is left.
+No exact fix was found then. A store raises the size before it copies, and `sendfile` needs the size raised. A pause of 300 µs between the drop and the raise, for a file that was just read, gave no failure in 146 runs. [A later entry](pausing-a-sandbox.md) replaced it.
