@@ -50,6 +50,7 @@ These ran once each on four cores of one machine, whose load average was between
 | `4225024` | `sandboxes`; the leader killed and a worker paused as the flood starts | 2,923 | held; 97% |
 | `4225024` | `clauses`, 18 workers; 63 of `basic` | 31,478 | **130 of 4,817 windows short, 29%** |
 | `d9ff4ff` | the first again, after its fixes; 44 of `basic` | 21,637 | **217 of 3,440 windows short, 24%** |
+| `0c84022` | the second again, after its fixes | 76,672 | **119 of 11,280 windows short, 50%; the held tenant 79%** |
 
 ### What it found
 
@@ -57,13 +58,14 @@ These ran once each on four cores of one machine, whose load average was between
 client. The first copy reached the leader later: by 0.3 s under packet loss, and by 15 s from a paused gateway. Nobody executed that run, and it held a place in its tenant's
 quota until its worker restarted. `4c5248f` mends it. `d62d9c2` still had the bug, and the separate machines did not show it.
 
-Promise 4 fell short in four ways.
+Promise 4 fell short in five ways.
 
 | kind | what happened | worst share |
 | --- | --- | ---: |
 | a shard has no majority | The flood writes to that shard and lands nothing, while the other tenant goes on | 24% |
 | new runs cannot arrive | The gateways are down, or one is paused as the leader dies. A tenant with no backlog soon has no run at the workers. Afterwards the flood's backlog starts about a second before that tenant's requests come | 55% |
-| a holder beside an election | The holder is killed after it has held back 53 to 91 commits, where about 30 are a tenth of the window. The inferred causes are that a new leader watches for a second before it judges, and takes a burst after a stall for the usual rate | 73% |
+| a holder beside an election | The holder is killed after it has held back 53 to 91 commits, where about 30 are a tenth of the window. The inferred causes are that a new leader watches for a second before it judges, and takes a burst after a stall for the usual rate. `f625a6b` and `8e4f0ac` address those. One episode of three was left, at 79%, beside two short stalls | 73% |
+| first wave | After a blackout, on an overloaded machine, the first second's commits were 12 of the flood's and 3 of the other's | 63% |
 | rounded shares | On workers with two slots, weights of 2 and 1 got a slot each, which was most of the cause. `a6e41d5` mends that | 73% |
 
 Mending the last uncovered the second: the steady tenant's own backlog had kept the workers busy.
@@ -324,6 +326,20 @@ A fifth model judged the rest, up to `8be2fbd`. Only one line of an existing tes
 | --- | --- |
 | The two holders that `TestALargeCommitPassesHoldersOnceTheClusterIsSaturated` expects to be killed belong to another tenant (`e8b92bc`) | **Right, and as strict.** The old test required a kill that promise 5 forbids. The new one fails if another tenant's holder is spared after four losses, or after five. With the fix undone, `TestALargeCommitKillsNoHolderOfItsOwnTenant` fails |
 | `TestSharesOutrankReservations` has two more cases, and eight tests are new | Stricter. Nothing was taken away |
+
+The model that checked `d62d9c2` judged those from `8f31854` to `6378b6d`, but for its own to `audit/`, which only add checks and options.
+
+| change | verdict |
+| --- | --- |
+| The benchmark's checker credits a tenant over its share with its part of all attempts (`d62d9c2`) | **Looser, and within the promise**, which charges failed attempts to their tenant. It passes windows that failed before: one history has 56% by commits landed, and 100% by attempts. Its author reports that the old product still fails it |
+| It excuses such a tenant only where two thirds of its attempts failed, in place of half | Stricter. Any such excuse is still looser than the promise |
+| It dates an aborted attempt's CPU by the commit that it lost to, and counts a killed run's (`063731c`) | Right. The first only moves time between windows. The second is an estimate, and can credit an attempt that was stopped early with too much |
+| The model counts a wide run as late only until the load ends (`1ab7e1c`) | **Looser**, but it asserts nothing. Its figures cannot be compared with earlier ones |
+| A holder with four aborts is aborted by a large commit, and then lands, in place of being killed (`79ad783`) | Right, and as strict. It can still spare an abort, so promise 5 allows no kill |
+| A run that only reads a file reserves after three losses, in place of two (`319a547`) | Right for the new design, and as strict: both counts are exact, and a writer's is unchanged |
+| Tests skip by asking the machine, and not when the code under test fails | Stricter. Of the tests of sandboxes, cgroups and the mount, only one that needs cgroup v2 skips here |
+| The fake cgroups' caches are all file pages (`26d1bbd`) | As strict. No expected eviction or limit changed |
+| `backwards` takes a callback; the table of slots has another case; the fake agents of the tests of absence are always working | As strict. Every old case keeps its expectation |
 
 ## A lost commit that the harness caused
 
