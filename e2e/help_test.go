@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
@@ -51,6 +53,17 @@ func TestAFailedPipeKeepsThePolicy(t *testing.T) {
 	c.prints(rules, "policy", "show")
 	c.ok("policy", "set", "/dev/null")
 	c.prints("", "policy", "show")
+}
+
+func TestDoctorFindsThatSandboxesCannotBePaused(t *testing.T) {
+	c := newCluster(t)
+	contains(t, strings.Join(strings.Fields(c.ok("doctor")), " "), "ok pausing")
+	if _, err := exec.LookPath("strace"); err != nil {
+		t.Skip("needs strace")
+	}
+	traced := c.command(t.Context(), "doctor")
+	out := succeeds(exec.Command("strace", append([]string{"-f", "-o", os.DevNull}, traced.Args...)...).Output())(t)
+	contains(t, strings.Join(strings.Fields(string(out)), " "), "limited pausing ptrace: operation not permitted")
 }
 
 func TestDemo(t *testing.T) {

@@ -75,7 +75,7 @@ seccomp that name no test rest mostly on known behaviour. Overlayfs is not used.
 | A program hears of a write that fails | Not of a mapped page's, unless it syncs or closes afterwards | That failure ends the run | `TestMappingThatCannotBeSavedFailsTheBranch`: it exited 0 |
 | An invalidation resets a file's size | It only marks it stale, and `sendfile`, `splice` and appends do not ask again | Storing the last byte raises it | `TestOpenFilesFollowTypedChangesOfSize`: `sendfile` stopped at the old end |
 | A misplaced append's pages can be dropped after the reply | The writer can read them first | The reply waits for the drop | The same: 61 to 161 of 200 reads were wrong |
-| A size and its pages change together | A reply with the new size can overtake the invalidation, and the old last page is padded with zeros | That reply waits for the drop too | The same: 14 to 61 reads had zeros during 800 appends |
+| A size and its pages change together | A reply with the new size can overtake the invalidation, and the old last page is padded with zeros | That reply waits for the drop too. This left a rare race, which [pausing](pausing-a-sandbox.md) ended | The same: 14 to 61 reads had zeros during 800 appends |
 | A command's memory is free when it ends | An IPC namespace is freed by a kernel thread, later | A sandbox that still holds a sixteenth of its limit is not pooled | `TestSharedMemoryDoesNotCountAgainstTheNextCommand`: the next command was killed |
 | The machine's memory and process ids are the worker's | A container's or unit's limits cover the worker and its sandboxes together | The sandboxes' part is taken from the lowest limit above | `TestSandboxesLeaveRoomUnderAnOuterLimit` |
 | Scaling weights down for good loses nothing | After one very large weight, small ones stayed at the kernel's floor | The scale follows the current largest | `TestRealGroups`: weights 1 and 3 were equal |

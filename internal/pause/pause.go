@@ -11,6 +11,7 @@ package pause
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -54,6 +55,13 @@ func (n *Namespace) During(do func()) error {
 			return err
 		}
 	}
+}
+
+// Allowed fails if a process may not be traced. It stops nothing.
+func Allowed(pid int) error {
+	seized := make(chan error, 1)
+	defer awaitEnd(onDoomedThread(func() { seized <- unix.PtraceSeize(pid) }))
+	return os.NewSyscallError("ptrace", <-seized)
 }
 
 func (n *Namespace) try(patience time.Duration, do func()) error {

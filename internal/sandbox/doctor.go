@@ -3,9 +3,11 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/branchyard/branchyard/internal/cgroup"
+	"github.com/branchyard/branchyard/internal/pause"
 )
 
 // Check is one thing that a worker needs from its machine.
@@ -22,14 +24,16 @@ type Check struct {
 const (
 	CheckSandbox = "sandbox"
 	CheckMount   = "workspace mount"
+	CheckPause   = "pausing"
 	CheckCgroups = "cgroups"
 )
 
 // Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
 func Doctor(context.Context) []Check {
 	return []Check{
-		newCheck(CheckSandbox, true, trySandbox(false)),
-		newCheck(CheckMount, false, trySandbox(true)),
+		newCheck(CheckSandbox, true, trySandbox(false, nil)),
+		newCheck(CheckMount, false, trySandbox(true, nil)),
+		newCheck(CheckPause, false, trySandbox(false, tryPause)),
 		newCheck(CheckCgroups, false, tryCgroups()),
 	}
 }
@@ -42,7 +46,8 @@ func newCheck(name string, required bool, problem error) Check {
 	return check
 }
 
-func trySandbox(mount bool) error {
+// trySandbox makes a sandbox, and passes its init to inspect unless that is nil.
+func trySandbox(mount bool, inspect func(init int) error) error {
 	dir, err := os.MkdirTemp("", "branchyard-doctor-")
 	if err != nil {
 		return err
@@ -55,10 +60,20 @@ func trySandbox(mount bool) error {
 	shape := shapeOf(&Command{})
 	shape.mount = mount
 	s, err := runner.create(shape)
-	if err == nil {
-		err = s.destroy()
+	if err != nil {
+		return errors.Join(err, runner.Close())
 	}
-	return errors.Join(err, runner.Close())
+	if inspect != nil {
+		err = inspect(s.initPID)
+	}
+	return errors.Join(err, s.destroy(), runner.Close())
+}
+
+func tryPause(init int) error {
+	if err := pause.Allowed(init); err != nil {
+		return fmt.Errorf("%w. Repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
+	}
+	return nil
 }
 
 func tryCgroups() error {
