@@ -63,7 +63,7 @@ type Leader struct {
 	options Options
 	policy  reserve.Policy
 
-	now         time.Time
+	now, began  time.Time
 	clock       time.Duration // since the term began
 	timersDue   time.Duration
 	swept       time.Duration
@@ -101,7 +101,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	options.RememberedKeys = cmp.Or(options.RememberedKeys, 16<<20)
 	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
 	l := &Leader{
-		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, timersDue: timerPeriod,
+		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, began: now, timersDue: timerPeriod,
 		queue:    fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
 		members:  map[string]*member{},
 		moves:    map[int]move{},

@@ -24,8 +24,6 @@ const (
 	shareWindow = 10 * time.Second
 	guardPeriod = 200 * time.Millisecond
 	pacedFor    = time.Minute
-	// warmUp is how long a new leader watches before it judges. A holder may have parked commits since before the election.
-	warmUp = 2 * guardPeriod
 	// A tenant that lands nothing for longer than this may then catch up in a burst.
 	shortestStall = time.Second
 
@@ -140,9 +138,7 @@ func (l *Leader) guardShares() {
 		t := l.state.tenants[settings.Name]
 		t.debt = max(0, t.debt-(l.allCommits-t.pace.commits)*float64(elapsed)/float64(shareWindow))
 	}
-	if l.noteSaturation(); l.clock < warmUp {
-		return
-	}
+	l.noteSaturation()
 	l.promoteLargeCommits()
 	grievances := l.grievances()
 	l.forgetShortfalls(grievances)
@@ -168,11 +164,17 @@ func (l *Leader) forgetShortfalls(grievances []*grievance) {
 	}
 }
 
+// parkedLong reports whether a commit has waited for a guardPeriod. A new leader takes that to be so of runs that it did not accept,
+// or a holder would start afresh with each election.
+func (l *Leader) parkedLong(r *run) bool {
+	return l.clock-r.wait.since >= guardPeriod || r.wait.since < 2*guardPeriod && r.UnixNs <= l.began.UnixNano()
+}
+
 func (l *Leader) grievances() (all []*grievance) {
 	counted, byPair := races{}, map[[2]*tenant]*grievance{}
 	for _, r := range l.waiting {
 		blocker, key := r.owner.Blocker()
-		if !r.wait.parked() || blocker == nil || l.clock-r.wait.since < guardPeriod {
+		if !r.wait.parked() || blocker == nil || !l.parkedLong(r) {
 			continue
 		}
 		holder := l.state.runs.logged(blocker.Serial)

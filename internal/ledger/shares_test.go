@@ -65,3 +65,24 @@ func TestANewLeaderSoonJudgesWhatWasParkedBeforeIt(t *testing.T) {
 	c.pass(time.Second / 2)
 	same(t, c.reason("hog"), api.ReasonFairness)
 }
+
+func TestLeadersThatFallOneAfterAnotherDoNotSpareASquatter(t *testing.T) {
+	for parked, want := range map[int]string{2 * fewestLost: api.ReasonFairness, fewestLost - 1: ""} {
+		c := newCluster(t, Options{})
+		c.setTenant(&api.Tenant{Name: "hog"})
+		c.startAs("hog", "hog").holding([]keys.Key{keys.Tree("")}, nil)
+		var held []*agent
+		for i := range parked {
+			held = append(held, c.start(fmt.Sprint("r", i)))
+		}
+		for term := 0; term < 3 && c.reason("hog") == ""; term++ {
+			c.failOver()
+			c.pass(guardPeriod / 2)
+			for i, a := range held {
+				a.submit(nil, create(fmt.Sprint("f", i))).waits()
+			}
+			c.pass(guardPeriod * 3 / 4)
+		}
+		same(t, c.reason("hog"), want)
+	}
+}
