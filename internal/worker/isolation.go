@@ -51,14 +51,23 @@ func (w *worker) probeGateways() {
 		if silence > 0 {
 			i.gateway++
 		}
-		gateway := w.node.Peers.To(gateways[i.gateway%len(gateways)])
-		link.Sequence.Go(gateway, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
-			if err == nil && response.Status != pb.Response_NOT_LEADER {
-				i.unheard.Store(0)
-			}
-		})
+		w.probe(gateways[i.gateway%len(gateways)], func() { i.unheard.Store(0) })
+		if w.sandboxes.contested() {
+			address := w.stranding.ask(gateways)
+			w.probe(address, func() { w.stranding.heard(address) })
+		}
 	}
 	w.isolate(i.gathers(w.link.Config().Epoch > 0) || silence >= isolatedAfter && silence < longestIsolation)
+	w.sandboxes.await(w.stranding.tick(i.isolated))
+}
+
+// probe calls heard if a gateway reaches a leader.
+func (w *worker) probe(gateway string, heard func()) {
+	link.Sequence.Go(w.node.Peers.To(gateway), &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}, func(response *pb.Response, err error) {
+		if err == nil && response.Status != pb.Response_NOT_LEADER {
+			heard()
+		}
+	})
 }
 
 // gathers passes one probeEvery, and reports whether a restarted worker still waits.
@@ -71,7 +80,7 @@ func (i *isolation) gathers(rejoined bool) bool {
 
 // gather is called before a restarted worker listens.
 func (w *worker) gather() {
-	w.isolation.gathering = rejoinFor
+	w.isolation.gathering, w.sandboxes.restarted = rejoinFor, true
 	w.isolate(true)
 }
 

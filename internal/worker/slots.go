@@ -54,6 +54,10 @@ type slots struct {
 	weights map[string]uint32
 	active  map[string]*slotUser // the tenants that have live runs
 	weight  int                  // of the active tenants
+
+	usual               map[string]float64 // what each tenant has lately been running
+	awaiting, restarted bool               // see keptForStranded
+	kept                time.Duration      // for how long it has lately kept a backlog waiting
 }
 
 type slotUser struct {
@@ -76,7 +80,7 @@ type waiter struct {
 
 func newSlots(quota string, capacity int, fifo bool) *slots {
 	return &slots{
-		quota: quota, capacity: capacity, fifo: fifo, weights: map[string]uint32{}, active: map[string]*slotUser{},
+		quota: quota, capacity: capacity, fifo: fifo, weights: map[string]uint32{}, active: map[string]*slotUser{}, usual: map[string]float64{},
 		queue: fair.NewQueue[*waiter](fair.Options{FIFO: fifo, PerTenant: 1 << 30}), // admit is what bounds it
 	}
 }
@@ -212,7 +216,8 @@ func (s *slots) enter(ctx context.Context, tenant string, urgent bool, activity 
 	user := s.join(tenant)
 	w := &waiter{user: user}
 	leave = func() { s.leave(w) }
-	if (s.running < s.capacity || s.hasHeadroom(user, urgent)) && (urgent || s.queue.Waiting(tenant) == 0) {
+	backlogged := s.queue.Waiting(tenant) > 0 || user.running+user.pending >= s.capacity && s.keptForStranded()
+	if (s.running < s.capacity || s.hasHeadroom(user, urgent)) && (urgent || !backlogged) {
 		s.start(w)
 		s.mu.Unlock()
 		return leave, nil
@@ -283,7 +288,7 @@ func (s *slots) dispatch(user *slotUser) {
 	for s.queue.Waiting(fair.Cluster) > 0 && s.hasHeadroom(user, true) {
 		s.queue.Remove(fair.Cluster, grant)
 	}
-	if s.held {
+	if s.held || s.keptForStranded() {
 		return
 	}
 	for s.queue.Waiting(user.name) > 0 && (s.belowShare(user) && s.hasHeadroom(user, false) || s.roundedOut(user)) {
@@ -313,6 +318,10 @@ func (s *slots) hold(held bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.held = held
+	s.dispatchAll()
+}
+
+func (s *slots) dispatchAll() {
 	for _, user := range s.active {
 		s.dispatch(user)
 	}

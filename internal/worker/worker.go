@@ -49,6 +49,7 @@ type worker struct {
 	crew      crew.Crew
 
 	isolation    isolation
+	stranding    stranding
 	branchMemory *memory.Pool
 	behind       atomic.Bool // new runs have to wait
 	diskFull     atomic.Bool
