@@ -80,7 +80,7 @@ func (i *isolation) gathers(rejoined bool) bool {
 
 // gather is called before a restarted worker listens.
 func (w *worker) gather() {
-	w.isolation.gathering, w.sandboxes.restarted = rejoinFor, true
+	w.isolation.gathering = rejoinFor
 	w.isolate(true)
 }
 

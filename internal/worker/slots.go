@@ -55,9 +55,9 @@ type slots struct {
 	active  map[string]*slotUser // the tenants that have live runs
 	weight  int                  // of the active tenants
 
-	usual               map[string]float64 // what each tenant has lately been running
-	awaiting, restarted bool               // see keptForStranded
-	kept                time.Duration      // for how long it has lately kept a backlog waiting
+	usual    map[string]float64 // what each tenant has lately been running
+	awaiting bool               // see keptForStranded
+	kept     time.Duration      // for how long it has lately kept a backlog waiting
 }
 
 type slotUser struct {

@@ -86,7 +86,6 @@ func (s *slots) await(stranded bool) {
 	if s.awaiting {
 		return
 	}
-	s.restarted = false
 	for name, usual := range s.usual {
 		if s.usual[name] = usual - usual/usualProbes; usual < leastUsual {
 			delete(s.usual, name)
@@ -106,13 +105,10 @@ func (s *slots) contested() bool {
 	return s.queue.Len() > 0 && len(s.usual) > 1
 }
 
-// keptForStranded reports whether a backlog must wait for other tenants' runs. A restarted worker knows of none, and waits for any.
+// keptForStranded reports whether a backlog must wait for other tenants' runs.
 func (s *slots) keptForStranded() bool {
 	if !s.awaiting {
 		return false
-	}
-	if s.restarted {
-		return len(s.active) < 2
 	}
 	var all, missing float64
 	for name, usual := range s.usual {

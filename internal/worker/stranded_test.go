@@ -75,26 +75,22 @@ func TestABacklogDoesNotWaitForEverForATenantThatLeft(t *testing.T) {
 	})
 }
 
-func TestAfterARestartALoneBacklogWaitsAndLoneRunsDoNot(t *testing.T) {
-	for asked, want := range map[int]int{2: 2, 3: 0} {
+func TestAFloodsNewRunsAlsoWaitForStrandedOnes(t *testing.T) {
+	for asked, want := range map[int]int{2: 1, 3: 0} {
 		synctest.Test(t, func(t *testing.T) {
 			s := newSlots("sandboxes", 2, false)
-			s.restarted = true
+			steady := crowd(t.Context(), s, "steady", 2, false)
+			passProbes(s, 10*time.Second, false)
 			s.await(true)
-			var tickets []*ticket
+			(<-steady)()
+			(<-steady)()
+			var last *ticket
 			for range asked {
-				admitted, _ := s.admit("first", 0)
-				tickets = append(tickets, admitted)
+				last, _ = s.admit("other", 0)
 			}
-			tickets[0].arrive()
-			first := crowd(t.Context(), s, "first", 1, false)
-			tickets[1].arrive()
-			second := crowd(t.Context(), s, "first", 1, false)
-			if started := len(first) + len(second); started != want {
-				t.Errorf("%d of %d started, want %d", started, asked, want)
-			}
-			if passProbes(s, probeEvery, false); len(first)+len(second) != 2 {
-				t.Errorf("%d started once the wait was over", len(first)+len(second))
+			last.arrive()
+			if started := crowd(t.Context(), s, "other", 1, false); len(started) != want {
+				t.Errorf("with %d runs for two slots, %d started, want %d", asked, len(started), want)
 			}
 		})
 	}
