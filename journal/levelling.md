@@ -107,3 +107,9 @@ in arrivals and then a burst. Everyone else's commits were already held for as l
 | a burst of 1, 3 or 8 runs in the start queue | 21, 47, 77 | 17 |
 
 The third row was luck with eight seeds. We kept none of these.
+
+## Small shares on a real cluster
+
+`up --workers 18` on nine cores, and `bench tidewater --scale 0.1 --duration 15s --seed 77`, offered 400 runs a second where 305 to 370 landed. No commit was levelled in the runs
+whose reports we read in full. The checker failed one of three runs of 8f31854 and two of four of 6378b6d, with 4 and 9 short tenants in those that we kept. The worst had 39 commits of a share of 58. So the model's
+shortfall under mild overload is real, and it is not mended.

@@ -11,6 +11,7 @@ Packets pass through a tunnel in each machine, which is full at about 45,000 pac
 | relayed, with polls on a beat and quick checks | 120 s | 3,951 | 98 ms | 146 ms | |
 | fbc1919 | 600 s | 3,971 | **233 ms** | 99.5 ms | All landed. [Each snapshot stalled the leader](validator-table.md) |
 | 8be2fbd | 600 s | unknown | unknown | unknown | The report was lost before it was read. After 3 minutes, one gateway had 0.24% of commits over 128 ms and 2.3% over 64 ms |
+| 6378b6d | 600 s | 3,969 | 64 ms | 98.4 ms | All landed, with no violation. 0.47% were parked. The report said that long runs' backlog grew |
 
 **Where the added wait went.** A throwaway build timed each phase on the workers. We had expected the stores, since a run reads from them three
 times, but their round trip was 2.2 ms. The time was in the three calls to the leader, and in waiting for a seat.
@@ -35,8 +36,12 @@ A tenant of weight 4 floods from 30 s on. Then the leader, a store and ten worke
 | --- | --- | --- | --- |
 | 27fc9af | 10 times its share | no second under 3,300 of 3,750; commit p99 515 ms | no violation. The cluster kept up with 6,250 a second, so no window was judged. 0.66% of ordinary runs were levelled |
 | 771dc8d | 20 times | 2,049 in the second of the fault, and 4,872 in the next | Only the flood was refused, and next to no quiet commit was levelled. **Six tenants of weight 1 got 77 to 80%** |
+| 6378b6d | 20 times, from 25 s to 75 s | 3,400 to 4,000 in each second; commit p99 127 ms at worst | No violation, and no run killed for fairness. The worst four tenants had 81% |
 
-Each of the six had an 800-file commit under way, which is a sixth of its share in a window, and which took 6 to 21 s to land. [large-commits](large-commits.md) has the attempts at that.
+**The last row is no test of faults under load.** The partition took a minute to apply, and struck at about 98 s, when arrivals had stopped and 500 runs a second were landing.
+Its 215 lost runs had receipts 10 s later. The drain ended after 40 s and killed 974 more, among them 34 of the 35 long runs.
+
+In the second row, each of the six had an 800-file commit under way, which is a sixth of its share in a window, and which took 6 to 21 s to land. [large-commits](large-commits.md) has the attempts at that.
 33 runs were killed for such commits.
 
 ## `commit-path` with 1,000 workers and 400 tenants
