@@ -28,6 +28,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
 | [admission](admission.md) | Where is a flood held back? |
 | [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
+| [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [large-commits](large-commits.md) | Can a tenant with one 800-file commit get its share in every window? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |

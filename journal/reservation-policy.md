@@ -74,4 +74,8 @@ The audit's `clauses` load left a tenant at 73 to 79% behind one holder, around 
 - The burst that makes up for a stall counted as the tenant's usual pace, so a tenth of it was too many. In a test at 30 commits a second, a holder parked 96 after an election and 56 after a stall. It now parks 40 and 32.
 - A holder that began just before an election was nearly due to be killed, and the new leader then watched for another second. It now watches for 0.4 s. A failover every 13 s for six minutes of the model kills nobody.
 
-The time before the election still adds to the election and the 0.4 s, so a slow election can pass the two seconds that a tenant may lose.
+That left one episode, at 79%. It had three stalls of 0.5 s, which we take for elections. The first two leaders lasted about 0.3 s, and so never judged. Since `ae678d8` a leader judges after 0.2 s, and counts at once
+the parked commits of runs that an earlier leader accepted. Three runs of the model with a failover every 7 s killed as many as before: none, none and two.
+In seven trials of the audit with elections and that change, the held tenant's worst was 83 to 90%. None was made to repeat the episode, which only a test does.
+
+The time before an election still adds to the election and the 0.2 s, so a slow election can pass the two seconds that a tenant may lose.
