@@ -113,3 +113,7 @@ The third row was luck with eight seeds. We kept none of these.
 `up --workers 18` on nine cores, and `bench tidewater --scale 0.1 --duration 15s --seed 77`, offered 400 runs a second where 305 to 370 landed. No commit was levelled in the runs
 whose reports we read in full. The checker failed one of three runs of 8f31854 and two of four of 6378b6d, with 4 and 9 short tenants in those that we kept. The worst had 39 commits of a share of 58. So the model's
 shortfall under mild overload is real, and it is not mended.
+
+## A slowdown that was the machine's
+
+With everyone over, one run landed 115 commits a second where an earlier commit had 170. In three alternating runs on four cores, `8874bf6` landed 186, 186 and 202, and the later code 206, 199 and 211.
