@@ -148,11 +148,6 @@ func (l *Leveller[T]) Saturated(now time.Duration) bool {
 	return now < l.until && l.wait >= saturatedWait
 }
 
-// Backlogged reports whether a tenant's runs have lately had to wait to start.
-func (l *Leveller[T]) Backlogged(now time.Duration, tenant string) bool {
-	return l.account(tenant).backlogged(now)
-}
-
 func (l *Leveller[T]) blocked(now time.Duration) bool {
 	return slices.ContainsFunc(l.active, func(a *account[T]) bool {
 		return a.backlogged(now) && a.behind() && a.arrears < outOfReach*a.tolerance()

@@ -225,7 +225,7 @@ func TestASlowWorkersBurstGivesABusyTenantNoBacklog(t *testing.T) {
 		for range starts {
 			l.Started(now, "busy", 1, 5*time.Second)
 		}
-		return l.Backlogged(now, "busy")
+		return l.account("busy").backlogged(now)
 	}
 	if late(10) || !late(60) {
 		t.Error("a sixth of a second's runs made a backlog, or a second's did not")
