@@ -4,8 +4,49 @@
 [`audit/`](../audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
 public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run it.
 
-The checks of [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
+The checks of [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
 virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
+
+## The check of `c2c889e`
+
+Another model, which wrote none of the system or the audit, ran twelve trials once each: **779 faults and 631,952 commits, with no wrong answer.
+Promise 4 was missed in six trials, and one of those also had a false alarm for promise 6.** `verify` passed after each.
+
+One trial repeated [the 69 faults below](#the-check-of-d62d9c2) on 18 separate machines, with the same rounds, seed and load, and 9 short pauses to move the leader.
+The cluster settled within 4.5 s of each mending, but for the lost store, whose shards were copied elsewhere in 40 s. Eleven ran on one machine, four at a time on four cores each, under a load average
+of 25 to 190. Seven of those are the usual ones. Four were added afterwards, to measure known shortfalls on this commit and to reach more sixth attempts.
+[guarantees.md](../docs/guarantees.md#results) has a row for each trial.
+
+| promise | on separate machines | in all twelve | result |
+| --- | --- | --- | --- |
+| 1 | Receipts, the watcher, the final log and the model agree on 89,782 commits, and so do 36 replicas | The same in each | held |
+| 2 | 79,723 values that agents read, and 9,840 snapshots. 674 stale reads were excused, and each was listed. 194 repairs | 245,384 values and 41,577 snapshots | held |
+| 3 | 101,599 runs each had one receipt. Each of 4,074 lost runs was on a worker with a fault | 669,356 runs, of which 21,262 were lost | held |
+| 4 | The flood was short in 108 of 11,998 windows. The steady tenant's worst was 83%, and that of the tenant behind reservations 85% | 685 of 48,978 windows were short. None of 5,754 was short behind a reservation | **missed** |
+| 5 | 6 runs lost five times, and none a sixth. 800 waited for longer than their time limit, and none was aborted or killed for it | 144 runs lost five times, and none a sixth | held |
+| 6 | 129,920 refusals, all of the busy tenants or of one at its quota. With a majority of every role, the longest time without a commit was 1.7 s | 650,869 refusals, and no refused run ran. 1,383 runs met the read quota. The longest such time was 3.4 s | held; **one false alarm** |
+
+Promise 4 fell short in these ways. Only the last wave is new.
+
+| kind | where | worst share |
+| --- | --- | ---: |
+| a shard has no majority | separate machines, `neighbours` and `clauses`, once each | 35% |
+| the last wave before a blackout | Separate machines. Two windows held only the last second of commits, and the flood had 15 of a share of 20 | 75% |
+| the first waves after a blackout or stall | Three times each with `neighbours` and `clauses`, and once with `commits`. The worst was 14 commits of a share of 21. One window held two blackouts, and 79 of a share of 105 | 68% |
+| a window ends in a stall | Four times with `commits`. The worst window held the stall and less than a second before it | 17% |
+| new runs cannot arrive | With `commits`, a gateway was paused as a sequencer lost power. The steady tenant landed 49 in two seconds, and the flood 1,905 from its backlog. The wait for [stranded runs](stranded-runs.md) covers only sandboxes | 75% |
+| a tenant is kept from one worker | `cpu` with seed 15, under four faults at once, as [before](shares-under-faults.md) | 75% of CPU |
+| a flood begins with no leader | `cpu`, with three sequencers killed as it starts | 0% of CPU |
+
+On separate machines the two kinds that `ce799c8` and `ae678d8` aimed at did not recur: the steady tenant had 77% and the held one 78% on `d62d9c2`.
+The trial of `rough` passed with nothing to spare, at 80% for the flood.
+
+**The false alarm.** With `cpu` and seed 15, `check` reported that a run had read past its quota of 20 keys. The run lost two conflicts. Its attempts read the same 7, 7 and 8 files,
+and the third ended `read_quota`, naming the shell. `checkEnding` adds those up to 22. The check is unchanged, since a second model has to review any change, so the alarm can recur.
+The promise speaks of what one run may read, and the product counts each attempt afresh. So attempts that read different paths can together read six times the quota, which no trial tries.
+
+**The audit now seldom reaches a sixth attempt.** On separate machines 6 runs did, against 127 on `d62d9c2`. The duels are built to lose four times before they reserve. Since `79ad783` a run in a saturated
+cluster reserves after three losses, and 379 of 560 duelling runs stopped there, against 80 of 622. No check fails if no run gets that far.
 
 ## The check of `d62d9c2`
 
@@ -341,6 +382,15 @@ The model that checked `d62d9c2` judged those from `8f31854` to `6378b6d`, but f
 | The fake cgroups' caches are all file pages (`26d1bbd`) | As strict. No expected eviction or limit changed |
 | `backwards` takes a callback; the table of slots has another case; the fake agents of the tests of absence are always working | As strict. Every old case keeps its expectation |
 
+The model that checked `c2c889e` judged those two changes to `audit/`, and all from `6378b6d` to `d34ef83`.
+
+| change | verdict |
+| --- | --- |
+| The load `clauses`, and the checks of excused reads and of live runs (`1506f8f`) | **Stricter.** The other loads draw the same runs, and their policy gains three rules for files that they never create. The two new excuses apply only to the new jobs. One is wide: any fault anywhere excuses a waiting run that is killed at its time limit, or that reports too short a wait. So those two clauses are judged only between faults. On separate machines no such run was killed at its limit |
+| `faults` gains `-calm`, and two files are split (`6ee66a7`) | As strict. But for imports, the only lines that differ are the flag and its use, and the default is the old 20 s |
+| A test of the leveller calls `backlogged` directly (`d34ef83`) | As strict. That is the whole body of the method which it called before, and whose removal is the only change to the product after `c2c889e` |
+| Seven new tests, of `doctor`, of stranded runs and of a squatter across elections | Stricter. No expectation changed. With the fixes undone, the squatter's test and the four of a waiting backlog fail |
+
 ## A lost commit that the harness caused
 
 `faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
@@ -429,4 +479,8 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
 - That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
 - A trimmed log.
+- The read quota across attempts that read different paths, and more than a few sixth attempts under saturation.
+- Outages of over a minute, the wait for stranded runs on workers with many sandboxes, and shares under cgroup v2.
+- The manual's times: an election in half a second and a lease of 10 s. `check` allows 5 s without a commit, and three minutes for a receipt.
+- Upgrades between versions, revoked tokens, large imports, the HTTP interface with JSON, and the Python client.
 - Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.
