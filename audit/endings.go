@@ -75,7 +75,9 @@ func (c *checker) checkEnding(r *run) {
 			c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, receipt.Worker)
 		}
 	case receipt.Reason == api.ReasonReadQuota && r.job.Label == "overread":
-		if !strings.Contains(receipt.Detail, `"sh`) || len(slices.Concat(r.executions()...)) > int(limited.MaxReads) {
+		// Every attempt reads the same files in the same order, so the longest has read all that the run did.
+		tooMany := func(reads []string) bool { return len(reads) > int(limited.MaxReads) }
+		if !strings.Contains(receipt.Detail, `"sh`) || slices.ContainsFunc(r.executions(), tooMany) {
 			c.fail("6 read quota", "%s read past its quota, or its receipt does not name the shell: %v", r.id, receipt)
 		}
 	case !slices.Contains(endings[r.job.Label], receipt.Reason):
