@@ -13,6 +13,9 @@ Packets pass through a tunnel in each machine, which is full at about 45,000 pac
 | 8be2fbd | 600 s | unknown | unknown | unknown | The report was lost before it was read. After 3 minutes, one gateway had 0.24% of commits over 128 ms and 2.3% over 64 ms |
 | 6378b6d | 600 s | 3,969 | 64 ms | 98.4 ms | All landed, with no violation. 0.47% were parked. The report said that long runs' backlog grew |
 
+**Plain retry at scale 1 has no valid real run.** On one machine with inline agents, one try filled the disk, and another did not keep up on 16 cores (79,000 runs live) and was stopped.
+The manual has the model's figure, and a real pair at half the scale.
+
 **Where the added wait went.** A throwaway build timed each phase on the workers. We had expected the stores, since a run reads from them three
 times, but their round trip was 2.2 ms. The time was in the three calls to the leader, and in waiting for a seat.
 
