@@ -10,7 +10,7 @@ virtual one that other work often overloaded. They shared its kernel, clock and 
 ## The check of `c2c889e`
 
 Another model, which wrote none of the system or the audit, ran twelve trials once each: **779 faults and 631,952 commits, with no wrong answer.
-Promise 4 was missed in six trials, and one of those also had a false alarm for promise 6.** `verify` passed after each.
+Promise 4 was missed in six trials.** One of those also had a false alarm for promise 6, from a check that has since been mended. `verify` passed after each.
 
 One trial repeated [the 69 faults below](#the-check-of-d62d9c2) on 18 separate machines, with the same rounds, seed and load, and 9 short pauses to move the leader.
 The cluster settled within 4.5 s of each mending, but for the lost store, whose shards were copied elsewhere in 40 s. Eleven ran on one machine, four at a time on four cores each, under a load average
@@ -24,7 +24,7 @@ of 25 to 190. Seven of those are the usual ones. Four were added afterwards, to 
 | 3 | 101,599 runs each had one receipt. Each of 4,074 lost runs was on a worker with a fault | 669,356 runs, of which 21,262 were lost | held |
 | 4 | The flood was short in 108 of 11,998 windows. The steady tenant's worst was 83%, and that of the tenant behind reservations 85% | 685 of 48,978 windows were short. None of 5,754 was short behind a reservation | **missed** |
 | 5 | 6 runs lost five times, and none a sixth. 800 waited for longer than their time limit, and none was aborted or killed for it | 144 runs lost five times, and none a sixth | held |
-| 6 | 129,920 refusals, all of the busy tenants or of one at its quota. With a majority of every role, the longest time without a commit was 1.7 s | 650,869 refusals, and no refused run ran. 1,383 runs met the read quota. The longest such time was 3.4 s | held; **one false alarm** |
+| 6 | 129,920 refusals, all of the busy tenants or of one at its quota. With a majority of every role, the longest time without a commit was 1.7 s | 650,869 refusals, and no refused run ran. 1,383 runs met the read quota. The longest such time was 3.4 s | held; one false alarm, gone when the record was judged again |
 
 Promise 4 fell short in these ways. Only the last wave is new.
 
@@ -42,7 +42,8 @@ On separate machines the two kinds that `ce799c8` and `ae678d8` aimed at did not
 The trial of `rough` passed with nothing to spare, at 80% for the flood.
 
 **The false alarm.** With `cpu` and seed 15, `check` reported that a run had read past its quota of 20 keys. The run lost two conflicts. Its attempts read the same 7, 7 and 8 files,
-and the third ended `read_quota`, naming the shell. `checkEnding` adds those up to 22. The check is unchanged, since a second model has to review any change, so the alarm can recur.
+and the third ended `read_quota`, naming the shell. `checkEnding` added those up to 22, though the run had read only 8 different files. It now judges each attempt by itself, a change that
+[another model reviewed](#changes-to-tests-reviewed). The saved record was judged again, with no new trial: the alarm is gone, and the rest of the report is the same, with its 46 short windows.
 The promise speaks of what one run may read, and the product counts each attempt afresh. So attempts that read different paths can together read six times the quota, which no trial tries.
 
 **The audit now seldom reaches a sixth attempt.** On separate machines 6 runs did, against 127 on `d62d9c2`. The duels are built to lose four times before they reserve. Since `79ad783` a run in a saturated
@@ -391,6 +392,12 @@ The model that checked `c2c889e` judged those two changes to `audit/`, and all f
 | A test of the leveller calls `backlogged` directly (`d34ef83`) | As strict. That is the whole body of the method which it called before, and whose removal is the only change to the product after `c2c889e` |
 | Seven new tests, of `doctor`, of stranded runs and of a squatter across elections | Stricter. No expectation changed. With the fixes undone, the squatter's test and the four of a waiting backlog fail |
 
+Another model, which did not write it, judged the change that followed that check's false alarm.
+
+| change | verdict |
+| --- | --- |
+| The audit holds each attempt's reads to the read quota, in place of their sum | **Right, and as strict for the files that a run reads.** Every attempt of that job reads the same files in the same order, so the longest has read all that the run did. Only files read again no longer count. One new case fails with the change undone, and the other with a check of only the last attempt. Both checks count files, where the product counts keys and stops this job after 8 files. So an attempt that read 9 to 20 passes, which the sum could catch only by the chance of a retry. None in the saved record read more than 8 |
+
 ## A lost commit that the harness caused
 
 `faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
@@ -479,7 +486,7 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
 - That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
 - A trimmed log.
-- The read quota across attempts that read different paths, and more than a few sixth attempts under saturation.
+- The exact read at which the read quota stops a run, that quota across attempts that read different paths, and more than a few sixth attempts under saturation.
 - Outages of over a minute, the wait for stranded runs on workers with many sandboxes, and shares under cgroup v2.
 - The manual's times: an election in half a second and a lease of 10 s. `check` allows 5 s without a commit, and three minutes for a receipt.
 - Upgrades between versions, revoked tokens, large imports, the HTTP interface with JSON, and the Python client.
