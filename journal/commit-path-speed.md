@@ -60,3 +60,9 @@ With a leader that sent but heard nothing, commits stalled for 2.3 s. Calls stay
 out. Moving them at once left 1.7 to 1.9 s, because its heartbeats kept the others from electing until Raft's quorum
 check deposed it. A leader that has heard no majority for 300 ms now holds its heartbeats back, and five faults stalled
 commits for 0.63 to 0.80 s.
+
+## The ratio depends on the machine
+
+At fbc1919 an idle machine gave 2.2 times PostgreSQL. At c2c889e another, with tests on its other cores, gave 1.9: our rate was about the same, and PostgreSQL's was 14% higher.
+We suspected the changes in between, and alternated the two versions there. 8f31854 landed 17,609, 19,092 and 18,484 a second, and c2c889e 18,418, 19,054 and 18,525.
+More agents do not help: 1,536 gave 18,437, and 2,048 gave 18,095. So twice PostgreSQL is not reached on every machine.
