@@ -67,5 +67,6 @@ It comes back whenever `--rate` is so far above the capacity that the quiet tena
 | --- | --- | ---: |
 | before, `--rate 1200` and `1500` | 78%, 61% and 73%, 57% | 741 and 903 ms |
 | after | 100%, 98% both times | 36 and 40 ms |
+| after, `--rate 1200`, with that credit taken out of the checker again | **56%**, 97% | 42 ms |
 
 With all ten nodes on two busy cores, attempts last over a second, outlive their seats and pile up. One such run still gave the flood 79% of its CPU.

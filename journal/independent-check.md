@@ -373,7 +373,7 @@ The model that checked `d62d9c2` judged those from `8f31854` to `6378b6d`, but f
 
 | change | verdict |
 | --- | --- |
-| The benchmark's checker credits a tenant over its share with its part of all attempts (`d62d9c2`) | **Looser, and within the promise**, which charges failed attempts to their tenant. It passes windows that failed before: one history has 56% by commits landed, and 100% by attempts. Its author reports that the old product still fails it |
+| The benchmark's checker credits a tenant over its share with its part of all attempts (`d62d9c2`) | **Looser, and within the promise**, which charges failed attempts to their tenant. It passes windows that failed before: one history has 56% by commits landed, and 100% by attempts. Its author reports that the old product still fails it. **Since undone**, with the next row, because a replacement must be as strict |
 | It excuses such a tenant only where two thirds of its attempts failed, in place of half | Stricter. Any such excuse is still looser than the promise |
 | It dates an aborted attempt's CPU by the commit that it lost to, and counts a killed run's (`063731c`) | Right. The first only moves time between windows. The second is an estimate, and can credit an attempt that was stopped early with too much |
 | The model counts a wide run as late only until the load ends (`1ab7e1c`) | **Looser**, but it asserts nothing. Its figures cannot be compared with earlier ones |

@@ -30,6 +30,7 @@ seemed to fail 21 attempts a second, when it failed 250, so it lost its excuse a
 the commit that it lost to (e498b03). An independent review found that right and as strict as the promise: it excuses some windows that were judged, and judges some that were excused.
 
 **Failed attempts were all or nothing.** The promise charges them to their tenant, but the checker ignored them up to half of all attempts, and excused everything above.
-A flood that loses once for each commit sat on that edge, and was reported at 46% where it had made 84% of its part of the attempts. A tenant over its share is now credited with that part,
-and excused only above two thirds. An aborted attempt's CPU was also dated after its run's wait for the next, or not counted if the run was killed in line: 98% looked like 66%.
-Histories of [a real overcharge](admission.md) still fail.
+A flood that loses once for each commit sat on that edge, and was reported at 46% where it had made 84% of its part of the attempts. We credited a tenant over its share with that part,
+and excused it only above two thirds (d62d9c2). **That was a mistake, and it is undone:** it loosened a check beside a cell that failed it. With the old rule that cell gives the flood 56% again.
+An aborted attempt's CPU was also dated after its run's wait for the next, or not counted if the run was killed in line: 98% looked like 66%. That correction stays.
+The shortfall itself is [not mended](admission.md).

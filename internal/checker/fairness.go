@@ -14,18 +14,14 @@ import (
 //
 // The promise holds under saturation, so a window counts only if its demand was well above what the
 // cluster delivered. A share of a few runs is mostly chance (one of them may be waiting for a
-// reservation), so it is not judged.
-//
-// Failed attempts are charged to their tenant. So for one that asks for more than its share of commits, the
-// part that it got is its part of everyone's attempts, if that is more. It is also charged for work that its
-// client cannot count, and is therefore excused in a window where over two thirds of its attempts
+// reservation), so it is not judged. And a tenant is charged for work that its client cannot count.
+// One that asks for more than its share is therefore excused in a window where most of its attempts
 // failed, or where it took far more of the other resource, for each unit of this one, than the rest did.
 const (
 	promisedPart    = 0.8
 	saturatedDemand = 1.2
 	leastJudgedRuns = 20
 	lopsidedUse     = 2
-	lopsidedFailure = 2
 )
 
 // Fairness is the verdict on one resource.
@@ -69,11 +65,7 @@ func CheckFairness(tenants []trace.Tenant, history *History, verdict *Verdict) {
 				if history.Faulty || !w.saturated || share == 0 || share < leastJudgedRuns*a.perRun || over && w.excuses(u) {
 					continue
 				}
-				got := a.delivered.in(w.span)
-				if over && resource == commits {
-					got = max(got, w.charged(u))
-				}
-				if worst[i].Tenant == "" || got/share < worst[i].Ratio {
+				if got := a.delivered.in(w.span); worst[i].Tenant == "" || got/share < worst[i].Ratio {
 					worst[i] = WorstWindow{u.ID, float64(start) * tickUs / 1e6, w.demands[i], share, got, got / share}
 				}
 			}
@@ -98,8 +90,6 @@ type window struct {
 	demands, shares []float64
 	// delivered totals each resource over all tenants.
 	delivered [len(resourceNames)]float64
-	// attempted is the commits delivered, and what failed attempts would have added.
-	attempted float64
 	saturated bool
 }
 
@@ -110,7 +100,6 @@ func newWindow(all []*usage, resource int, s span) *window {
 	for i, u := range all {
 		order[i], w.demands[i] = i, u.accounts[resource].demand(s)
 		demand, weight = demand+w.demands[i], weight+float64(u.Weight)
-		w.attempted += u.attempted(s)
 		for each := range w.delivered {
 			w.delivered[each] += u.accounts[each].delivered.in(s)
 		}
@@ -128,15 +117,10 @@ func newWindow(all []*usage, resource int, s span) *window {
 	return w
 }
 
-// charged returns a tenant's part of everyone's attempts, as that part of the commits.
-func (w *window) charged(u *usage) float64 {
-	return u.attempted(w.span) / w.attempted * w.delivered[commits]
-}
-
 // excuses reports whether a tenant's other costs explain a shortfall.
 func (w *window) excuses(u *usage) bool {
 	other := 1 - w.resource
 	got, gotOther := u.accounts[w.resource].delivered.in(w.span), u.accounts[other].delivered.in(w.span)
-	return u.failed.in(w.span) > lopsidedFailure*u.landed.in(w.span) ||
+	return u.failed.in(w.span) > u.landed.in(w.span) ||
 		gotOther*(w.delivered[w.resource]-got) > lopsidedUse*got*(w.delivered[other]-gotOther)
 }

@@ -99,41 +99,6 @@ func TestFailedAttemptsExcuseOnlyTheWindowsInWhichTheyFailed(t *testing.T) {
 	}
 }
 
-// contested is 30 s of a server that makes an attempt every millisecond, and gives the flood one in every so many.
-// Each of its runs loses its first attempts, and lands on its last.
-func contested(every, attempts int64) *History {
-	history := &History{DurationUs: 30e6}
-	for ms := int64(0); ms < 30_000; ms++ {
-		r := &Record{Tenant: "calm", ArrivalUs: 1000 * ms, EndedUs: 1000 * ms, Outcome: api.Committed, Attempts: 1, Cost: 1, Version: uint64(ms + 1)}
-		for _, tenant := range contenders {
-			history.Records = append(history.Records, &Record{Tenant: tenant.ID, ArrivalUs: r.ArrivalUs, EndedUs: r.ArrivalUs, Outcome: Refused})
-		}
-		if ms%every == every-1 {
-			if ms/every%attempts != attempts-1 {
-				continue
-			}
-			r.Tenant, r.Attempts, r.ConflictAborts = "flood", uint32(attempts), uint32(attempts-1)
-			for lost := range attempts - 1 {
-				r.LostTo = append(r.LostTo, uint64(ms-every*(lost+1)))
-			}
-		}
-		history.Records = append(history.Records, r)
-	}
-	return history
-}
-
-// The flood's share is a quarter.
-func TestFailedAttemptsAreChargedAsCommits(t *testing.T) {
-	for _, c := range []struct {
-		every, attempts int64
-		fair            bool
-	}{{4, 1, true}, {4, 2, true}, {6, 1, false}, {6, 2, false}, {6, 3, false}} {
-		if verdict := fairnessOf(contested(c.every, c.attempts)); (verdict.Counts[KindFairness] == 0) != c.fair {
-			t.Errorf("%+v: %+v", c, verdict.Fairness)
-		}
-	}
-}
-
 func TestAnAbortedAttemptsCPUIsNotDatedAfterItsWaitForTheNext(t *testing.T) {
 	history := &History{DurationUs: 30e6, Records: []*Record{
 		{Tenant: "calm", EndedUs: 1e6, Outcome: api.Committed, Attempts: 1, Version: 1},

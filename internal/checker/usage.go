@@ -70,11 +70,6 @@ type usage struct {
 	refusals                       []*Record
 }
 
-// attempted takes each failed attempt to be as large as the tenant's mean commit.
-func (u *usage) attempted(s span) float64 {
-	return u.accounts[commits].delivered.in(s) + u.accounts[commits].perRun*u.failed.in(s)
-}
-
 // measure turns records into curves. A run is due once it has had the time for each of its attempts.
 // Its commit is delivered when it is acknowledged, and its CPU time evenly after its waiting. A refused
 // run is taken to be as large as its tenant's mean.
