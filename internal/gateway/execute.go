@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/wire"
@@ -171,7 +172,8 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 
 // send gives the run to one worker. If that worker falls silent, the answer is FENCED.
 func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
-	g, tenant, sandbox := e.gateway, e.request.Spec.Tenant, len(e.request.Spec.Command) > 0
+	g, tenant := e.gateway, e.request.Spec.Tenant
+	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.request.Operator}.NeedsSandbox(e.request.Spec)
 	target := g.placer.place(time.Now(), tenant, sandbox)
 	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox) {
 		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {

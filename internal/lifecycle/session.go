@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/builtin"
 	"github.com/branchyard/branchyard/internal/keys"
@@ -246,22 +247,15 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	return exit.Code, err
 }
 
-// checks returns the commands that must pass in the branch before it lands.
-func (r *Run) checks() (own, required []string) {
-	if r.spec.DryRun {
-		return nil, nil
-	}
-	if !r.request.Operator {
-		required = r.tenant.RequiredCheck
-	}
-	return r.spec.Apply.GetCheck(), required
+func (r *Run) rules() access.Rules {
+	return access.Rules{Tenant: r.tenant, Operator: r.request.Operator}
 }
 
+// checks returns the commands that must pass in the branch before it lands.
+func (r *Run) checks() (own, required []string) { return r.rules().Checks(r.spec) }
+
 // NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
-func (r *Run) NeedsSandbox() bool {
-	own, required := r.checks()
-	return len(r.spec.Command)+len(r.spec.RepairCommand)+len(own)+len(required) > 0
-}
+func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) }
 
 func (s *session) runChecks() error {
 	if owed := s.branch.Owed(); len(owed) > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -50,7 +51,8 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
 		return
 	}
-	begun := w.expect(request.Spec)
+	sandbox := w.needsSandbox(request)
+	begun := w.expect(request.Spec, sandbox)
 	end := func(result *pb.Executed, answered bool) {
 		begun()
 		result.Behind = w.behind.Load()
@@ -63,7 +65,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
 	w.admission.Offer(&admit.Offer{
-		Tenant: request.Spec.GetTenant(), Sandbox: len(request.Spec.GetCommand()) > 0, Bytes: request.SizeVT(),
+		Tenant: request.Spec.GetTenant(), Sandbox: sandbox, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)
@@ -91,9 +93,14 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	})
 }
 
+func (w *worker) needsSandbox(request *pb.Execute) bool {
+	settings, _ := w.sequencer.Settings(context.Background(), 0) // it does not wait, so it cannot fail
+	return access.Rules{Tenant: settings.Tenants[request.Spec.GetTenant()], Operator: request.Operator}.NeedsSandbox(request.Spec)
+}
+
 // expect has a run's share of CPU kept until over is called, if it is likely to compute and waits only for the cluster.
-func (w *worker) expect(spec *api.RunSpec) (over func()) {
-	if len(spec.GetCommand()) == 0 || len(spec.Reserve) > 0 || w.node.Settings.FIFO || !w.admission.Heavy(spec.Tenant) {
+func (w *worker) expect(spec *api.RunSpec, sandbox bool) (over func()) {
+	if !sandbox || len(spec.Reserve) > 0 || w.node.Settings.FIFO || !w.admission.Heavy(spec.Tenant) {
 		return func() {}
 	}
 	return w.absences.expect(spec.Tenant)
@@ -114,7 +121,7 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 		}
 	}
 	pool := w.inline
-	if len(spec.Command) > 0 {
+	if w.needsSandbox(request) {
 		pool = w.sandboxes
 	}
 	host := metered(w.host, admission, admission.Waited()+pool.backlog(spec.Tenant))
@@ -166,7 +173,7 @@ func (w *worker) unlist(run *liveRun, result *pb.Executed) {
 		delete(w.runs, run.spec.Id)
 	}
 	for _, watcher := range run.watchers {
-		watcher <- result
+		watcher <- result.CloneVT() // execute goes on to change it
 	}
 }
 

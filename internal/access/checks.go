@@ -1,0 +1,20 @@
+package access
+
+import "github.com/branchyard/branchyard/api"
+
+// Checks returns the commands that must pass in a run's branch before it lands.
+func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
+	if spec.GetDryRun() {
+		return nil, nil
+	}
+	if !r.Operator {
+		required = r.Tenant.GetRequiredCheck()
+	}
+	return spec.GetApply().GetCheck(), required
+}
+
+// NeedsSandbox reports whether a run starts any program.
+func (r Rules) NeedsSandbox(spec *api.RunSpec) bool {
+	own, required := r.Checks(spec)
+	return len(spec.GetCommand())+len(spec.GetRepairCommand())+len(own)+len(required) > 0
+}
