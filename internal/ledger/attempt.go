@@ -32,7 +32,7 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, started(r))
 	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
-	case r.breached != nil && request.GetRetry() == nil:
+	case r.state == breached && request.GetRetry() == nil:
 		l.answer(c, breach(r))
 	case request.GetCheck() != nil:
 		l.answer(c, l.check(request.GetCheck()))
@@ -84,8 +84,8 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		if r.attempt() >= limits.Attempts {
 			return invalid(fmt.Errorf("a run has at most %d attempts", limits.Attempts))
 		}
-		aborted := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
-		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: aborted}})
+		abort := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
+		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: abort}})
 		l.leveller.Aborted(r.Tenant)
 	}
 	began := &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair}

@@ -67,7 +67,7 @@ func describe(r *run) *api.LiveRun {
 	switch {
 	case r.wait.parked():
 		live.State = "parked"
-	case r.wait != nil || r.between():
+	case r.wait != nil || r.state == aborted:
 		live.State = "waiting"
 	}
 	return live

@@ -23,25 +23,23 @@ func (l *Leader) noteBacklog(t *tenant, accept *pb.Accept) {
 	}
 }
 
-// holdLevel reports whether a commit must wait for other tenants' commits. An attempt is held once at most,
+// holdLevel reports whether a commit must wait for other tenants' commits. It is held once at most,
 // and never if others may be waiting for it.
 func (l *Leader) holdLevel(r *run) bool {
-	if r.levelled != r.attempt() {
-		r.levelled = r.attempt()
-		r.yielding = !r.began.GetReserving() && len(r.chunks) == 0 &&
-			l.leveller.Hold(l.clock, r.Tenant, l.now.Sub(time.Unix(0, r.UnixNs)), heldCommit{r, r.levelled})
+	if r.wait == nil && !r.began.GetReserving() && len(r.chunks) == 0 &&
+		l.leveller.Hold(l.clock, r.Tenant, l.now.Sub(time.Unix(0, r.UnixNs)), heldCommit{r, r.attempt()}) {
+		l.waitAs(r, levelled)
 	}
-	return r.yielding
+	return r.state == levelled
 }
 
 // nextCall returns a commit that is held no longer, or else the call whose turn it is.
 func (l *Leader) nextCall() (*call, bool) {
 	for held, ok := l.leveller.Next(l.clock); ok; held, ok = l.leveller.Next(l.clock) {
-		if r := held.run; r.levelled == held.attempt {
-			if r.yielding = false; r.wait.parked() {
-				r.wait.levelled = l.clock - r.wait.since
-				return r.wait.call, true
-			}
+		if r := held.run; r.state == levelled && r.attempt() == held.attempt {
+			l.waitAs(r, queued)
+			r.wait.levelled = l.clock - r.wait.since
+			return r.wait.call, true
 		}
 	}
 	_, c, ok := l.queue.Pop()

@@ -44,7 +44,7 @@ func (l *Leader) promoteLargeCommits() {
 	var large []*run
 	costs := map[*tenant]float64{}
 	for _, r := range l.waiting {
-		if r.wait.suspended || !l.modest(r.tenant) {
+		if !r.owner.Waits() || !l.modest(r.tenant) {
 			continue
 		}
 		if r.tenant.waitingCost += max(r.wait.cost, 1); r.wait.cost >= largeCost {
@@ -52,8 +52,8 @@ func (l *Leader) promoteLargeCommits() {
 		}
 	}
 	for _, r := range large {
-		if r.wait != nil && costs[r.tenant] >= waitingPart*r.tenant.pace.commits {
-			r.promoted = true
+		if r.owner.Waits() && costs[r.tenant] >= waitingPart*r.tenant.pace.commits {
+			l.waitAs(r, promoted)
 			l.makeWay(r)
 		}
 	}
@@ -66,7 +66,7 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	switch other, t := l.state.runs.logged(blocker.Serial), r.tenant; {
-	case other.promoted:
+	case other.state == promoted:
 	case isFence || other.aborts < limits.Attempts-1:
 		l.state.reservations.LetPass(r.owner)
 	case other.tenant != t && t.pace.cost < promisedPart*(t.pace.cost+t.waitingCost):

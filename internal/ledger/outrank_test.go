@@ -63,7 +63,7 @@ func TestALastAttemptIsKilledOnlyOnceAShareIsAtStake(t *testing.T) {
 	}
 	large := c.start("large").submit(nil, largeCommit()...)
 	c.backlog("flood")
-	same(t, c.leader.state.runs.byID["large"].promoted, true)
+	same(t, c.leader.state.runs.byID["large"].state == promoted, true)
 	same(t, c.reason("last"), "") // it costs 26, and its tenant has landed over four times that
 	large.waits()
 

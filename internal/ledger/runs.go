@@ -15,6 +15,20 @@ import (
 // shownNames is how many names of reserved keys are kept for people.
 const shownNames = 8
 
+// A runState says what a live run is doing. The log determines the first three. The others are a leader's own.
+// Whenever a call of the run waits, its time limit stands still.
+type runState uint8
+
+const (
+	running   runState = iota
+	breached           // a commit overrode its reservation, and it has yet to report the abort
+	aborted            // its attempt lost, and the next has not begun
+	queued             // in line for a reservation
+	promoted           // let past whoever is in its way, until the attempt ends
+	suspended          // out of line until its tenant may go on
+	levelled           // its commit is held for other tenants' shares
+)
+
 // A run is one that has no receipt yet.
 type run struct {
 	*pb.Accepted
@@ -29,18 +43,27 @@ type run struct {
 	heldNames []string
 	breached  *pb.Breached
 	chunks    []*pb.ChunkSummary
+	state     runState
 
 	// Only a leader sets the rest.
 	age      time.Duration // of the attempt, waits left out
 	wait     *wait
-	levelled uint32 // the last attempt that the leveller saw
-	yielding bool   // the leveller holds that attempt's commit
-	promoted bool   // its commit is large, and waits for no holder
 	watchers []*call
 	imported map[keys.Key]bool
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }
+
+// loggedState is the state in which a new leader finds the run.
+func (r *run) loggedState() runState {
+	switch {
+	case r.between():
+		return aborted
+	case r.breached != nil:
+		return breached
+	}
+	return running
+}
 
 // between reports whether the attempt was aborted and the next has not begun.
 func (r *run) between() bool { return r.aborts == r.attempt() }
@@ -123,17 +146,19 @@ func (s *State) applyAccepted(accepted *pb.Accepted) *run {
 	return r
 }
 
-func (s *State) applyAborted(aborted *pb.Aborted) {
-	r := s.runs.logged(aborted.Serial)
+func (s *State) applyAborted(abort *pb.Aborted) {
+	r := s.runs.logged(abort.Serial)
 	r.aborts++
-	r.conflicts = slices.Concat(r.conflicts, aborted.Conflicts)
-	r.breached, r.chunks, r.imported = nil, nil, nil
+	r.conflicts = slices.Concat(r.conflicts, abort.Conflicts)
+	r.state, r.breached, r.chunks, r.imported = aborted, nil, nil, nil
 	s.release(r)
 }
 
 func (s *State) applyBegan(began *pb.Began) {
 	r := s.runs.logged(began.Serial)
-	r.began, r.age = began, 0
+	if r.began, r.age = began, 0; r.state != promoted {
+		r.state = running
+	}
 	if !began.Repair {
 		r.fork = s.head
 	}

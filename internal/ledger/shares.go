@@ -115,8 +115,9 @@ func (l *Leader) mustWaitToReserve(t *tenant, retry *pb.Retry) bool {
 func (l *Leader) overShare(t *tenant, retry *pb.Retry) bool { return retry.OverShare && !l.modest(t) }
 
 func (l *Leader) noteParked(r *run) {
-	if blocker, _ := r.owner.Blocker(); blocker != nil {
+	if blocker, _ := r.owner.Blocker(); blocker != nil && !r.wait.charged {
 		if culprit := l.state.runs.logged(blocker.Serial).tenant; culprit != r.tenant {
+			r.wait.charged = true
 			culprit.pacedUntil, culprit.debt = l.clock+pacedFor, min(culprit.debt+landedPerParked, mostParked*landedPerParked)
 		}
 	}

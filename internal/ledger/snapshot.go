@@ -145,6 +145,7 @@ func (s *State) restoreRun(saved *pb.RunSnapshot) error {
 	r := s.applyAccepted(saved.Accepted)
 	r.began, r.fork, r.aborts, r.conflicts = saved.Began, saved.Fork, saved.Aborts, saved.Conflicts
 	r.breached, r.chunks = saved.Breached, saved.Chunks
+	r.state = r.loggedState()
 	if saved.Held != nil {
 		s.applyHeld(saved.Held)
 	}

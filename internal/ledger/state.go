@@ -115,7 +115,7 @@ func (s *State) apply(record *pb.Record) {
 		s.applyHeld(kind.Held)
 	case *pb.Record_Breached:
 		r := s.runs.logged(kind.Breached.Serial)
-		r.breached = kind.Breached
+		r.state, r.breached = breached, kind.Breached
 		s.release(r)
 	case *pb.Record_Marks:
 		s.applyMarks(kind.Marks)

@@ -50,7 +50,7 @@ func (l *Leader) runTimers() {
 func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64) {
 	oldest, oldestHolding = l.state.head, l.state.head
 	for r := range l.state.runs.all() {
-		if r.wait == nil || r.wait.suspended {
+		if r.wait == nil {
 			r.age += elapsed
 		}
 		holding := r.owner.Count() > 0

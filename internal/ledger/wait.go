@@ -21,12 +21,12 @@ const (
 )
 
 type wait struct {
-	call      *call
-	since     time.Duration
-	levelled  time.Duration // how long the leveller held its commit
-	cost      float64       // of its commit
-	place     int           // in Leader.waiting
-	suspended bool          // it waits for its tenant, not for a reservation
+	call     *call
+	since    time.Duration
+	levelled time.Duration // how long the leveller held its commit
+	cost     float64       // of its commit
+	place    int           // in Leader.waiting
+	charged  bool          // to the tenant whose holder parked its commit
 }
 
 func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
@@ -56,11 +56,12 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		}
 		return
 	}
-	if r.wait == nil {
-		r.wait = &wait{since: l.clock, cost: waitingCost(c.request), place: len(l.waiting)}
-		l.waiting = append(l.waiting, r)
+	switch {
+	case r.state == promoted:
+		l.waitAs(r, promoted)
+	case r.owner.Waits():
+		l.waitAs(r, queued)
 	}
-	r.wait.suspended = !r.owner.Waits()
 	if c.request.GetSubmit() != nil {
 		l.noteParked(r)
 	}
@@ -68,15 +69,24 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		if previous != nil {
 			l.answer(previous, &pb.Response{Status: pb.Response_WAITING})
 		}
-		r.wait.call = c
+		r.wait.call, r.wait.cost = c, waitingCost(c.request)
 		l.holdCall(c)
-		if previous == nil && r.yielding {
+		if previous == nil && r.state == levelled {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
 		}
 	}
-	if r.promoted {
+	if r.state == promoted {
 		l.makeWay(r)
 	}
+}
+
+// waitAs puts a run in one of the states in which its call waits.
+func (l *Leader) waitAs(r *run, state runState) {
+	if r.wait == nil {
+		r.wait = &wait{since: l.clock, place: len(l.waiting)}
+		l.waiting = append(l.waiting, r)
+	}
+	r.state = state
 }
 
 // suspend takes a run out of line if its tenant may not go on, and reports whether it did.
@@ -88,6 +98,7 @@ func (l *Leader) suspend(r *run, barred bool) bool {
 	if r.owner != nil {
 		l.state.reservations.Leave(r.owner)
 	}
+	l.waitAs(r, suspended)
 	return true
 }
 
@@ -100,6 +111,9 @@ func (l *Leader) stopWaiting(r *run, response *pb.Response) {
 		return
 	}
 	l.answer(r.wait.call, response)
+	if r.state != promoted {
+		r.state = r.loggedState()
+	}
 	last := len(l.waiting) - 1
 	moved := l.waiting[last]
 	moved.wait.place = r.wait.place
