@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -30,13 +31,19 @@ var clusters = make(chan struct{}, max(1, runtime.NumCPU()/4))
 
 func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
 
+var raceNodes = flag.Bool("race-nodes", false, "build the binary under test with the race detector")
+
 func buildAndRun(m *testing.M) int {
+	flag.Parse()
 	dir, err := os.MkdirTemp("", "branchyard-e2e-")
 	if err == nil {
 		defer os.RemoveAll(dir)
 		program = filepath.Join(dir, "branchyard")
 		build := exec.Command("go", "build", "-o", program, "../cmd/branchyard")
 		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+		if *raceNodes {
+			build.Args, build.Env = slices.Insert(build.Args, 2, "-race", "-pgo=off"), nil
+		}
 		err = errors.Join(os.Chmod(dir, 0o755), build.Run())
 	}
 	if err != nil {
@@ -48,33 +55,40 @@ func buildAndRun(m *testing.M) int {
 
 // A cluster is a local cluster that belongs to one test.
 type cluster struct {
-	t   *testing.T
-	dir string
-	env []string
+	t       *testing.T
+	dir     string
+	env     []string
+	program string
 }
 
 // up starts a cluster with the flags of `branchyard up`, and lets the test run beside others.
 func up(t *testing.T, flags ...string) *cluster {
 	t.Helper()
 	t.Parallel()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
+	takeClusterSlot(t)
 	c := newCluster(t)
 	c.ok(append([]string{"up"}, flags...)...)
 	return c
 }
 
+func takeClusterSlot(t *testing.T) {
+	clusters <- struct{}{}
+	t.Cleanup(func() { <-clusters })
+}
+
 // newCluster returns a cluster that has not been started, and stops it after the test.
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, dir: t.TempDir()}
+	c := &cluster{t: t, dir: t.TempDir(), program: program}
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "BRANCHYARD_") })
-	c.env = append(c.env, "BRANCHYARD_DIR="+c.dir)
+	c.env = append(c.env, "BRANCHYARD_DIR="+c.dir, "GORACE=atexit_sleep_ms=0")
 	t.Cleanup(func() {
 		c.try("down")
 		logs, _ := filepath.Glob(filepath.Join(c.dir, "logs", "*.log"))
 		for _, path := range logs {
 			log, _ := os.ReadFile(path)
-			if bytes.Contains(log, []byte("\ngoroutine ")) {
+			if race := bytes.Index(log, []byte("WARNING: DATA RACE")); race >= 0 {
+				t.Errorf("%s has a data race:\n%.8000s", filepath.Base(path), log[race:])
+			} else if bytes.Contains(log, []byte("\ngoroutine ")) {
 				t.Errorf("%s crashed:\n%s", filepath.Base(path), log[:min(len(log), 8000)])
 			} else if t.Failed() {
 				t.Logf("%s ends:\n%s", filepath.Base(path), log[max(0, len(log)-1500):])
@@ -85,12 +99,12 @@ func newCluster(t *testing.T) *cluster {
 }
 
 // with returns the same cluster as seen by a subtest.
-func (c *cluster) with(t *testing.T) *cluster { return &cluster{t, c.dir, c.env} }
+func (c *cluster) with(t *testing.T) *cluster { return &cluster{t, c.dir, c.env, c.program} }
 
 // as returns the same cluster as seen with a tenant's token.
 func (c *cluster) as(tenant string) *cluster {
 	token := strings.TrimSpace(c.ok("tenant", "token", tenant))
-	return &cluster{c.t, c.dir, append(slices.Clone(c.env), "BRANCHYARD_TOKEN="+token)}
+	return &cluster{c.t, c.dir, append(slices.Clone(c.env), "BRANCHYARD_TOKEN="+token), c.program}
 }
 
 // A result is what one command printed, and its exit code.
@@ -100,7 +114,7 @@ type result struct {
 }
 
 func (c *cluster) command(ctx context.Context, args ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, program, args...)
+	command := exec.CommandContext(ctx, c.program, args...)
 	command.Env = c.env
 	return command
 }

@@ -18,7 +18,7 @@ type backlog struct {
 func newBacklog(t *testing.T) *backlog {
 	c := up(t, "--workers", "1")
 	c.ok("node", "stop", "worker-1")
-	(&cluster{t, c.dir, append(slices.Clone(c.env), "GOMAXPROCS=1")}).ok("node", "start", "worker-1")
+	(&cluster{t, c.dir, append(slices.Clone(c.env), "GOMAXPROCS=1"), c.program}).ok("node", "start", "worker-1")
 	c.ok("tenant", "set", "red")
 	b := &backlog{c, map[string]chan result{}}
 	t.Cleanup(func() { c.try("kill", "--tenant", "red") })
