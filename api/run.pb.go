@@ -492,6 +492,8 @@ type Receipt struct {
 	Excused []string `protobuf:"bytes,13,rep,name=excused,proto3" json:"excused,omitempty"`
 	// New paths that .gitignore made scratch.
 	Ignored uint32 `protobuf:"varint,14,opt,name=ignored,proto3" json:"ignored,omitempty"`
+	// The first 1,000 of them. A directory that is ignored whole stands for those under it, and ends in a slash.
+	IgnoredPaths []string `protobuf:"bytes,40,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
 	// Attempts that kept earlier writes on the agent's own word.
 	Repairs uint32 `protobuf:"varint,15,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	// The run whose kept changes this one landed. That run's reads were not validated.
@@ -643,6 +645,13 @@ func (x *Receipt) GetIgnored() uint32 {
 		return x.Ignored
 	}
 	return 0
+}
+
+func (x *Receipt) GetIgnoredPaths() []string {
+	if x != nil {
+		return x.IgnoredPaths
+	}
+	return nil
 }
 
 func (x *Receipt) GetRepairs() uint32 {
@@ -1074,7 +1083,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x8e\x06\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xb3\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1090,7 +1099,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\tconflicts\x18\v \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12\x16\n" +
 	"\x06merged\x18\f \x03(\tR\x06merged\x12\x18\n" +
 	"\aexcused\x18\r \x03(\tR\aexcused\x12\x18\n" +
-	"\aignored\x18\x0e \x01(\rR\aignored\x12\x18\n" +
+	"\aignored\x18\x0e \x01(\rR\aignored\x12#\n" +
+	"\rignored_paths\x18( \x03(\tR\fignoredPaths\x12\x18\n" +
 	"\arepairs\x18\x0f \x01(\rR\arepairs\x12!\n" +
 	"\fapplied_from\x18\x10 \x01(\tR\vappliedFrom\x12\x18\n" +
 	"\amessage\x18\x11 \x01(\tR\amessage\x12\x18\n" +

@@ -60,6 +60,17 @@ func (b *Branch) canSpend(count int) bool {
 	return b.options.MaxReads == 0 || b.readCount+count <= b.options.MaxReads
 }
 
+// liftQuota lets the branch read without a quota until restore is called. What it read meanwhile uses none up.
+func (b *Branch) liftQuota() (restore func()) {
+	quota, before := b.options.MaxReads, b.readCount
+	b.options.MaxReads = 0
+	return func() {
+		if quota > 0 {
+			b.options.MaxReads = quota + max(0, b.readCount-before)
+		}
+	}
+}
+
 // spend fails the branch if count more keys would pass the read quota.
 func (b *Branch) spend(count int, name string) error {
 	if b.canSpend(count) {

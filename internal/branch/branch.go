@@ -90,9 +90,12 @@ type Branch struct {
 	sealed   *Effects
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
 	lostWrite bool
-	program   func() string // names whoever makes the current call
-	mirror    atomic.Pointer[Mirror]
-	notices   []string // paths that the mirror is yet to hear of
+	// checking is set on a branch that ForCheck made, and leftOut is what was scratch in the one before.
+	checking bool
+	leftOut  Ignored
+	program  func() string // names whoever makes the current call
+	mirror   atomic.Pointer[Mirror]
+	notices  []string // paths that the mirror is yet to hear of
 
 	paths   map[string]*entry
 	entries []*entry // in order of first use, so that effects do not depend on map order

@@ -194,8 +194,8 @@ func TestEffectsNameWhatWasMergedExcusedAndIgnored(t *testing.T) {
 		changed = append(changed, m.Key)
 	}
 	got := strings.Join(slices.Concat(changed, []string{"|"}, effects.Merged, []string{"|"}, effects.Excused), " ")
-	if want := "text NEWS kept.o | text NEWS | text easy.lock"; got != want || effects.Ignored != 3 {
-		t.Fatalf("got %q and %d ignored, want %q and 3", got, effects.Ignored, want)
+	if want := "text NEWS kept.o | text NEWS | text easy.lock"; got != want || effects.Ignored.Files != 3 {
+		t.Fatalf("got %q and %d ignored, want %q and 3", got, effects.Ignored.Files, want)
 	}
 	if err := b.WriteFile("n", nil); !errors.Is(err, syscall.ESTALE) {
 		t.Fatalf("a write after the seal gave %v", err)

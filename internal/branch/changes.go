@@ -5,12 +5,11 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/gitignore"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// The calls in this file show the branch its own changes, and record no new key. They need not: a change has
-// read the file that it replaces, and Seal reads the .gitignore files that decide on a new one.
+// The calls in this file show the branch its own changes, and record only the .gitignore files that decide on a new
+// one. They need no more: a change has read the file that it replaces.
 
 // Origin returns the version at which the branch started.
 func (b *Branch) Origin() uint64 { return b.options.Version }
@@ -19,14 +18,17 @@ func (b *Branch) Origin() uint64 { return b.options.Version }
 func (b *Branch) ChangedFiles() ([]string, error) {
 	b.sync("")
 	return call(b, nil, "list the changes in", ".", func() (paths []string, err error) {
-		ignores := gitignore.New(b.peekIgnoreFile)
+		scratch, _, err := b.findScratch()
+		if err != nil {
+			return nil, err
+		}
 		for _, e := range b.entries {
 			var unchanged bool
 			switch {
 			case !e.changed || e.file == nil:
 				unchanged = !e.changed || !e.wasFile()
 			case !e.wasFile():
-				unchanged, err = ignores.Ignores(e.path)
+				unchanged = scratch[e]
 			case e.file.mode == e.base.Mode:
 				unchanged, err = b.sameContent(e.file, b.originOf(e))
 			}
@@ -40,21 +42,6 @@ func (b *Branch) ChangedFiles() ([]string, error) {
 		slices.Sort(paths)
 		return paths, nil
 	})
-}
-
-func (b *Branch) peekIgnoreFile(path string) ([]byte, error) {
-	e := b.paths[path]
-	if e == nil || !e.known() {
-		found, err := b.snapshot.Lookup(b.ctx, []string{path}, true)
-		if err != nil {
-			return nil, b.fail(err)
-		}
-		e = &entry{path: path, base: found[0]}
-	}
-	if !e.isFile() || b.fileOf(e).isLink() || e.file.size() > ignoreFileSize {
-		return nil, nil
-	}
-	return b.readAll(e.file)
 }
 
 // ChangedFile returns a changed file as the snapshot has it and as the branch has it.

@@ -7,15 +7,11 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/edit"
-	"github.com/branchyard/branchyard/internal/gitignore"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
 )
-
-// ignoreFileSize is the size above which a .gitignore file is not read.
-const ignoreFileSize = 1 << 20
 
 // Effects is what an attempt asks to commit.
 type Effects struct {
@@ -26,8 +22,7 @@ type Effects struct {
 	Contents  []Content
 	// Merged lists the files changed by an edit, and Excused the files whose read a rule excuses.
 	Merged, Excused []string
-	// Ignored counts the new files that are scratch.
-	Ignored int
+	Ignored         Ignored
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64
 
@@ -51,13 +46,18 @@ func (b *Branch) Seal() (*Effects, error) {
 		return nil, err
 	}
 	// What is read from here on is the runtime's own business, and takes no quota.
-	defer func(quota int) { b.options.MaxReads = quota }(b.options.MaxReads)
-	b.options.MaxReads = 0
+	defer b.liftQuota()()
+	defer func(checking bool) { b.checking = checking }(b.checking)
+	b.checking = false
 
 	s := sealer{Branch: b, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
-	// Deciding on a new file may read a .gitignore, which adds entries.
-	for i := 0; i < len(b.entries); i++ {
-		if err := s.settle(b.entries[i]); err != nil {
+	// This may read .gitignore files, which adds entries.
+	var err error
+	if s.scratch, s.effects.Ignored, err = b.findScratch(); err != nil {
+		return nil, err
+	}
+	for _, e := range b.entries {
+		if err := s.settle(e); err != nil {
 			return nil, err
 		}
 	}
@@ -71,7 +71,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	s.gatherReads()
 	effects.Fork = b.version
 	effects.LoggedBytes += b.space.values
-	err := cmp.Or(
+	err = cmp.Or(
 		limits.Check("the number of changes in one commit", int64(len(effects.Mutations)), limits.CommitPaths),
 		limits.Check("the size of one commit's paths, edits and values", effects.LoggedBytes, limits.LoggedBytes),
 		limits.Check("the size of one commit's files", s.effects.FileBytes, limits.CommitBytes))
@@ -86,7 +86,7 @@ type sealer struct {
 	*Branch
 	effects  *Effects
 	removals []*pb.Mutation
-	ignores  *gitignore.Matcher
+	scratch  map[*entry]bool
 	created  []string
 }
 
@@ -97,8 +97,9 @@ func (s *sealer) settle(e *entry) error {
 		return s.settleRead(e)
 	case e.file != nil && e.wasFile():
 		return s.settleRewrite(e)
-	case e.file != nil:
-		return s.settleCreation(e)
+	case e.file != nil && !s.scratch[e]:
+		s.created = append(s.created, e.path)
+		return s.put(e, true)
 	case e.wasFile():
 		s.removals = append(s.removals, &pb.Mutation{Op: pb.Mutation_DELETE_FILE, Key: e.path})
 		return s.account(e.path, 0)
@@ -136,6 +137,12 @@ func (s *sealer) settleRead(e *entry) error {
 }
 
 func (s *sealer) settleRewrite(e *entry) error {
+	// A rewrite with the same bytes is only a read. An entry that a typed call set to its own value is still set.
+	if f := e.file; f.mode == e.base.Mode && (!f.byEntry || e.reliance > served) {
+		if same, err := s.sameContent(f, s.originOf(e)); same || err != nil {
+			return err
+		}
+	}
 	change, err := s.editOf(e)
 	switch {
 	case err != nil:
@@ -147,7 +154,7 @@ func (s *sealer) settleRewrite(e *entry) error {
 		s.effects.Merged = append(s.effects.Merged, e.path)
 		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change})
 		return s.account(e.path, change.SizeVT())
-	case e.file.mode == e.base.Mode:
+	case e.file.mode == e.base.Mode && e.file.byEntry:
 		if same, err := s.sameContent(e.file, s.originOf(e)); same || err != nil {
 			return err
 		}
@@ -164,6 +171,9 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 	match, err := s.match(e.path)
 	if err != nil || match.Rule.Kind == merge.None {
 		return nil, err
+	}
+	if f.edit != nil {
+		return f.edit, nil
 	}
 	if f.draft == nil && f.origin.stored == e.base {
 		if f.own.size == 0 || f.own.size > limits.EditSize {
@@ -186,36 +196,6 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 		return change, nil
 	}
 	return nil, nil
-}
-
-func (s *sealer) settleCreation(e *entry) error {
-	if s.ignores == nil {
-		s.ignores = gitignore.New(s.readIgnoreFile)
-	}
-	switch ignored, err := s.ignores.Ignores(e.path); {
-	case err != nil:
-		return err
-	case ignored:
-		s.effects.Ignored++
-		return nil
-	}
-	s.created = append(s.created, e.path)
-	return s.put(e, true)
-}
-
-func (s *sealer) readIgnoreFile(path string) ([]byte, error) {
-	// Its read is excused if the rule says so, like that of any file which git would open in the mount.
-	e, err := s.resolve(path, excusable)
-	if err != nil || !e.isFile() || s.fileOf(e).isLink() || e.file.size() > ignoreFileSize {
-		return nil, err
-	}
-	if !e.changed {
-		delete(s.effects.spared, e)
-		if err := s.settleRead(e); err != nil {
-			return nil, err
-		}
-	}
-	return s.readAll(e.file)
 }
 
 func (s *sealer) put(e *entry, creates bool) error {

@@ -51,6 +51,8 @@ type entry struct {
 	file    *file
 	// A typed call replaced the file, so the change never merges.
 	replaced bool
+	// A file from the workspace has been put here, so whatever file ends up here is not scratch.
+	tracked bool
 	// The entries directly under it whose names the branch added or removed, or that lead to such entries.
 	children map[string]*entry
 	mtimeNs  int64 // when the branch last changed a directory's names
@@ -102,7 +104,15 @@ func (b *Branch) rely(e *entry, level reliance) {
 	if e.reliance == unread {
 		b.readCount++
 	}
-	e.reliance = max(e.reliance, level)
+	e.reliance = max(e.reliance, b.raised(level))
+}
+
+// raised returns the level at which a read is recorded. Nothing that a check is shown may be excused.
+func (b *Branch) raised(level reliance) reliance {
+	if b.checking && level == excusable {
+		return strict
+	}
+	return level
 }
 
 // learn records what a lookup found.
@@ -173,7 +183,7 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 	if err := b.checkRoom(); err != nil {
 		return err
 	}
-	found, err := b.admitAndLookup(unknown, level)
+	found, err := b.admitAndLookup(unknown, b.raised(level))
 	if err != nil {
 		return err
 	}

@@ -36,6 +36,8 @@ type file struct {
 	draftBytes int64
 	// A typed call set a line or an entry, which means more than the bytes that it changed.
 	byEntry bool
+	// The edit that the file was sealed with in the branch that it came from, until it is changed again.
+	edit *pb.Edit
 }
 
 // origin is a committed file. The zero origin is empty.
@@ -87,6 +89,7 @@ func (b *Branch) touch(f *file) {
 
 func (b *Branch) markChanged(f *file) {
 	f.writtenNs = max(b.world.Now().UnixNano(), f.writtenNs+1)
+	f.edit = nil
 	if f.entry != nil {
 		f.entry.changed = true
 	}

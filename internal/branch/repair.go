@@ -53,48 +53,53 @@ func (b *Branch) restart(version uint64, guard Guard) {
 // still true at the head, so the branch goes on showing one prefix of the commit order. A stale file
 // whose read a rule excuses is not the agent's concern: its edit is merged into the new content here.
 // The result has everything but the names of the runs.
-func (b *Branch) Repair(guard Guard) (stale []agent.Stale, err error) {
-	refusal := b.changeAll(func() { stale, err = b.repair(guard) })
-	return stale, cmp.Or(refusal, err)
+func (b *Branch) Repair(guard Guard) ([]agent.Stale, error) {
+	var err error
+	r := repair{Branch: b}
+	refusal := b.changeAll(func() { err = r.run(guard) })
+	if err = cmp.Or(refusal, err); err != nil {
+		return nil, err
+	}
+	return r.stale, nil
 }
 
-func (b *Branch) repair(guard Guard) ([]agent.Stale, error) {
-	if b.failure != nil {
-		return nil, b.failure
+func (r *repair) run(guard Guard) error {
+	if r.failure != nil {
+		return r.failure
 	}
-	if b.lostWrite {
-		return nil, lostWriteError{}
+	if r.lostWrite {
+		return lostWriteError{}
 	}
-	spared := b.sealed.spared
-	b.dependOnEntriesSet()
-	b.guard, b.sealed = guardState{Guard: guard, checked: b.world.Now()}, nil
-	head, stale, err := b.recheck()
+	spared := r.sealed.spared
+	r.dependOnEntriesSet()
+	r.guard, r.sealed = guardState{Guard: guard, checked: r.world.Now()}, nil
+	head, changed, err := r.recheck()
 	if err != nil {
-		return nil, b.fail(err)
+		return r.fail(err)
 	}
-	changedAt := make(map[keys.Key]uint64, len(stale))
-	for _, s := range stale {
-		changedAt[s.Key] = max(1, s.Version)
+	r.changed, r.changedAt = changed, make(map[keys.Key]uint64, len(changed))
+	for _, s := range changed {
+		r.changedAt[s.Key] = max(1, s.Version)
 	}
-	if changedAt[keys.Policy()] != 0 {
-		return nil, ErrCannotRepair
+	if r.changedAt[keys.Policy()] != 0 {
+		return ErrCannotRepair
 	}
 	// A file is the agent's concern after all if an entry that it asked for has changed.
-	for _, key := range b.otherReads {
-		if changedAt[key] != 0 {
-			delete(spared, b.paths[b.otherNames[key]])
+	for _, key := range r.otherReads {
+		if r.changedAt[key] != 0 {
+			delete(spared, r.paths[r.otherNames[key]])
 		}
 	}
-	r := repair{Branch: b, before: b.snapshot, changedAt: changedAt}
-	b.moveTo(head)
-	b.owed = map[string]bool{}
-	for _, e := range b.entries {
+	r.before = r.snapshot
+	r.moveTo(max(head, r.version)) // a deposed leader may answer as of an older version
+	r.owed = map[string]bool{}
+	for _, e := range r.entries {
 		if err := r.refresh(e, spared[e]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	r.refreshData()
-	return r.stale, nil
+	return nil
 }
 
 // dependOnEntriesSet records the entries that typed edits rest on. Carrying an edit over compares only bytes,
@@ -135,6 +140,7 @@ func (b *Branch) Owed() []string {
 type repair struct {
 	*Branch
 	before    Snapshot
+	changed   []*pb.Stale
 	changedAt map[keys.Key]uint64
 	stale     []agent.Stale
 	diffBytes int

@@ -75,7 +75,7 @@ func (b *Branch) place(path string, blob Blob) error {
 			return err
 		}
 	}
-	b.set(e, f, false)
+	b.set(e, f, false).tracked = true
 	b.notice(path)
 	return nil
 }

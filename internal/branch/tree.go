@@ -160,6 +160,9 @@ func (b *Branch) rename(source, target *entry) error {
 	case source.isFile() && target.isDir():
 		return syscall.EISDIR
 	case source.isFile():
+		if err := checkTrackable(source, target); err != nil {
+			return err
+		}
 		b.move(source, target)
 		return nil
 	case target.isFile():
@@ -185,6 +188,9 @@ func (b *Branch) rename(source, target *entry) error {
 		} else {
 			targets[i], err = b.find(path, strict)
 		}
+		if err == nil && e.isFile() {
+			err = checkTrackable(e, targets[i])
+		}
 		if err != nil {
 			return err
 		}
@@ -203,7 +209,8 @@ func (b *Branch) rename(source, target *entry) error {
 func (b *Branch) move(source, target *entry) {
 	f := b.fileOf(source)
 	f.mtimeNs = f.info().MtimeNs
-	b.set(target, f, false)
+	target = b.set(target, f, false)
+	target.tracked = target.tracked || source.isTracked()
 	b.set(source, nil, false)
 }
 

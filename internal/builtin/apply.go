@@ -54,7 +54,7 @@ func (j *Job) kept(ctx context.Context, run string) (*pb.Kept, error) {
 		return nil, err
 	}
 	if end.KeptChanges == nil {
-		return nil, fmt.Errorf("run %q kept no changes: only a dry run does, or a run that lost to conflicts", run)
+		return nil, fmt.Errorf("run %q kept no changes: only a dry run does, or one that made some and then exited non-zero, failed a check or lost to conflicts", run)
 	}
 	encoded, err := j.History.RunBody(ctx, j.Tenant.Name, run, end.KeptChanges)
 	if err != nil {

@@ -11,6 +11,9 @@ import (
 	"github.com/branchyard/branchyard/api"
 )
 
+// printedIgnored is how many ignored paths a receipt names as text.
+const printedIgnored = 20
+
 func newReceipt() *cobra.Command {
 	var wait bool
 	command := &cobra.Command{
@@ -79,7 +82,13 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 		fmt.Fprintf(out, "  reads excused by a merge rule: %s\n", Inert(strings.Join(receipt.Excused, ", ")))
 	}
 	if receipt.Ignored > 0 {
-		fmt.Fprintf(out, "  left out %s that .gitignore ignores\n", Count(receipt.Ignored, "new path"))
+		fmt.Fprintf(out, "  left out %s that .gitignore ignores", Count(receipt.Ignored, "new path"))
+		if named := receipt.IgnoredPaths; len(named) > printedIgnored {
+			fmt.Fprintf(out, ": %s and more, which --json lists", Inert(strings.Join(named[:printedIgnored], ", ")))
+		} else if len(named) > 0 {
+			fmt.Fprintf(out, ": %s", Inert(strings.Join(named, ", ")))
+		}
+		fmt.Fprintln(out)
 	}
 	if receipt.Repairs > 0 {
 		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", Count(receipt.Repairs, "repair"))

@@ -1,107 +1,111 @@
-// Package gitignore decides which paths a tree's .gitignore files ignore.
+// Package gitignore decides which paths a tree's .gitignore files ignore, and matches the patterns that
+// .gitattributes shares with them. Both follow git 2.39, byte for byte.
 package gitignore
 
 import (
+	"slices"
 	"strings"
-
-	"github.com/bmatcuk/doublestar/v4"
 
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
+// MaxFileSize bounds a .gitignore file, whose patterns are all held in memory and tried on each new file.
+const MaxFileSize = 4 << 20
+
 // A Matcher reads each .gitignore file once, and only those that a question needs.
 type Matcher struct {
-	read     func(path string) ([]byte, error)
-	patterns map[string][]pattern // by directory
-	dirs     map[string]bool      // whether each directory is ignored
+	read  func(path string) ([]byte, error)
+	rules map[string][]rule // by directory
+	dirs  map[string]string // what ignores returned for each directory
 }
 
-type pattern struct {
-	glob     string
-	negated  bool
-	dirOnly  bool
-	anchored bool // matches the path from its file's directory, and not just the last name
+type rule struct {
+	Pattern
+	negated, dirOnly bool
 }
 
 // New returns a Matcher. read returns a file's content, or nothing if there is no such file.
 func New(read func(path string) ([]byte, error)) *Matcher {
-	return &Matcher{read: read, patterns: map[string][]pattern{}, dirs: map[string]bool{"": false}}
+	return &Matcher{read: read, rules: map[string][]rule{}, dirs: map[string]string{"": ""}}
 }
 
-// Ignores reports whether git would leave a new file at path untracked. That includes anything named .git.
-func (m *Matcher) Ignores(path string) (bool, error) { return m.ignores(path, false) }
+// InGitDir reports whether a path is named .git, or lies under one that is.
+func InGitDir(path string) bool { return strings.Contains("/"+path+"/", "/.git/") }
 
-func (m *Matcher) ignores(path string, isDir bool) (bool, error) {
+// Ignores returns "" if git would add a new file at path. Otherwise it returns what is ignored: the highest such
+// directory, with a final slash, or else the path. That includes anything named .git.
+func (m *Matcher) Ignores(path string) (string, error) { return m.ignores(path, "") }
+
+// ignores takes "/" as the suffix of a directory.
+func (m *Matcher) ignores(path, suffix string) (string, error) {
 	parent := keys.Parent(path)
-	ignored, known := m.dirs[parent]
+	above, known := m.dirs[parent]
 	if !known {
 		var err error
-		if ignored, err = m.ignores(parent, true); err != nil {
-			return false, err
+		if above, err = m.ignores(parent, "/"); err != nil {
+			return "", err
 		}
-		m.dirs[parent] = ignored
+		m.dirs[parent] = above
 	}
-	// No pattern can bring back what lies under an ignored directory.
-	name := path[strings.LastIndexByte(path, '/')+1:]
-	if ignored || name == ".git" {
-		return true, nil
+	if above != "" { // no pattern can bring back what lies under an ignored directory
+		return above, nil
+	}
+	if InGitDir(path) {
+		return path + suffix, nil
 	}
 	// The deepest file decides, and in it the last pattern.
 	for dir := parent; ; dir = keys.Parent(dir) {
-		patterns, err := m.load(dir)
+		rules, err := m.load(dir)
 		if err != nil {
-			return false, err
+			return "", err
 		}
 		relative := strings.TrimPrefix(path[len(dir):], "/")
-		for i := len(patterns) - 1; i >= 0; i-- {
-			p, subject := patterns[i], name
-			if p.anchored {
-				subject = relative
+		for _, r := range slices.Backward(rules) {
+			if (suffix == "" && r.dirOnly) || !r.Matches(relative) {
+				continue
 			}
-			if (isDir || !p.dirOnly) && doublestar.MatchUnvalidated(p.glob, subject) {
-				return !p.negated, nil
+			if r.negated {
+				return "", nil
 			}
+			return path + suffix, nil
 		}
 		if dir == "" {
-			return false, nil
+			return "", nil
 		}
 	}
 }
 
-func (m *Matcher) load(dir string) ([]pattern, error) {
-	patterns, known := m.patterns[dir]
+func (m *Matcher) load(dir string) ([]rule, error) {
+	rules, known := m.rules[dir]
 	if known {
-		return patterns, nil
+		return rules, nil
 	}
-	text, err := m.read(strings.TrimPrefix(dir+"/.gitignore", "/"))
+	text, err := m.read(keys.Child(dir, ".gitignore"))
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.Lines(strings.TrimPrefix(string(text), "\ufeff")) {
-		if p, ok := parse(strings.TrimRight(line, "\r\n")); ok {
-			patterns = append(patterns, p)
+	for line := range strings.SplitSeq(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
+		line, _, _ = strings.Cut(strings.TrimSuffix(line, "\r"), "\x00")
+		if line = trimSpaces(line); line == "" || line[0] == '#' {
+			continue
+		}
+		var r rule
+		line, r.negated = strings.CutPrefix(line, "!")
+		line, r.dirOnly = strings.CutSuffix(line, "/")
+		var valid bool
+		if r.Pattern, valid = Compile(line); valid {
+			rules = append(rules, r)
 		}
 	}
-	m.patterns[dir] = patterns
-	return patterns, nil
+	m.rules[dir] = rules
+	return rules, nil
 }
 
-// Braces are alternatives to doublestar, and plain characters to git.
-var escapeBraces = strings.NewReplacer(`\\`, `\\`, `\{`, `\{`, `\}`, `\}`, `{`, `\{`, `}`, `\}`)
-
-func parse(line string) (p pattern, ok bool) {
-	for strings.HasSuffix(line, " ") && !strings.HasSuffix(line, `\ `) {
-		line = line[:len(line)-1]
+// trimSpaces drops the final spaces that no backslash protects.
+func trimSpaces(line string) string {
+	trimmed := strings.TrimRight(line, " ")
+	if backslashes := len(trimmed) - len(strings.TrimRight(trimmed, `\`)); backslashes%2 == 1 && trimmed != line {
+		return line[:len(trimmed)+1]
 	}
-	if line == "" || line[0] == '#' {
-		return p, false
-	}
-	line, p.negated = strings.CutPrefix(line, "!")
-	line, p.dirOnly = strings.CutSuffix(line, "/")
-	p.anchored = strings.Contains(line, "/")
-	p.glob = escapeBraces.Replace(strings.TrimPrefix(line, "/"))
-	if strings.HasSuffix(p.glob, "/**") {
-		p.glob += "/*" // to git it is everything inside, and not the directory itself
-	}
-	return p, doublestar.ValidatePattern(p.glob)
+	return trimmed
 }

@@ -45,8 +45,8 @@ func TestAgreesWithGit(t *testing.T) {
 
 	matcher := gitignore.New(func(path string) ([]byte, error) { return []byte(files[path]), nil })
 	for _, path := range append(paths, ".git/config") {
-		if got, err := matcher.Ignores(path); err != nil || got == slices.Contains(tracked, path) {
-			t.Errorf("%q: ignored is %v (%v), and git disagrees", path, got, err)
+		if got, err := matcher.Ignores(path); err != nil || (got != "") == slices.Contains(tracked, path) {
+			t.Errorf("%q: ignored is %q (%v), and git disagrees", path, got, err)
 		}
 	}
 }

@@ -29,7 +29,7 @@ type ending struct {
 	exitCode                int
 	conflicts               []*api.Conflict
 	kept                    []byte
-	ignored                 int
+	ignored                 branch.Ignored
 }
 
 func (e *ending) Error() string { return e.detail }
@@ -87,11 +87,38 @@ func (r *Run) applyHint() string {
 	return fmt.Sprintf("See its changes with `branchyard diff %s`, and land them with `branchyard apply %[1]s`.", r.spec.Id)
 }
 
+// salvage keeps the work of a run whose program exited non-zero, or that failed a check. It returns err.
+func (s *session) salvage(err error) error {
+	e, ended := errors.AsType[*ending](err)
+	if !ended || e.reason != api.ReasonCheckFailed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
+		return err
+	}
+	s.branch.KeepGoing()
+	failure := s.seal()
+	if failure == nil && len(s.effects.Mutations) == 0 {
+		return e
+	} else if failure == nil {
+		failure = s.keeping(e)
+	}
+	if errors.Is(failure, e) {
+		e.detail += " " + s.applyHint()
+	} else {
+		e.detail += " " + sentence(fmt.Errorf("its changes were not kept: %w", failure))
+	}
+	return e
+}
+
 // keeping adds the sealed branch's changes to an ending.
 func (s *session) keeping(e *ending) error {
 	if err := limits.Check("the size of the changes to keep", s.effects.LoggedBytes+s.effects.FileBytes, keptBytes); err != nil {
 		return err
 	}
+	// They are held until the run ends, once as they were read and once encoded.
+	size := 2 * (s.effects.LoggedBytes + s.effects.FileBytes)
+	if err := s.host.Memory.For(s.spec.Tenant).Take(size); err != nil {
+		return err
+	}
+	s.borrowed += size
 	for _, content := range s.effects.Contents {
 		if _, err := s.place(nil, snapshot.Upload{Body: content.Mutation.Body, Data: content.Data, Source: content.Source}, true); err != nil {
 			return err

@@ -30,6 +30,15 @@ func (s *session) rerun(why string) error {
 
 // moveOn takes the branch to the head, for the attempt that repairs it.
 func (s *session) moveOn() ([]agent.Stale, error) {
+	stale, err := s.refresh()
+	if err == nil {
+		s.repairs++
+	}
+	return stale, err
+}
+
+// refresh takes the branch to the head, and returns what it had to forget.
+func (s *session) refresh() ([]agent.Stale, error) {
 	defer s.watch.pause()()
 	guard := s.guard()
 	guard.Judge = judge{s}
@@ -48,23 +57,30 @@ func (s *session) moveOn() ([]agent.Stale, error) {
 			}
 		}
 	}
-	s.repairs++
 	s.stale.Store(&stale)
 	return stale, nil
 }
 
-// runRepairCommand runs the caller's repair command. Its standard input tells it what changed.
-func (s *session) runRepairCommand() error {
-	resume := s.watch.pause()
+func (s *session) reenterSlot() error {
+	defer s.watch.pause()()
 	_, err := s.enterSlot()
-	resume()
-	if err != nil {
+	return err
+}
+
+// runRepairCommand takes the branch to the head, and has the caller's command repair it.
+func (s *session) runRepairCommand() error {
+	if err := s.reenterSlot(); err != nil {
 		return err
 	}
 	stale, err := s.moveOn()
 	if err != nil || len(stale) == 0 {
 		return err
 	}
+	return s.repairWithCommand(stale)
+}
+
+// repairWithCommand runs the repair command. Its standard input tells it what changed.
+func (s *session) repairWithCommand(stale []agent.Stale) error {
 	var paths, report strings.Builder
 	for _, item := range stale {
 		path := api.QuotePath(item.Path)
@@ -133,9 +149,7 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	}
 	s.willRepair.Store(true)
 	for err == nil && !repairing {
-		if err = s.runChecks(); err == nil {
-			err = s.submit(func() {})
-		}
+		err = s.land(func() {})
 		if conflict, lost := errors.AsType[*branch.Conflict](err); lost && s.ctx.Err() == nil {
 			if err = s.retry(conflict, true); err == nil {
 				repairing, err = repair()

@@ -48,6 +48,7 @@ type Run struct {
 	result   bytes.Buffer
 	receipt  *api.Receipt
 	commitUs uint64
+	borrowed int64 // from the worker's memory, until the run ends
 }
 
 // tally adds up over all attempts.
@@ -85,6 +86,7 @@ func (r *Run) AddWait(d time.Duration) { r.tally.waited.Add(int64(d)) }
 func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)
 	defer r.Output.close()
+	defer func() { r.host.Memory.For(r.spec.Tenant).Give(r.borrowed) }()
 	if refused := r.accept(nonce); refused != nil {
 		return refused
 	}

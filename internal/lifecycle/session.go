@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -64,16 +63,13 @@ func (r *Run) play() error {
 	err = s.runAgent()
 	for {
 		if err == nil {
-			err = s.runChecks()
-		}
-		if err == nil {
 			// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
 			// would pile up finished runs, and commit them all at once past its share.
-			err = s.submit(s.leaveSlot)
+			err = s.land(s.leaveSlot)
 		}
 		conflict, lost := errors.AsType[*branch.Conflict](s.because(err))
 		if !lost {
-			return s.noteFork(s.because(err))
+			return s.noteFork(s.salvage(s.because(err)))
 		}
 		s.leaveSlot()
 		repair := len(r.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
@@ -256,27 +252,3 @@ func (r *Run) checks() (own, required []string) { return r.rules().Checks(r.spec
 
 // NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
 func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) }
-
-func (s *session) runChecks() error {
-	if owed := s.branch.Owed(); len(owed) > 0 {
-		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
-	}
-	own, required := s.checks()
-	if err := s.runCheck("The check", own, s.spec.Env); err != nil {
-		return err
-	}
-	// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
-	return s.runCheck("The tenant's required check", required, nil)
-}
-
-func (s *session) runCheck(what string, argv, env []string) error {
-	if len(argv) == 0 {
-		return nil
-	}
-	code, err := s.runCommand(argv, env, nil, false)
-	if err != nil || code == 0 {
-		return err
-	}
-	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code, detail: fmt.Sprintf(
-		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", what, shellWords(argv), code, s.spec.Id)}
-}

@@ -29,15 +29,23 @@ const (
 	byteCost = 3 * time.Nanosecond
 )
 
+// seal works out the branch's effects, unless that has been done.
+func (s *session) seal() (err error) {
+	if s.effects == nil {
+		defer s.watch.pause()()
+		s.effects, err = s.branch.Seal()
+	}
+	return err
+}
+
 // submit seals the branch and asks to commit it, calling staged just before. The error is an *over if it did.
 func (s *session) submit(staged func()) error {
 	defer s.watch.pause()()
 	exited := s.host.Clock.Now()
-	effects, err := s.branch.Seal()
-	if err != nil {
+	if err := s.seal(); err != nil {
 		return err
 	}
-	s.effects = effects
+	effects := s.effects
 	if s.spec.DryRun {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}
@@ -54,6 +62,7 @@ func (s *session) submit(staged func()) error {
 			room -= int64(body.Size)
 		}
 		shard := keys.ShardOfPath(content.Mutation.Key, s.host.Stores.Shards())
+		var err error
 		if uploads, err = s.place(uploads, snapshot.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
 			return err
 		}
@@ -62,7 +71,8 @@ func (s *session) submit(staged func()) error {
 	if s.agentCPU != nil {
 		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
 	}
-	receipt.Ignored, receipt.Merged, receipt.Excused = uint32(effects.Ignored), s.shown(effects.Merged), s.shown(effects.Excused)
+	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
+	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
@@ -88,6 +98,7 @@ func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bo
 		var kept bytes.Buffer
 		to := io.Writer(hash)
 		if inline {
+			kept.Grow(int(body.Size))
 			to = io.MultiWriter(hash, &kept)
 		}
 		if _, err := io.CopyBuffer(to, io.NewSectionReader(upload.Source, 0, int64(body.Size)), make([]byte, min(body.Size+1, hashStep))); err != nil {
@@ -141,7 +152,8 @@ func (r *Run) finish(why error) error {
 func (r *Run) sendFinish(e *ending) error {
 	receipt := r.newReceipt()
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
-	receipt.Detail, receipt.Conflicts, receipt.Ignored = r.Output.secrets.mask(e.detail), e.conflicts, uint32(e.ignored)
+	receipt.Detail, receipt.Conflicts = r.Output.secrets.mask(e.detail), e.conflicts
+	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
 	finish := &pb.Finish{Receipt: receipt}
 	var uploads []snapshot.Upload
 	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))

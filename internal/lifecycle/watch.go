@@ -77,6 +77,13 @@ func (w *watch) resume() {
 	}
 }
 
+// paused returns a watch that goes on from this one's time, once it is started and resumed.
+func (w *watch) paused() watch {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return watch{used: w.elapsedLocked(), pauses: 1}
+}
+
 // restart starts the next attempt's clock.
 func (w *watch) restart() {
 	w.mu.Lock()

@@ -7,8 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/bmatcuk/doublestar/v4"
-
+	"github.com/branchyard/branchyard/internal/gitignore"
 	"github.com/branchyard/branchyard/internal/lazy"
 )
 
@@ -28,8 +27,7 @@ type literal struct {
 }
 
 type wildcard struct {
-	scope  scope
-	glob   string
+	gitignore.Pattern
 	number int
 }
 
@@ -37,9 +35,7 @@ var (
 	// literalPattern matches a pattern whose special characters are all escaped.
 	literalPattern = lazy.Regexp(`(?s)^([^*?[\\]|\\.)+$`)
 	escaped        = lazy.Regexp(`(?s)\\(.)`)
-	// escapeOrBrace finds the braces that are plain in .gitattributes and special to doublestar.
-	escapeOrBrace = lazy.Regexp(`(?s)\\.|[{}]`)
-	special       = lazy.Regexp(`[*?[\\]`)
+	special        = lazy.Regexp(`[*?[\\]`)
 )
 
 func (p *Policy) addPattern(pattern string, number int) error {
@@ -50,8 +46,10 @@ func (p *Policy) addPattern(pattern string, number int) error {
 		return errors.New(`a pattern cannot be negated: declare it later with rule = "none"`)
 	case strings.HasSuffix(pattern, "/"):
 		return errors.New("a pattern matches files: add ** for everything under a directory")
-	case strings.Contains(pattern, "[:"):
-		return errors.New("named character classes are not supported: list the characters, as in [0-9]")
+	}
+	compiled, valid := gitignore.Compile(pattern)
+	if !valid {
+		return errors.New("the pattern has an unclosed [ or an unknown class, or ends in a backslash")
 	}
 	where := baseName
 	if strings.Contains(pattern, "/") {
@@ -70,21 +68,13 @@ func (p *Policy) addPattern(pattern string, number int) error {
 		p.literals[literal{where, escaped().ReplaceAllString(text, "$1")}] = number
 		return nil
 	}
-	glob := escapeOrBrace().ReplaceAllStringFunc(pattern, func(found string) string { return `\` + strings.TrimPrefix(found, `\`) })
-	if recursive {
-		glob += "/*" // Git's dir/** does not match a file named dir, and doublestar's does.
-	}
-	if !doublestar.ValidatePattern(glob) {
-		return errors.New("the pattern has an unclosed [ or ends in a backslash")
-	}
-	p.wildcards = append(p.wildcards, wildcard{where, glob, number})
+	p.wildcards = append(p.wildcards, wildcard{compiled, number})
 	return nil
 }
 
 // lastMatch returns the number of the last declaration that matches a file, or 0.
 func (p *Policy) lastMatch(file string) int {
-	parts := [...]string{baseName: path.Base(file), wholePath: file}
-	last := max(p.literals[literal{baseName, parts[baseName]}], p.literals[literal{wholePath, file}])
+	last := max(p.literals[literal{baseName, path.Base(file)}], p.literals[literal{wholePath, file}])
 	for i := range len(file) {
 		if file[i] == '/' {
 			last = max(last, p.literals[literal{directory, file[:i]}])
@@ -94,7 +84,7 @@ func (p *Policy) lastMatch(file string) int {
 		if w.number < last {
 			break
 		}
-		if doublestar.MatchUnvalidated(w.glob, parts[w.scope]) {
+		if w.Matches(file) {
 			return w.number
 		}
 	}
@@ -102,14 +92,21 @@ func (p *Policy) lastMatch(file string) int {
 }
 
 // Literal returns the pattern that matches only one file, or everything under it if it ends in a slash.
-// TOML cannot hold a byte that is not UTF-8, so one of those becomes a class that matches any of them.
+// TOML cannot hold a byte that is not UTF-8, so one of those becomes a class that matches any byte outside ASCII.
 func Literal(file string) string {
 	pattern := "/" + special().ReplaceAllString(file, `\$0`)
 	if strings.HasSuffix(pattern, "/") {
 		pattern += "**"
 	}
-	if utf8.ValidString(pattern) {
-		return pattern
+	var text strings.Builder
+	for pattern != "" {
+		r, size := utf8.DecodeRuneInString(pattern)
+		if r == utf8.RuneError && size == 1 {
+			text.WriteString("[![:print:][:cntrl:]]")
+		} else {
+			text.WriteRune(r)
+		}
+		pattern = pattern[size:]
 	}
-	return strings.ReplaceAll(string([]rune(pattern)), "\ufffd", "[\ufffd]")
+	return text.String()
 }

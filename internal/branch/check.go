@@ -1,0 +1,128 @@
+package branch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// ForCheck returns a new branch that holds what this sealed one would land at the head: its reads, and its net
+// effects with each edit merged into the current file. Scratch is left behind. No rule excuses a read made on the
+// new branch, so if that commits, whatever ran on it has seen exactly what lands.
+//
+// This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
+// if this branch's own reads are stale. The guard needs a Judge.
+func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branch, error) {
+	options := b.options
+	options.Guard = guard
+	c := New(ctx, world, options)
+	c.mu.Lock()
+	err := c.inherit(b)
+	if err == nil {
+		err = c.catchUp()
+	}
+	c.checking = true
+	c.leave()
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// inherit gives an empty branch the reads and net effects of a sealed one, and leaves it sealed likewise.
+func (b *Branch) inherit(from *Branch) error {
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	if from.failure != nil {
+		return from.failure
+	}
+	b.moveTo(from.version)
+	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
+	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
+	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
+	for _, old := range from.entries {
+		e := b.entryAt(old.path)
+		e.base, e.reliance, e.dirRead = old.base, old.reliance, old.dirRead
+		e.namesRead, e.listing, e.listedAt = old.namesRead, old.listing, old.listedAt
+		b.space.retained += int64(len(e.base.GetContent()))
+		if from.sealed.spared[old] {
+			b.sealed.spared[e] = true
+		}
+		if old.changed && !old.dir && e.isDir() {
+			b.set(e, nil, false)
+		}
+	}
+	for _, m := range from.sealed.Mutations {
+		var err error
+		switch m.Op {
+		case pb.Mutation_DELETE_FILE:
+			b.set(b.paths[m.Key], nil, false)
+		case pb.Mutation_PUT_FILE, pb.Mutation_EDIT_FILE:
+			err = b.inheritFile(from, m)
+		default:
+			err = b.data.add(kindOf(m), &pb.Mutation{Op: m.Op, Key: m.Key, Value: m.Value, Amount: m.Amount})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
+	e, old := b.paths[m.Key], from.paths[m.Key].file
+	f := &file{mode: old.mode, mtimeNs: old.mtimeNs, byEntry: old.byEntry}
+	b.set(e, f, false)
+	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
+	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {
+		f.origin = origin{lent{sealedFile: sealedFile{from, old}}, m.Key, &pb.Entry{Kind: pb.Entry_FILE, Size: uint64(old.size())}}
+		return nil
+	}
+	// An append stays one, so that carrying it over fetches nothing.
+	text := make([]byte, old.own.size)
+	if err := old.own.read(&from.space, text, 0); err != nil {
+		return err
+	}
+	f.origin = old.origin
+	return f.own.write(&b.space, text, 0)
+}
+
+func kindOf(m *pb.Mutation) string {
+	switch m.Op {
+	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
+		return contextKind
+	case pb.Mutation_ADD_COUNTER:
+		return counterKind
+	}
+	return mailboxKind
+}
+
+// catchUp moves a sealed branch to the head, as a repair does that leaves the agent nothing to do.
+func (b *Branch) catchUp() error {
+	r := repair{Branch: b, diffBytes: diffBytes + 1}
+	switch err := r.run(b.guard.Guard); {
+	case errors.Is(err, ErrCannotRepair):
+		return &Conflict{r.changed}
+	case err != nil || len(r.stale) == 0:
+		return err
+	}
+	// What merged is served again, and did not cause the conflict.
+	served := b.keyNames(0)
+	return &Conflict{slices.DeleteFunc(r.changed, func(s *pb.Stale) bool { return served[s.Key] != "" })}
+}
+
+// lent stands in for the snapshot of an origin whose bytes are those of another branch's file.
+type lent struct {
+	Snapshot
+	sealedFile
+}
+
+func (l lent) ReadRange(_ context.Context, _ string, _ *pb.Entry, offset int64, length int) ([]byte, error) {
+	data := make([]byte, length)
+	_, err := l.ReadAt(data, offset)
+	return data, err
+}
