@@ -22,14 +22,7 @@ func diffLines(before, after string) ([]*pb.Splice, error) {
 		return nil, errBinary
 	}
 	from, to := splitLines(before), splitLines(after)
-	hunks := align(from.lines, to.lines)
-	// Among equal lines, replacing two can look like removing one and adding another far away, which would
-	// displace the edits between them. When that reading is no shorter, take the lines as changed in place.
-	if len(from.lines) == len(to.lines) {
-		if inPlace := replacements(from.lines, to.lines); removed(inPlace) <= 2*removed(hunks) {
-			hunks = inPlace
-		}
-	}
+	hunks := certainHunks(from.lines, to.lines)
 	splices := make([]*pb.Splice, len(hunks))
 	for i, h := range hunks {
 		splices[i] = spliceOf(from, to, h)
@@ -44,22 +37,4 @@ func spliceOf(from, to lineTable, h hunk) *pb.Splice {
 		Remove: uint64(len(from.join(h.Start, h.End))),
 		Insert: []byte(to.join(h.ReplStart, h.ReplEnd)),
 	}
-}
-
-// replacements compares two sequences of one length position by position.
-func replacements(before, after []string) []hunk {
-	var hunks []hunk
-	for i := range before {
-		if before[i] != after[i] {
-			hunks = append(hunks, hunk{Start: i, End: i + 1, ReplStart: i, ReplEnd: i + 1})
-		}
-	}
-	return hunks
-}
-
-func removed(hunks []hunk) (count int) {
-	for _, h := range hunks {
-		count += h.End - h.Start
-	}
-	return count
 }
