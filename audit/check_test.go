@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -170,7 +169,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"no long wait":           {"0 coverage", func(s story) { s.clauses(); s["turn7"].Receipt.WaitedUs = 3_000_000 }},
 		"an attempt too many":    {"5 fewer attempts", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts++ }},
 		"an attempt too few":     {"3 ending", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts-- }},
-		"held up":                {"4 held up", func(s story) { s.neighbours(7) }},
+		"held up":                {"4 share", func(s story) { s.neighbours(7) }},
 		"harmless holder killed": {"5 fairness", func(s story) { s.neighbours(10); s["squat"].Sent = at(19.9) }},
 		"refused resend":         {"6 resend", func(s story) { s.neighbours(10); s["resent"].Refused = true }},
 		"refused for no quota":   {"6 refusal", func(s story) { s.neighbours(10); s["full"].Quota = "share" }},
@@ -221,26 +220,6 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		if test.rule == "" && len(found) > 0 || test.rule != "" && found[test.rule] == nil {
 			t.Errorf("%s: want %q, got %q", name, test.rule, found)
 		}
-	}
-}
-
-func TestAStallExplainsAShortShareButDoesNotExcuseIt(t *testing.T) {
-	// The steady tenant asks for 10 a second throughout. For 7 s it gets them and the flood gets 90, and then nobody gets any.
-	u := &resource{
-		asked: map[string]series{steadyTenant: series{}.spread(at(0), at(10), 100), floodTenant: {{at(0), 1000}}},
-		got:   map[string]series{steadyTenant: series{}.spread(at(0), at(7), 70), floodTenant: series{}.spread(at(0), at(7), 630)},
-	}
-	for _, s := range []series{u.asked[steadyTenant], u.got[steadyTenant], u.got[floodTenant]} {
-		s.seal()
-	}
-	for step, want := range map[time.Duration]float64{window: 100, slide: 70} {
-		if owed := u.share(steadyTenant, 0.5, at(0), step); math.Abs(owed-want) > 1 {
-			t.Errorf("in steps of %v it is owed %.1f, want %.0f", step, owed, want)
-		}
-	}
-	c := newChecker([]*event{{Kind: kindProfile, ID: "commits"}, {Kind: kindEnd, Sent: at(10.05)}})
-	if c.judgeWindows(u, steadyTenant, 0.5); c.counts["windows with too small a share"] == 0 {
-		t.Errorf("70 of a share of 100 passed: %v", c.notes)
 	}
 }
 

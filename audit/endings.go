@@ -24,6 +24,18 @@ var endings = map[string][]string{
 	"broad":    {api.ReasonFairness},
 }
 
+// slide is how far the clocks of the audit and of the leaders may differ.
+const slide = 100 * time.Millisecond
+
+// landed returns when a run committed. That is in its receipt, unless the leader's clock had jumped.
+func (r *run) landed() time.Time {
+	ended := time.Unix(0, r.receipt.EndedUnixNs)
+	if ended.Before(r.earliest) || ended.After(r.answered) || r.receipt.EndedUnixNs == r.receipt.AcceptedUnixNs {
+		return r.answered
+	}
+	return ended
+}
+
 // accepted returns when a run was accepted. A refusal does not date that, since an earlier request may have got
 // through. If the leader's clock had jumped, the first request is taken instead.
 func (r *run) accepted() time.Time {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -21,13 +22,22 @@ func (c *checker) checkNeighbours() {
 	}{
 		{"resends answered while their tenant was being refused", c.countResends},
 		{"runs that inspected a used sandbox", c.countReuses},
-		{"windows judged for commits that reservations held up", c.checkHeldUp},
+		{"commits of the tenant that reservations hold up", c.countHeld},
 		{"wide runs and holders that met another tenant", c.checkHolders},
 		{"runs judged for the quota of live runs", c.checkLiveRuns},
 	} {
 		c.counts[check.occasion] = check.count()
 		c.requireOccasions(check.occasion)
 	}
+}
+
+func (c *checker) countHeld() (count int) {
+	for _, r := range c.commits {
+		if r.job.Tenant == heldTenant {
+			count++
+		}
+	}
+	return count
 }
 
 func (c *checker) countResends() (count int) {
@@ -44,17 +54,17 @@ func (c *checker) countResends() (count int) {
 
 // checkLiveRuns checks that the capped tenant never passed its quota. It allows for leaders' clocks that differ a little.
 func (c *checker) checkLiveRuns() int {
-	var starts, ends series
+	var starts, ends []time.Time
 	for _, r := range c.runs {
 		if r.job.Tenant == cappedTenant && r.dated() {
-			starts, ends = append(starts, point{r.accepted(), 1}), append(ends, point{time.Unix(0, r.receipt.EndedUnixNs).Add(-slide), 1})
+			starts, ends = append(starts, r.accepted()), append(ends, time.Unix(0, r.receipt.EndedUnixNs).Add(-slide))
 		}
 	}
-	starts.seal()
-	ends.seal()
-	for _, start := range starts {
-		if live := start.amount - ends.before(start.at); live > cappedRuns {
-			c.fail("6 live runs", "%s: the capped tenant had %.0f live runs", clock(start.at), live)
+	slices.SortFunc(starts, time.Time.Compare)
+	slices.SortFunc(ends, time.Time.Compare)
+	for i, start := range starts {
+		if live := i + 1 - sort.Search(len(ends), func(j int) bool { return !ends[j].Before(start) }); live > cappedRuns {
+			c.fail("6 live runs", "%s: the capped tenant had %d live runs", clock(start), live)
 		}
 	}
 	return len(starts)
@@ -92,40 +102,4 @@ func (c *checker) checkHolders() (count int) {
 		}
 	}
 	return count
-}
-
-// checkHeldUp judges the held tenant, whose share is all that it asks for. Faults slow the pulse as much, and no
-// reservation does, so its share is scaled by the part of the pulse that landed. Declared outages are left out.
-func (c *checker) checkHeldUp() (judged int) {
-	u := &resource{asked: map[string]series{}, got: map[string]series{}}
-	for _, r := range c.runs {
-		if tenant := r.job.Tenant; tenant == heldTenant || tenant == api.DefaultTenant {
-			u.asked[tenant] = append(u.asked[tenant], point{r.sent, 1})
-			if r.receipt.GetOutcome() == api.Committed {
-				u.got[tenant] = append(u.got[tenant], point{r.landed(), 1})
-			}
-		}
-	}
-	if u.seal(); len(u.asked[heldTenant]) == 0 {
-		return 0
-	}
-	worst, lastShort := 1.0, time.Time{}
-	for from := u.asked[heldTenant][0].at; from.Add(window).Before(c.end.Sent); from = from.Add(slide) {
-		pulse := u.got[api.DefaultTenant].within(from, window) / max(1, u.asked[api.DefaultTenant].within(from, window))
-		share, got := u.asked[heldTenant].within(from, window)*min(1, pulse), u.got[heldTenant].within(from, window)
-		if share < fewestHeld || slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
-			return fault.Outage && fault.Sent.Before(from.Add(window)) && fault.Got.After(from)
-		}) {
-			continue
-		}
-		judged++
-		if worst = min(worst, got/share); got < 0.8*share {
-			if from.Sub(lastShort) > time.Second {
-				c.fail("4 held up", "%s: the held tenant got %.0f commits of a share of %.0f, under %s", clock(from), got, share, c.faultsAt(from, from.Add(window)))
-			}
-			lastShort = from
-		}
-	}
-	c.notes = append(c.notes, fmt.Sprintf("smallest part of its share that the held tenant got: %.0f%%", 100*worst))
-	return judged
 }

@@ -147,6 +147,13 @@ func (l *load) newID() string { return fmt.Sprint("r", l.serial.Add(1)) }
 
 func (l *load) anyClient() *client.Client { return l.clients[rand.IntN(len(l.clients))] }
 
+// busyTenants are those that every load has.
+func busyTenants(steadyWeight uint32) []*api.Tenant {
+	return []*api.Tenant{
+		{Name: mainTenant, Weight: 4, AllowApply: true}, {Name: steadyTenant, Weight: steadyWeight, AllowApply: true}, {Name: floodTenant, Weight: 1, AllowApply: true},
+	}
+}
+
 func (l *load) prepare(ctx context.Context, steadyWeight uint32) error {
 	cluster := l.anyClient()
 	if head, err := cluster.Head(ctx); err != nil {
@@ -154,8 +161,8 @@ func (l *load) prepare(ctx context.Context, steadyWeight uint32) error {
 	} else if head != 0 {
 		return fmt.Errorf("the audit accounts for every commit, so it needs a cluster that has none; this one has %d", head)
 	}
-	for name, weight := range map[string]uint32{mainTenant: 4, steadyTenant: steadyWeight, floodTenant: 1} {
-		if _, err := cluster.SetTenant(ctx, &api.Tenant{Name: name, Weight: weight, AllowApply: true}); err != nil {
+	for _, tenant := range busyTenants(steadyWeight) {
+		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
 			return err
 		}
 	}

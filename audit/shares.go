@@ -2,170 +2,170 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
-	"sort"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fairness"
 )
 
-// Windows of this length are judged, one starting at every slide.
-const window, slide = 10 * time.Second, 100 * time.Millisecond
-
-// A series is amounts at times. Once it is sealed, each amount includes all the earlier ones.
-type series []point
-
-type point struct {
-	at     time.Time
-	amount float64
-}
-
-// spread adds an amount evenly between two times.
-func (s series) spread(from, to time.Time, amount float64) series {
-	pieces := to.Sub(from)/slide + 1
-	for i := range pieces {
-		s = append(s, point{from.Add(to.Sub(from) * (2*i + 1) / (2 * pieces)), amount / float64(pieces)})
+// tenants returns every tenant that a load may have, with its weight.
+func (c *checker) tenants() []fairness.Tenant {
+	all := []fairness.Tenant{{Name: api.DefaultTenant, Weight: 1}}
+	for _, tenant := range slices.Concat(busyTenants(profiles[c.profile].steadyWeight), neighbours, []*api.Tenant{limited}) {
+		all = append(all, fairness.Tenant{Name: tenant.Name, Weight: float64(tenant.Weight)})
 	}
-	return s
+	return all
 }
 
-func (s series) seal() {
-	slices.SortFunc(s, func(a, b point) int { return a.at.Compare(b.at) })
-	for i := 1; i < len(s); i++ {
-		s[i].amount += s[i-1].amount
+// checkShares has every tenant's share judged in every window, faults or not.
+func (c *checker) checkShares() {
+	start, flooded := c.end.Sent, false
+	for _, r := range c.runs {
+		if flooded = flooded || r.job.Tenant == floodTenant; !r.sent.IsZero() && r.sent.Before(start) {
+			start = r.sent
+		}
 	}
-}
-
-func (s series) before(t time.Time) float64 {
-	if i := sort.Search(len(s), func(i int) bool { return !s[i].at.Before(t) }); i > 0 {
-		return s[i-1].amount
+	trial := &fairness.Trial{Tenants: c.tenants(), Duration: c.end.Sent.Sub(start), Faults: c.allowances(start)}
+	var runs []*fairness.Run
+	for _, id := range slices.Sorted(maps.Keys(c.runs)) {
+		r := c.runs[id]
+		// The capped tenant is held to its quota, and the operator's policy belongs to no tenant.
+		if tenant := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == r.job.Tenant }); tenant >= 0 &&
+			(r.receipt != nil || r.job.Tenant != cappedTenant) {
+			runs = append(runs, c.describe(r, tenant, start))
+		}
 	}
-	return 0
-}
-
-func (s series) within(from time.Time, length time.Duration) float64 {
-	return s.before(from.Add(length)) - s.before(from)
-}
-
-// A resource is what each busy tenant asked for and got of one thing.
-type resource struct {
-	unit string
-	// smallest is the least share that is judged.
-	smallest   float64
-	asked, got map[string]series
-}
-
-func (u *resource) seal() {
-	for tenant := range u.asked {
-		u.asked[tenant].seal()
-		u.got[tenant].seal()
+	trial.Runs = slices.Values(runs)
+	verdict := fairness.Judge(trial)
+	for _, portion := range verdict.Shortfalls() {
+		from := start.Add(time.Duration(portion.StartS * float64(time.Second)))
+		c.fail("4 share", "%s: %v, under %s", clock(from), &portion, c.faultsAt(from, from.Add(fairness.Window)))
 	}
-}
-
-// landed returns when a run committed. That is in its receipt, unless the leader's clock had jumped.
-func (r *run) landed() time.Time {
-	ended := time.Unix(0, r.receipt.EndedUnixNs)
-	if ended.Before(r.earliest) || ended.After(r.answered) || r.receipt.EndedUnixNs == r.receipt.AcceptedUnixNs {
-		return r.answered
+	c.counts["windows judged for shares"], c.counts["windows with too small a share"] = verdict.SaturatedWindows, verdict.ShortWindows
+	if flooded {
+		c.requireOccasions("windows judged for shares")
 	}
-	return ended
+	c.notes = append(c.notes, verdict.String())
 }
 
-func (u *resource) addCommit(r *run) {
-	// A run is demand from when it could first have committed.
-	tenant := r.job.Tenant
-	u.asked[tenant] = append(u.asked[tenant], point{r.sent.Add(time.Duration(r.job.Steps[0].N) * time.Millisecond), 1})
-	if r.receipt.GetOutcome() == api.Committed {
-		u.got[tenant] = append(u.got[tenant], point{r.landed(), 1})
+// allowances dates the faults that the promise allows for. An outage is over, at the latest, with the first commit after its mending.
+func (c *checker) allowances(start time.Time) (faults []fairness.Fault) {
+	for _, e := range c.byKind[kindFault] {
+		add := func(kind fairness.FaultKind, to time.Time) {
+			faults = append(faults, fairness.Fault{Kind: kind, From: e.Sent.Sub(start), To: to.Sub(start)})
+		}
+		if e.Outage && !e.Mended.IsZero() {
+			over := e.Got
+			for _, r := range c.commits {
+				if landed := r.landed(); landed.After(e.Mended) && landed.Before(over) {
+					over = landed
+				}
+			}
+			add(fairness.NoMajority, over)
+		}
+		if e.LeaderLost {
+			add(fairness.LeaderLost, e.Sent)
+		}
+		if e.Slows {
+			add(fairness.Slowed, e.Mended)
+		}
+		if e.FifthLost {
+			add(fairness.WorkersLost, e.Got)
+		}
 	}
+	return faults
 }
 
-// addCPU takes a spinning agent's use from the kernel's counts that it printed, and not from its receipt. It wants one
-// core for as long as it is open.
-func (u *resource) addCPU(r *run) {
-	tenant, last := r.job.Tenant, r.requests[len(r.requests)-1]
-	closed := last.Got.Add(last.RetryAfter)
-	u.asked[tenant] = u.asked[tenant].spread(r.sent, closed, closed.Sub(r.sent).Seconds())
+// describe tells the judge of shares about a run.
+func (c *checker) describe(r *run, tenant int, start time.Time) *fairness.Run {
+	last, receipt := r.requests[len(r.requests)-1], r.receipt
+	d := &fairness.Run{
+		Tenant: tenant, Arrived: r.sent.Sub(start), Ended: last.Got.Sub(start), Conflicted: receipt.GetConflictAborts() > 0,
+		Size: float64(receipt.GetCost()), Held: microseconds(receipt.GetParkedUs()), File: r.job.rewrittenFile(),
+	}
+	for _, s := range r.job.Steps {
+		if length := time.Duration(s.N) * time.Millisecond; s.Op == "sleep" {
+			d.Own += length
+		} else if s.Op == "spin" {
+			d.Own, d.Needs = d.Own+length, d.Needs+length
+		}
+	}
+	switch {
+	case receipt == nil && last.Refused:
+		d.Outcome = fairness.Refused
+	case receipt == nil:
+		d.Outcome = fairness.Denied
+	case receipt.Outcome == api.Committed:
+		d.Ended, d.Unowed = r.landed().Sub(start), receipt.Attempts > receipt.ConflictAborts+1
+	case receipt.Reason == api.ReasonFairness:
+		d.Outcome, d.Ended = fairness.Denied, r.answered.Sub(start)
+	default: // checkEnding allows no other end that the run or a lost worker did not cause.
+		d.Outcome, d.Ended, d.Needs = fairness.Failed, r.answered.Sub(start), 0
+	}
+	if d.Started = d.Ended; receipt.GetCpuUs() > 0 || d.Outcome == fairness.Landed {
+		d.Started = min(d.Arrived+microseconds(receipt.WaitedUs), d.Ended)
+	}
+	if d.Work = r.spinning(start); d.Work == nil && receipt != nil {
+		d.Work = c.attempts(r, d, start)
+	}
+	return d
+}
+
+func microseconds(us uint64) time.Duration { return time.Duration(us) * time.Microsecond }
+
+// attempts divides a receipt's CPU time evenly. An attempt that lost to its own tenant alone ends with the winner's commit.
+func (c *checker) attempts(r *run, d *fairness.Run, start time.Time) (work []fairness.Work) {
+	count := time.Duration(r.receipt.ConflictAborts + 1)
+	exited, each := max(d.Ended-d.Held, d.Started), microseconds(r.receipt.CpuUs)/count
+	for attempt := range r.receipt.ConflictAborts {
+		own, to := false, d.Arrived
+		for _, conflict := range r.receipt.Conflicts {
+			if winner := c.commits[conflict.Version]; conflict.Attempt == attempt+1 {
+				if own = winner != nil && winner.job.Tenant == r.job.Tenant; !own {
+					break
+				}
+				to = max(to, min(winner.landed().Sub(start), exited))
+			}
+		}
+		if own {
+			work = append(work, fairness.Work{From: max(to-d.Own, d.Arrived), To: to, CPU: each, Lost: fairness.ToOwnTenant})
+		}
+	}
+	return append(work, fairness.Work{From: exited - (exited-d.Started)/count, To: exited, CPU: each})
+}
+
+// spinning takes a spinning agent's use from the kernel's counts that it printed, and not from its receipt.
+func (r *run) spinning(start time.Time) (work []fairness.Work) {
+	const tick = 10 * time.Millisecond
 	fullest := slices.MaxFunc(r.requests, func(a, b *event) int { return len(a.Usage) - len(b.Usage) })
-	var previous point
+	var since, used time.Duration
+	began := false
 	for line := range strings.Lines(fullest.Usage) {
-		var nanoseconds, ticks int64
+		var nanoseconds int64
+		var ticks time.Duration
 		if _, err := fmt.Sscanf(line, "%d %d\n", &nanoseconds, &ticks); err != nil {
 			continue // the shell's own complaint, or a line that was cut short
 		}
-		sample := point{time.Unix(0, nanoseconds), float64(ticks) / 100}
-		if !previous.at.IsZero() && sample.at.After(previous.at) && sample.amount > previous.amount {
-			u.got[tenant] = u.got[tenant].spread(previous.at, sample.at, sample.amount-previous.amount)
+		at := time.Unix(0, nanoseconds).Sub(start)
+		if began && at > since && ticks*tick > used {
+			work = append(work, fairness.Work{From: since, To: at, CPU: ticks*tick - used})
 		}
-		previous = sample
+		since, used, began = at, ticks*tick, true
 	}
+	return work
 }
 
-// checkShares compares the two busy tenants, whose runs are alike. In every window, faults or not, each is owed the
-// lesser of what it asked for and its weight's part of what the two got together.
-func (c *checker) checkShares() {
-	u, add := &resource{unit: "commits", smallest: 20}, (*resource).addCommit
-	if c.profile == "cpu" {
-		u, add = &resource{unit: "s of CPU", smallest: 1}, (*resource).addCPU
-	}
-	u.asked, u.got = map[string]series{}, map[string]series{}
-	for _, r := range c.runs {
-		if r.job.Label == "press" {
-			add(u, r)
+// rewrittenFile stands for the first file without a merge rule that a job reads and then writes, or is 0.
+func (j *job) rewrittenFile() uint64 {
+	for _, s := range j.Steps {
+		if (s.Op == "add" || s.Op == "fold") && areaOf(s.Key) != "merged" {
+			return xxhash.Sum64String(s.Key) | 1
 		}
 	}
-	if len(u.asked[floodTenant]) == 0 {
-		return
-	}
-	u.seal()
-	weight := float64(profiles[c.profile].steadyWeight)
-	c.judgeWindows(u, steadyTenant, weight/(weight+1))
-	if c.profile != basicProfile {
-		c.judgeWindows(u, floodTenant, 1/(weight+1))
-	}
-}
-
-// share returns what a tenant is owed in a window, if it is given its part of what was delivered in each step, as far
-// as it had asked by then.
-//
-// The promise takes the window as one step. Short steps never give more, and they leave out what the other tenant used
-// while this one had no need: before it first asked, or before a stall in which nobody got anything.
-func (u *resource) share(tenant string, part float64, from time.Time, step time.Duration) (owed float64) {
-	var asked float64
-	for t := from; t.Before(from.Add(window)); t = t.Add(step) {
-		asked += u.asked[tenant].within(t, step)
-		owed = min(asked, owed+part*(u.got[steadyTenant].within(t, step)+u.got[floodTenant].within(t, step)))
-	}
-	return owed
-}
-
-func (c *checker) judgeWindows(u *resource, tenant string, part float64) {
-	worst, judged, lastShort := 1.0, 0, time.Time{}
-	floodStart := u.asked[floodTenant][0].at
-	for from := floodStart.Add(-window); from.Add(window).Before(c.end.Sent); from = from.Add(slide) {
-		share, stepwise, got := u.share(tenant, part, from, window), u.share(tenant, part, from, slide), u.got[tenant].within(from, window)
-		if tenant == floodTenant && from.Before(floodStart) {
-			share = stepwise // idle time earns no credit
-		}
-		if share < u.smallest {
-			continue
-		}
-		judged++
-		if worst = min(worst, got/share); got < 0.8*share {
-			c.counts["windows with too small a share"]++
-			if got >= 0.8*stepwise {
-				c.counts["windows with too small a share, but only of what was delivered before it was asked for"]++
-			}
-			if from.Sub(lastShort) > time.Second { // neighbouring windows tell the same story
-				c.fail("4 share", "%s: the %s tenant got %.4g %s of a share of %.4g, under %s", clock(from), tenant, got, u.unit, share, c.faultsAt(from, from.Add(window)))
-			}
-			lastShort = from
-		}
-	}
-	c.counts["windows judged for shares"] += judged
-	if judged == 0 {
-		c.fail("4 share", "the %s tenant's share of %s was too small to judge in every window", tenant, u.unit)
-	}
-	c.notes = append(c.notes, fmt.Sprintf("smallest part of its share that the %s tenant got: %.0f%%", tenant, 100*worst))
+	return 0
 }

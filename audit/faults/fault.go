@@ -51,6 +51,9 @@ var (
 	diskLosses = []string{"empty-disk", "old-disk", "damage"}
 	// None of these may cost a run, even on its own worker.
 	gentleFaults = []string{"delay", "slow-disk", "clock-jump", "restart", "replace"}
+	// These are injected slowness, and under these a node stays in service.
+	slowingFaults = []string{"delay", "loss", "slow-disk", "slow-power"}
+	keepingFaults = []string{"delay", "slow-disk", "clock-jump"}
 )
 
 func onEach(one func(*testBed, *host) func()) fault {

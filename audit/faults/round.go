@@ -16,18 +16,22 @@ const settlePatience = 90 * time.Second
 
 // A blow is one fault as the record has it: from Sent, when it was struck, to Got, when the cluster had settled.
 type blow struct {
-	Kind    string    `json:"kind"`
-	Fault   string    `json:"fault"`
-	Nodes   []string  `json:"nodes"`
-	Outage  bool      `json:"outage,omitempty"`
-	Gentle  bool      `json:"gentle,omitempty"`
-	Sent    time.Time `json:"sent"`
-	Got     time.Time `json:"got"`
-	victims []*host
+	Kind       string    `json:"kind"`
+	Fault      string    `json:"fault"`
+	Nodes      []string  `json:"nodes"`
+	Outage     bool      `json:"outage,omitempty"`
+	Gentle     bool      `json:"gentle,omitempty"`
+	Sent       time.Time `json:"sent"`
+	Got        time.Time `json:"got"`
+	Mended     time.Time `json:"mended"`
+	LeaderLost bool      `json:"leader_lost,omitempty"`
+	Slows      bool      `json:"slows,omitempty"`
+	FifthLost  bool      `json:"fifth_lost,omitempty"`
+	victims    []*host
 }
 
 func newBlow(name string, outage bool, victims ...*host) *blow {
-	return &blow{Kind: "fault", Fault: name, Outage: outage, Gentle: slices.Contains(gentleFaults, name), victims: victims}
+	return &blow{Kind: "fault", Fault: name, Outage: outage, Gentle: slices.Contains(gentleFaults, name), Slows: slices.Contains(slowingFaults, name), victims: victims}
 }
 
 // leaderMostlyFirst moves the leader to the front two times in three, if it is among the hosts.
@@ -88,8 +92,13 @@ func (b *testBed) drawHold() time.Duration {
 // round strikes each blow, mends them in another order, and waits for the cluster to settle.
 func (b *testBed) round(blows []*blow, hold func() time.Duration) error {
 	var mends []func()
+	workers, lostWorkers := len(b.role("worker")), 0
 	for _, blow := range blows {
 		blow.Nodes, blow.Sent = names(blow.victims), time.Now()
+		if !slices.Contains(keepingFaults, blow.Fault) {
+			lostWorkers += len(slices.DeleteFunc(slices.Clone(blow.victims), func(h *host) bool { return h.role != "worker" }))
+			blow.LeaderLost, blow.FifthLost = slices.Contains(blow.Nodes, b.leader), 5*lostWorkers >= workers
+		}
 		fmt.Println(blow.Sent.Format("15:04:05.000"), blow.Fault, blow.Nodes)
 		mends = append(mends, faults[blow.Fault](b, blow.victims))
 		time.Sleep(time.Duration(b.random.IntN(600)) * time.Millisecond)
@@ -98,6 +107,7 @@ func (b *testBed) round(blows []*blow, hold func() time.Duration) error {
 	fmt.Println(time.Now().Format("15:04:05.000"), "mending")
 	for _, i := range b.random.Perm(len(mends)) {
 		mends[i]()
+		blows[i].Mended = time.Now()
 	}
 	err := b.failure
 	if err == nil {

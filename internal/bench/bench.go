@@ -13,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
@@ -59,6 +60,8 @@ type Bench struct {
 	Drain time.Duration
 	// PlainP99, unless zero, is the p99 of added wait that plain retry had on this trace.
 	PlainP99 time.Duration
+	// Capacity, if known, tells the judge of shares which resource is full.
+	Capacity fairness.Capacity
 }
 
 // Judge checks a recording of the whole trace against the cluster, which must have done nothing since.

@@ -104,7 +104,7 @@ func (o *offering) open(ctx context.Context) (recording *Recording, err error) {
 	}
 	recording = &Recording{Format: recordingFormat, Settings: o.Settings, Part: o.Part, Parts: max(o.Parts, 1)}
 	recording.Base, recording.DurationUs = o.session.base, o.Source.Header().Duration().Microseconds()
-	recording.PlainRetry, recording.LiveQuota = o.PlainRetry, map[string]int{}
+	recording.PlainRetry, recording.Capacity, recording.LiveQuota = o.PlainRetry, o.Capacity, map[string]int{}
 	for _, tenant := range tenants {
 		recording.LiveQuota[tenant.Name] = int(cmp.Or(tenant.MaxLiveRuns, limits.DefaultLiveRuns))
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -10,8 +11,11 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/fairness"
 )
+
+// printedPortions is how many of the tenants' worst windows are printed.
+const printedPortions = 12
 
 // String prints a wait to about three digits.
 func (m Milliseconds) String() string {
@@ -75,9 +79,7 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(out, "CPU per commit, in microseconds: %s\n", strings.Join(roles, ", "))
 	}
 	fmt.Fprintf(out, "Offered late by, in ms: %v\n", r.SendLag)
-	for _, fairness := range r.Fairness {
-		printFairness(out, fairness)
-	}
+	r.PrintFairness(out)
 	if r.Name == "tidewater" {
 		fmt.Fprintln(out, "\nThe headline's conditions:")
 		for _, c := range r.Headline {
@@ -109,15 +111,18 @@ func (r *Report) printGroups(out io.Writer) {
 	table.Flush()
 }
 
-func printFairness(out io.Writer, f checker.Fairness) {
-	if len(f.Tenants) == 0 {
-		fmt.Fprintf(out, "Fair shares of %s: not judged; %d of %d windows were saturated\n", f.Resource, f.SaturatedWindows, f.Windows)
-		return
+// PrintFairness writes how the cluster was shared.
+func (r *Report) PrintFairness(out io.Writer) {
+	f := r.Fairness
+	fmt.Fprintf(out, "Fair shares: %d of %d windows were saturated, and %d fell short\n", f.SaturatedWindows, f.Windows, f.ShortWindows)
+	worst := slices.SortedStableFunc(slices.Values(f.Tenants), func(a, b fairness.Portion) int { return cmp.Compare(a.Ratio, b.Ratio) })
+	for _, portion := range worst[:min(len(worst), printedPortions)] {
+		fmt.Fprintf(out, "  %v\n", &portion)
 	}
-	fmt.Fprintf(out, "Fair shares of %s: %d of %d windows were saturated. Each tenant's worst:\n", f.Resource, f.SaturatedWindows, f.Windows)
-	for _, w := range f.Tenants {
-		fmt.Fprintf(out, "  %3.0f%%  %s, from %.1f s: got %.0f of a share of %.0f, with a demand of %.0f\n", 100*w.Ratio, printable(w.Tenant), w.StartS, w.Got, w.Share, w.Demand)
+	if f.NoAllowance != nil {
+		fmt.Fprintf(out, "  With no allowance, %v\n", f.NoAllowance)
 	}
+	fmt.Fprintf(out, "  %v\n", f.Held)
 }
 
 // PrintVerdict writes what was checked and what was found.

@@ -151,7 +151,7 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, groups [][]*Fault,
 	if err != nil {
 		return nil, nil, err
 	}
-	if recording.Faulty = true; errors.Is(faultErr, errStuck) {
+	if recording.Faults = t.allowances(report.Faults, recording.Records); errors.Is(faultErr, errStuck) {
 		return recording, faultErr, nil
 	}
 	return recording, nil, faultErr

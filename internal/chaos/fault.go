@@ -25,7 +25,8 @@ const (
 	minority = "minority"
 )
 
-const oldDisk = "old-disk"
+// The actions that other code looks for.
+const oldDisk, delay = "old-disk", "delay"
 
 // longHold outlasts every lease, so that the cluster gives a node up for lost.
 const longHold = 13 * time.Second
@@ -61,10 +62,10 @@ var actions = []action{
 		t.network.cut(t.others(f.Nodes), f.Nodes)
 		return nil
 	}},
-	{"delay", anyNode, false, func(t *trial, f *Fault) error {
-		delay := time.Duration(20+f.random.IntN(280)) * time.Millisecond
-		t.network.slow(f.Nodes, t.others(f.Nodes), delay)
-		f.Detail = "by " + delay.String()
+	{delay, anyNode, false, func(t *trial, f *Fault) error {
+		lag := time.Duration(20+f.random.IntN(280)) * time.Millisecond
+		t.network.slow(f.Nodes, t.others(f.Nodes), lag)
+		f.Detail = "by " + lag.String()
 		return nil
 	}},
 	{"empty-disk", anyNode, false, func(t *trial, f *Fault) error {
@@ -100,6 +101,8 @@ type Fault struct {
 	action action
 	target string
 	random *rand.Rand
+	// leaderLost has the times at which it struck the leader.
+	leaderLost []time.Duration
 }
 
 // plan draws count faults from the kinds that match only, using each once before any twice.
@@ -239,6 +242,7 @@ func (t *trial) restoreOldDisk(f *Fault) error {
 	if err := t.sleep(time.Second); err != nil {
 		return err
 	}
+	t.noteLeader(f)
 	if err := errors.Join(t.kill(f), os.RemoveAll(disk)); err != nil {
 		return err
 	}

@@ -141,5 +141,6 @@ func (r *Report) Print(out io.Writer) {
 	measured(r.LostGatewayP99, "Around a killed gateway, commit p99 was %v ms at worst")
 	measured(r.LostWorkerReceipts, "A killed worker's runs had their receipts in %v ms at worst")
 	fmt.Fprintln(out, strings.Join(append([]string{fmt.Sprintf("verify compared %d replicas", r.VerifiedReplicas)}, r.VerifyNotes...), "; "))
+	r.PrintFairness(out)
 	r.PrintVerdict(out)
 }

@@ -86,6 +86,7 @@ func (t *trial) strike(faults []*Fault) (err error) {
 	for _, f := range faults {
 		f.Nodes, f.StartedS = t.choose(f, t.leading), t.now().Seconds()
 		fmt.Fprintf(t.progress, "%.0fs: %s %s\n", f.StartedS, f.Kind, strings.Join(f.Nodes, " "))
+		t.noteLeader(f)
 		err = errors.Join(err, f.action.inject(t, f))
 		hold = max(hold, f.hold())
 	}

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
@@ -50,10 +51,10 @@ type Violation struct {
 // Verdict is what the checker found.
 type Verdict struct {
 	// Violations holds the first few of each kind, and Counts counts all.
-	Violations []Violation    `json:"violations"`
-	Counts     map[string]int `json:"violation_counts"`
-	Checked    Checked        `json:"checked"`
-	Fairness   []Fairness     `json:"fairness"`
+	Violations []Violation       `json:"violations"`
+	Counts     map[string]int    `json:"violation_counts"`
+	Checked    Checked           `json:"checked"`
+	Fairness   *fairness.Verdict `json:"fairness"`
 }
 
 // Checked says how much evidence a verdict rests on.
@@ -88,6 +89,11 @@ func Check(source trace.Source, history *History, cluster Cluster) (*Verdict, er
 	}
 	if err := askAgain(history, cluster, verdict); err != nil {
 		return nil, fmt.Errorf("ask for receipts again: %w", err)
+	}
+	if history.DurationUs >= fairness.Window.Microseconds() {
+		if err := markContended(source, history.Records); err != nil {
+			return nil, err
+		}
 	}
 	CheckFairness(source.Header().Tenants, history, verdict)
 	return verdict, nil

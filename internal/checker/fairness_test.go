@@ -1,10 +1,11 @@
 package checker
 
 import (
-	"math"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
@@ -49,10 +50,8 @@ func weighted(ms int64, _, _ []*Record) bool { return ms%4 != 0 }
 func TestWeightedQueueIsFair(t *testing.T) {
 	verdict := fairnessOf(queueing(weighted))
 	wantKinds(t, verdict)
-	for _, fairness := range verdict.Fairness {
-		if fairness.SaturatedWindows < 190 || len(fairness.Tenants) != 2 || fairness.Tenants[0].Ratio < 0.99 {
-			t.Errorf("%+v", fairness)
-		}
+	if f := verdict.Fairness; f.SaturatedWindows < 190 || len(f.Tenants) != 4 || f.Worst.Ratio < 0.95 {
+		t.Error(f)
 	}
 }
 
@@ -78,35 +77,48 @@ func TestOnlyTheFloodMayBeRefused(t *testing.T) {
 	}
 }
 
-// The flood lands a tenth of the commits, where its share is a quarter.
-func TestFailedAttemptsExcuseOnlyTheWindowsInWhichTheyFailed(t *testing.T) {
-	for _, failedEarly := range []bool{false, true} {
-		history := &History{DurationUs: 30e6}
-		for ms := int64(0); ms < 30_000; ms++ {
-			r := &Record{Tenant: "calm", ArrivalUs: 1000 * ms, EndedUs: 1000 * ms, Outcome: api.Committed, Attempts: 1, Cost: 1, Version: uint64(ms + 1)}
+// The flood asks for plenty and lands a tenth of the commits, where its share is a quarter. Each of them loses twice first.
+func TestOnlyAttemptsLostWithinATenantCountAsReceived(t *testing.T) {
+	for winner, kinds := range map[uint64][]string{10: nil, 1: {KindFairness}} {
+		history := &History{DurationUs: 30e6, Base: 100}
+		for ms := range int64(30_000) {
+			r := &Record{Tenant: "calm", ArrivalUs: 1000 * ms, EndedUs: 1000 * ms, Outcome: api.Committed, Attempts: 1, Cost: 1, Version: uint64(101 + ms)}
 			if ms%10 == 0 {
-				r.Tenant = "flood"
+				r.Tenant, r.Attempts, r.ConflictAborts, r.LostTo = "flood", 3, 2, []uint64{r.Version - winner, r.Version - winner}
 			}
-			late := &Record{Tenant: "flood", ArrivalUs: r.ArrivalUs, EndedUs: 600e6, Outcome: api.Aborted, ConflictAborts: 1, LostTo: []uint64{r.Version}}
-			if failedEarly {
-				late.ArrivalUs, late.LostTo[0] = 0, 1
-			}
-			history.Records = append(history.Records, r, late, &Record{Tenant: "flood", ArrivalUs: r.ArrivalUs, EndedUs: r.ArrivalUs, Outcome: Refused})
+			history.Records = append(history.Records, r, &Record{Tenant: "flood", ArrivalUs: r.ArrivalUs, EndedUs: r.ArrivalUs, Outcome: Refused})
 		}
-		if unfair := fairnessOf(history).Counts[KindFairness] > 0; unfair != failedEarly {
-			t.Errorf("with all failures at the start %v, the flood's shortfall is a violation: %v", failedEarly, unfair)
-		}
+		wantKinds(t, fairnessOf(history), kinds...)
 	}
 }
 
-func TestAnAbortedAttemptsCPUIsNotDatedAfterItsWaitForTheNext(t *testing.T) {
-	history := &History{DurationUs: 30e6, Records: []*Record{
-		{Tenant: "calm", EndedUs: 1e6, Outcome: api.Committed, Attempts: 1, Version: 1},
-		{Tenant: "flood", EndedUs: 22e6, OwnUs: 1e6, WaitedUs: 20e6, CPUUs: 800, Outcome: api.Committed, Attempts: 2, ConflictAborts: 1, LostTo: []uint64{1}, Version: 2},
-		{Tenant: "flood", EndedUs: 22e6, OwnUs: 1e6, BurnUs: 100, Outcome: api.Killed, Attempts: 1, ConflictAborts: 1, LostTo: []uint64{1}},
-	}}
-	delivered := measure(contenders, history)[1].accounts[cpu].delivered
-	if early, late := delivered.in(windowAt(0)), delivered.in(windowAt(150)); math.Round(early) != 500 || math.Round(late) != 400 {
-		t.Errorf("two attempts of 400 and a killed run's of 100 were dated as %v and %v", early, late)
+func TestAStallIsExcusedOnlyByAnOutage(t *testing.T) {
+	history := queueing(weighted)
+	for _, r := range history.Records {
+		if r.EndedUs > 15e6 {
+			r.EndedUs, r.WaitedUs = r.EndedUs+4e6, r.WaitedUs+4e6
+		}
+	}
+	wantKinds(t, fairnessOf(history), KindFairness)
+	history.Faults = []fairness.Fault{{Kind: fairness.NoMajority, From: 15 * time.Second, To: 19 * time.Second}}
+	history.DurationUs = 20e6 // From then on it is still serving in order, four seconds behind.
+	wantKinds(t, fairnessOf(history))
+}
+
+func TestOnlyContendedUnmergeableFilesAreMarked(t *testing.T) {
+	for variant, want := range map[string]bool{"none": true, "both": false} {
+		source, err := trace.Generate(&trace.Options{Scenario: "hot-files", Variant: variant, HotOnly: true, Rate: 20, Duration: time.Second})
+		if err != nil {
+			t.Fatal(err)
+		}
+		records := runSerially(t, source, atHead).history.Records
+		if err := markContended(source, records); err != nil {
+			t.Fatal(err)
+		}
+		for _, r := range records {
+			if (r.File != 0) != want || r.File != records[0].File {
+				t.Errorf("%s: %s has the file %d", variant, r.ID, r.File)
+			}
+		}
 	}
 }

@@ -1,5 +1,7 @@
 package checker
 
+import "github.com/branchyard/branchyard/internal/fairness"
+
 // The outcomes that a record can have besides those of a receipt.
 const (
 	Refused = "refused"
@@ -16,8 +18,9 @@ type History struct {
 	DurationUs int64 `json:"duration_us"`
 	// PlainRetry says that runs asked for no protection from conflicts.
 	PlainRetry bool `json:"plain_retry,omitempty"`
-	// Faulty says that nodes were made to fail. A stall then looks like saturation, so shares are not judged.
-	Faulty bool `json:"faulty,omitempty"`
+	// Faults are those of the injected faults that change what tenants are owed.
+	Faults   []fairness.Fault  `json:"faults,omitempty"`
+	Capacity fairness.Capacity `json:"capacity,omitzero"`
 	// LiveQuota is each tenant's quota of live runs.
 	LiveQuota map[string]int `json:"live_quota"`
 
@@ -71,6 +74,8 @@ type Record struct {
 	Witnessed bool   `json:"witnessed,omitempty"`
 	// ReceiptHash is a hash of the whole receipt, and is never 0 for one.
 	ReceiptHash uint64 `json:"receipt_hash,omitempty"`
+	// File stands for the most contended unmergeable file that it rewrites, if any. Check sets it.
+	File uint64 `json:"-"`
 }
 
 // Sample is one read of a snapshot by a client.

@@ -1,45 +1,53 @@
 package checker
 
+import (
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/trace"
+)
+
+// outstandingEveryUs is how finely outstanding runs are counted.
+const outstandingEveryUs = 100_000
+
 // checkRefusals finds tenants that were refused while plainly within both their quota and their share.
 //
 // The cluster cannot know a share as exactly as hindsight does, so only a clear case counts: the
 // tenant had under half its quota of runs outstanding, and under half its weight's part of everyone's.
-func checkRefusals(all []*usage, history *History, verdict *Verdict) {
-	outstanding := func(u *usage, tick int) float64 { return u.offered[tick+1] - u.ended[tick] }
-	for _, u := range all {
-		for _, r := range u.refusals {
-			tick := int(r.EndedUs / tickUs)
-			if tick+1 >= len(u.offered) {
-				continue
-			}
-			var total, weight float64
-			for _, other := range all {
-				total, weight = total+outstanding(other, tick), weight+float64(other.Weight)
-			}
-			own := outstanding(u, tick)
-			if 2*own < float64(history.LiveQuota[u.ID]) && 2*own < total*float64(u.Weight)/weight && !overShare(u, all, tick) {
-				verdict.Add(KindRefusal, r.ID, "tenant %q was refused for %q with %.0f of everyone's %.0f runs outstanding, and within its share", u.ID, r.Reason, own, total)
-				break
-			}
+func checkRefusals(tenants []trace.Tenant, index map[string]int, history *History, verdict *Verdict) {
+	if !slices.ContainsFunc(history.Records, func(r *Record) bool { return r.Outcome == Refused }) {
+		return
+	}
+	ticks := history.DurationUs / outstandingEveryUs
+	outstanding, totals := make([][]int64, len(tenants)), make([]int64, ticks+1)
+	for i := range outstanding {
+		outstanding[i] = make([]int64, ticks+1)
+	}
+	for _, r := range history.Records {
+		if i, known := index[r.Tenant]; known {
+			outstanding[i][min(max(r.ArrivalUs/outstandingEveryUs, 0), ticks)]++
+			outstanding[i][min(max(r.EndedUs/outstandingEveryUs+1, 0), ticks)]--
 		}
 	}
-}
-
-// overShare reports whether a tenant asked for more than its weight's part of what was delivered
-// in the window around a tick. A trace shorter than one window gives the cluster the benefit of the doubt.
-func overShare(u *usage, all []*usage, tick int) bool {
-	start := min(max(tick-windowTicks/2, 0), len(u.offered)-1-windowTicks)
-	if start < 0 {
-		return true
-	}
-	for resource := range u.accounts {
-		var delivered, weight float64
-		for _, other := range all {
-			delivered, weight = delivered+other.accounts[resource].delivered.in(windowAt(start)), weight+float64(other.Weight)
-		}
-		if u.accounts[resource].demand(windowAt(start)) > delivered*float64(u.Weight)/weight {
-			return true
+	var weight int64
+	for i, counts := range outstanding {
+		weight += tenants[i].Weight
+		var count int64
+		for tick, change := range counts {
+			count += change
+			counts[tick], totals[tick] = count, totals[tick]+count
 		}
 	}
-	return false
+	named := map[string]bool{}
+	for _, r := range history.Records {
+		i, known := index[r.Tenant]
+		tick := max(r.EndedUs/outstandingEveryUs, 0)
+		if r.Outcome != Refused || !known || tick >= ticks || named[r.Tenant] {
+			continue
+		}
+		own := outstanding[i][tick]
+		if 2*own < int64(history.LiveQuota[r.Tenant]) && 2*own*weight < totals[tick]*tenants[i].Weight && !verdict.Fairness.OverShare(i, microseconds(r.EndedUs)) {
+			verdict.Add(KindRefusal, r.ID, "tenant %q was refused for %q with %d of everyone's %d runs outstanding, and within its share", r.Tenant, r.Reason, own, totals[tick])
+			named[r.Tenant] = true
+		}
+	}
 }

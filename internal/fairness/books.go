@@ -144,6 +144,9 @@ func (b *books) enter(r *Run, begins time.Duration) {
 	if b.allows(wholeCommits) {
 		delay = time.Duration(size * float64(delayPerUnit))
 	}
+	if r.Unowed && r.Outcome == Landed {
+		begins = r.Ended
+	}
 	b.enterCPU(r, span{clock.after(begins, lost), clock.after(begins, lost+own)})
 
 	commits, computed := b.commits.accounts[r.Tenant], b.computed.accounts[r.Tenant]
@@ -167,7 +170,9 @@ func (b *books) enter(r *Run, begins time.Duration) {
 		commits.deny(instant(due), r.Ended, size)
 		computed.deny(instant(ready), r.Ended, size)
 	case Refused:
-		commits.refused.spread(instant(due), size)
+		if !r.Unowed {
+			commits.refused.spread(instant(due), size)
+		}
 	case Failed:
 	}
 }

@@ -61,6 +61,8 @@ type Run struct {
 	Own time.Duration
 	// Conflicted says that an attempt lost to a conflict.
 	Conflicted bool
+	// Unowed says that it was owed no commit, though it is not Failed: it landed after losing its worker, or was refused and would have failed.
+	Unowed bool
 	// Size is the commit's cost. Zero means the tenant's mean.
 	Size float64
 	// Work is the CPU time that was used on its behalf, in order.

@@ -5,6 +5,7 @@ package trace
 import (
 	"iter"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/script"
@@ -112,4 +113,14 @@ func (h *Header) FileCount() int64 {
 		count += tree.Count
 	}
 	return count
+}
+
+// RuleOf returns the merge rule of a path, or "".
+func (h *Header) RuleOf(path string) string {
+	for _, m := range h.Merge {
+		if m.Path == path || strings.HasSuffix(m.Path, "/") && strings.HasPrefix(path, m.Path) {
+			return m.Rule
+		}
+	}
+	return ""
 }

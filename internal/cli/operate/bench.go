@@ -26,7 +26,7 @@ type benchFlags struct {
 	bench    bench.Bench
 	scenario trace.Options
 
-	traceFile, writeTrace, history, part string
+	traceFile, writeTrace, history, part, faults string
 	check                                []string
 	loadOnly                             bool
 	think                                time.Duration
@@ -69,11 +69,15 @@ Scenarios, with their default scale and duration:
 	flags.DurationVar(&f.bench.PlainP99, "plain-p99", 0, "the p99 of added wait that --plain-retry gave, to compare with")
 	flags.DurationVar(&f.bench.Drain, "drain", 0, "kill the runs that are left this long after arrivals stop (default: wait while receipts keep coming)")
 	flags.StringVar(&f.history, "history", "", "save what was sent and answered to this `file`")
+	flags.StringVar(&f.faults, "faults", "", "a `file` that lists the faults injected meanwhile, such as \"leader 1790000000.5\"; it is read once the runs have ended")
+	flags.Float64Var(&f.bench.Capacity.Cores, "cores", 0, "with --commit-capacity: the cores that agents can use, so that shares are judged by the resource that is full")
+	flags.Float64Var(&f.bench.Capacity.Commits, "commit-capacity", 0, "with --cores: the most commits a second that the cluster can land")
 	flags.BoolVar(&f.loadOnly, "load-only", false, "several machines, first: load the workspace and stop")
 	flags.StringVar(&f.part, "part", "", "several machines, second: offer only this part of the runs, such as 2/5, and save its --history")
 	flags.Int64Var(&f.startAt, "start-at", 0, "with --part: when the trace starts, in Unix `seconds`")
 	flags.StringSliceVar(&f.check, "check", nil, "several machines, last: check and report the histories in these `files`, separated by commas")
 	command.MarkFlagsMutuallyExclusive("write-trace", "load-only", "part", "check")
+	command.MarkFlagsRequiredTogether("cores", "commit-capacity")
 	command.MarkFlagsMutuallyExclusive("repair", "plain-retry")
 	command.MarkFlagsRequiredTogether("part", "start-at")
 	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "tenants", "write-trace"} {
@@ -106,6 +110,10 @@ func (f *benchFlags) run(command *cobra.Command, args []string) error {
 	}
 	recording, err := f.readHistories()
 	if err != nil {
+		return err
+	}
+	// The file may grow during the run. A bad name or line should not cost one.
+	if err := f.readFaults(&bench.Recording{}); err != nil {
 		return err
 	}
 	if f.traceFile != "" {
@@ -219,11 +227,29 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 			return err
 		}
 	}
+	if err := f.readFaults(recording); err != nil {
+		return err
+	}
 	result, err := b.Judge(c.Context(), recording)
 	if err != nil {
 		return err
 	}
 	return cmp.Or(cli.Report(c.Command, result, result.Print), violated(len(result.Violations)))
+}
+
+// readFaults adds the faults of --faults, if it was given, to a recording.
+func (f *benchFlags) readFaults(recording *bench.Recording) error {
+	if f.faults == "" {
+		return nil
+	}
+	text, err := os.ReadFile(f.faults)
+	if err != nil {
+		return err
+	}
+	if recording.Faults, err = bench.ParseFaults(string(text), recording.Start); err != nil {
+		return fmt.Errorf("%s: %w", f.faults, err)
+	}
+	return nil
 }
 
 func violated(violations int) error {

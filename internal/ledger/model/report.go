@@ -97,14 +97,7 @@ func (r *report) judge(w *world) {
 }
 
 func (r *report) printShares(out io.Writer) {
-	commits, worst := r.verdict.Fairness[0], checker.WorstWindow{Ratio: 1}
-	for _, window := range commits.Tenants {
-		if window.Ratio < worst.Ratio {
-			worst = window
-		}
-	}
-	fmt.Fprintf(out, "saturated windows %d of %d, refused %d, tenants short of a share %d; the worst got %.0f%% (%.0f of %.0f) from %.0f s\n",
-		commits.SaturatedWindows, commits.Windows, r.refused, r.verdict.Counts[checker.KindFairness], 100*worst.Ratio, worst.Got, worst.Share, worst.StartS)
+	fmt.Fprintf(out, "refused %d; %v\n", r.refused, r.verdict.Fairness)
 	slices.Sort(r.late.waits)
 	fmt.Fprintf(out, "%d wide runs of tenants of weight 1 were late by p50 %.1f s, p90 %.1f s, max %.1f s\n",
 		len(r.late.waits), r.late.wait(0.5), r.late.wait(0.9), r.late.wait(1))
