@@ -61,3 +61,8 @@ const (
 	QuotaSandboxes  = "sandboxes"   // it has its share of sandboxes, and as many runs waiting for one as it may
 	QuotaWorkerDisk = "worker_disk" // no worker has room on its disk
 )
+
+// DryRunSucceeded reports whether the run was a dry run whose agent succeeded. Its outcome is Aborted, since nothing landed.
+func (r *Receipt) DryRunSucceeded() bool {
+	return r.GetReason() == ReasonDryRun && r.GetExitCode() == 0
+}

@@ -51,7 +51,7 @@ func conclude(c Call, receipt *api.Receipt) error {
 		return err
 	}
 	switch {
-	case receipt.Outcome == api.Committed, receipt.Reason == api.ReasonDryRun && receipt.ExitCode == 0:
+	case receipt.Outcome == api.Committed, receipt.DryRunSucceeded():
 		return nil
 	case receipt.Outcome == api.Killed:
 		return exitError{code: exitKilled}
@@ -104,6 +104,8 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 func outcome(receipt *api.Receipt) string {
 	if receipt.Outcome == api.Committed {
 		return fmt.Sprintf("committed as version %d", receipt.Version)
+	} else if receipt.DryRunSucceeded() {
+		return fmt.Sprintf("succeeded (%s)", receipt.Reason)
 	}
 	return fmt.Sprintf("%s (%s)", receipt.Outcome, receipt.Reason)
 }

@@ -21,6 +21,7 @@ func Main(root *cobra.Command, args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
+	defer guardTerminals(root)()
 	root.SetArgs(args)
 	started := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
@@ -40,10 +41,10 @@ func Main(root *cobra.Command, args []string) int {
 	}
 	code := exitCode(err)
 	if message := err.Error(); message != "" {
-		fmt.Fprintln(os.Stderr, "branchyard:", message)
+		fmt.Fprintln(root.ErrOrStderr(), "branchyard:", message)
 	}
 	if code == exitUsage {
-		fmt.Fprintf(os.Stderr, "See `%s --help`.\n", command.CommandPath())
+		fmt.Fprintf(root.ErrOrStderr(), "See `%s --help`.\n", command.CommandPath())
 	}
 	return code
 }

@@ -32,9 +32,16 @@ type Output struct {
 	held    [2][]byte // for each stream, what might be the start of a secret
 	closed  bool
 	wake    func()
+	catchUp func() // has the latest program's pipes emptied into this
 }
 
 func (o *Output) hide(hidden secrets) { o.secrets = hidden }
+
+func (o *Output) setCatchUp(catchUp func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.catchUp = catchUp
+}
 
 func (o *Output) begin(attempt uint32) {
 	o.mu.Lock()
@@ -135,12 +142,20 @@ func (o *Output) Frames(from int, wake func()) *pb.Output {
 }
 
 // encode returns the stored form of the output so far, followed by more standard output.
+// A program that submits is still running, so some of what it wrote may be in its pipes, or held back.
 func (o *Output) encode(more []byte) []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if catchUp := o.catchUp; catchUp != nil {
+		o.mu.Unlock()
+		catchUp()
+		o.mu.Lock()
+	}
 	frames := o.frames
-	if len(more) > 0 {
-		frames = append(slices.Clip(frames), &pb.Output_Frame{Attempt: o.attempt, Data: []byte(o.secrets.mask(string(more)))})
+	for i, rest := range [...][]byte{o.held[0], o.held[1], more} {
+		if len(rest) > 0 {
+			frames = append(slices.Clip(frames), &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: []byte(o.secrets.mask(string(rest)))})
+		}
 	}
 	if len(frames) == 0 {
 		return nil

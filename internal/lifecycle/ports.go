@@ -96,6 +96,8 @@ type Command struct {
 	Socket Socket
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
 	Metered func(used func() time.Duration)
+	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
+	Streaming func(catchUp func())
 	// Pause stops the time limit, for a machine that keeps the program from running.
 	Pause func() (resume func())
 }

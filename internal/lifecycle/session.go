@@ -224,6 +224,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	defer stopAgent()
 	s.stopAgent = stopAgent
 	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
+	command.Streaming = s.Output.setCatchUp
 	exit, err := s.machine.Run(ctx, command)
 	s.agentCPU = nil
 	s.tally.cpu.Add(int64(exit.CPU))

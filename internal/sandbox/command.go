@@ -15,10 +15,13 @@ type Command struct {
 	// Argv[0] is looked up on the sandbox's PATH unless it has a slash.
 	Argv []string
 	// Env holds NAME=VALUE pairs, which override the sandbox's own. Nothing comes from the worker's environment.
-	Env   []string
+	Env []string
+	// Stdin comes through a pipe. Nil gives /dev/null, which tells programs such as rg that there is no input.
 	Stdin []byte
 	// Stdout and Stderr are written from two goroutines, and never after Run returns. Nil discards.
 	Stdout, Stderr io.Writer
+	// Streaming, if set, is called before the program starts. catchUp returns once those have all that it has written so far.
+	Streaming func(catchUp func())
 
 	// Branch is mounted at /workspace. If it is nil, /workspace is an empty read-only folder.
 	Branch *branch.Branch

@@ -24,9 +24,13 @@ var defaultEnvironment = []string{
 	"PYTHONDONTWRITEBYTECODE=1",
 }
 
+// ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.
+const ownHosts = "localhost,.localhost,sandbox,127.0.0.1,127.0.0.0/8,0.0.0.0,::1"
+
 var proxyEnvironment = []string{
 	"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
-	"NO_PROXY=localhost", "no_proxy=localhost",
+	"NO_PROXY=" + ownHosts, "no_proxy=" + ownHosts,
+	"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
 }
 
 // environment returns the program's variables, each name once with its last value.

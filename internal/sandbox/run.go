@@ -19,11 +19,14 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
 	}
-	streams, err := openStreams(command)
+	streams, err := openStreams(command, s.init)
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
 	}
 	defer streams.finish(ctx)
+	if command.Streaming != nil {
+		command.Streaming(streams.catchUp)
+	}
 
 	result, err := s.execute(ctx, command, streams.remote)
 	if err != nil {

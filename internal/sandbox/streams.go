@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -22,22 +23,26 @@ type streams struct {
 	local  []*os.File
 	// input is among the local ends, unless it is nil because all has been written.
 	input   *os.File
+	outputs []*output
 	copying sync.WaitGroup
 }
 
-func openStreams(command *Command) (*streams, error) {
+func openStreams(command *Command, init *process) (*streams, error) {
 	s := &streams{}
-	if err := errors.Join(s.addInput(command.Stdin), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
+	if err := errors.Join(s.addInput(command.Stdin, init), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
 		confine.CloseAll(s.remote...)
 		s.close()
 		s.copying.Wait()
-		return nil, os.NewSyscallError("pipe", err)
+		return nil, fmt.Errorf("opening standard streams: %w", err)
 	}
 	return s, nil
 }
 
 // addInput needs a goroutine only for what the pipe cannot hold.
-func (s *streams) addInput(input []byte) error {
+func (s *streams) addInput(input []byte, init *process) error {
+	if input == nil {
+		return s.addNull(init)
+	}
 	fd, err := s.addPipe(1)
 	if err != nil {
 		return err
@@ -55,12 +60,26 @@ func (s *streams) addInput(input []byte) error {
 	return nil
 }
 
+// addNull opens the sandbox's own /dev/null. Through the host's, a program could set the device's times for others to see.
+func (s *streams) addNull(init *process) error {
+	pid, err := init.id()
+	if err != nil {
+		return err
+	}
+	fd, err := syscall.Open(fmt.Sprintf("/proc/%d/root/dev/null", pid), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err == nil {
+		s.remote = append(s.remote, fd)
+	}
+	return err
+}
+
 func (s *streams) addOutput(to io.Writer) error {
 	fd, err := s.addPipe(0)
 	if err == nil {
 		pipe := os.NewFile(uintptr(fd), "pipe")
-		s.local = append(s.local, pipe)
-		s.copying.Go(func() { drain(to, pipe) })
+		output := newOutput(pipe, to)
+		s.local, s.outputs = append(s.local, pipe), append(s.outputs, output)
+		s.copying.Go(output.drain)
 	}
 	return err
 }
@@ -80,23 +99,10 @@ func (s *streams) addPipe(localEnd int) (int, error) {
 	return ends[localEnd], err
 }
 
-// drain copies a pipe to its end. The buffer starts small, since most agents say little.
-func drain(to io.Writer, pipe *os.File) {
-	const smallest, largest = 1 << 10, 64 << 10
-	buffer := make([]byte, smallest)
-	for {
-		count, err := pipe.Read(buffer)
-		if err != nil {
-			return
-		}
-		if to != nil {
-			if _, err := to.Write(buffer[:count]); err != nil {
-				to = nil
-			}
-		}
-		if count == len(buffer) && count < largest {
-			buffer = make([]byte, 4*count)
-		}
+// catchUp passes on all that the command has written so far.
+func (s *streams) catchUp() {
+	for _, output := range s.outputs {
+		output.catchUp()
 	}
 }
 

@@ -68,14 +68,14 @@ class Cluster:
                        token or (folder / "admin.token").read_text().strip(), patience)
 
     def start(self, command: Command, *, id: str = "", tenant: str = "", message: str = "",
-              env: Mapping[str, str] | None = None, stdin: bytes = b"", timeout: float = 0, max_attempts: int = 0,
-              reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
+              env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
+              max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
               socket_only: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start({
             "id": id, "tenant": tenant, "command": _argv(command), "message": message,
             "env": [f"{name}={value}" for name, value in (env or {}).items()],
-            "stdin": base64.b64encode(stdin).decode(), "timeoutMs": round(timeout * 1000),
+            "stdin": None if stdin is None else base64.b64encode(stdin).decode(), "timeoutMs": round(timeout * 1000),
             "maxAttempts": max_attempts, "reserve": _patterns(reserve), "repairCommand": _argv(repair),
             "dryRun": dry_run, "socketOnly": socket_only,
         })

@@ -60,12 +60,11 @@ new file there and run "branchyard serve". A new store takes over its part of th
 	}
 }
 
-func addRemote(c cli.Call, cluster *folder.Cluster) (folder.Member, error) {
-	member, err := addMember(cluster, c.Operands[0], c.Operands[1])
-	if err != nil {
-		return member, err
-	}
-	if err := cluster.Save(); err != nil {
+func addRemote(c cli.Call, cluster *folder.Cluster) (member folder.Member, err error) {
+	if err := cluster.Edit(func() (err error) {
+		member, err = addMember(cluster, c.Operands[0], c.Operands[1])
+		return err
+	}); err != nil {
 		return member, err
 	}
 	if member.Role == folder.Sequencer {
@@ -79,15 +78,15 @@ func addLocal(c cli.Call, _ *folder.Cluster) (folder.Member, error) {
 	if err != nil {
 		return folder.Member{}, err
 	}
-	member, err := cluster.Add(c.Operands[0])
-	if err != nil {
+	var member folder.Member
+	if err := cluster.Edit(func() (err error) {
+		member, err = cluster.Add(c.Operands[0])
+		return err
+	}); err != nil {
 		return member, err
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), startTimeout)
 	defer cancel()
-	if err := cluster.Save(); err != nil {
-		return member, err
-	}
 	if _, err := cluster.Launch(member.Name); err != nil {
 		return member, err
 	}
@@ -189,9 +188,11 @@ func removeNode(c cli.Call) error {
 	if err := c.Cluster.Configure(c.Context(), &api.ConfigureRequest{RemoveNode: member.Name}); err != nil {
 		return err
 	}
-	cluster.Members = slices.DeleteFunc(cluster.Members, func(m folder.Member) bool { return m == member })
-	cluster.Retired = append(cluster.Retired, member.Name)
-	return cluster.Save()
+	return cluster.Edit(func() error {
+		cluster.Members = slices.DeleteFunc(cluster.Members, func(m folder.Member) bool { return m.Name == member.Name })
+		cluster.Retired = append(cluster.Retired, member.Name)
+		return nil
+	})
 }
 
 // drain returns when the member holds no shard and no run.

@@ -33,19 +33,25 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 		Example: "  branchyard up\n  branchyard up --workers 4 --allow-inline",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cluster, err := openLocal()
-			switch {
-			case errors.Is(err, folder.ErrNoCluster):
-				cluster, err = createLocal(command.Flags(), sizes)
-			case err == nil:
-				err = resizeLocal(cluster, command.Flags(), sizes)
-			}
+			dir, err := folder.Default()
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), startTimeout)
-			defer cancel()
-			if err := cluster.Up(ctx); err != nil {
+			var cluster *local.Cluster
+			if err := folder.Exclusively(dir, func() (err error) {
+				switch cluster, err = local.Open(dir); {
+				case errors.Is(err, folder.ErrNoCluster):
+					cluster, err = createLocal(dir, command.Flags(), sizes)
+				case err == nil:
+					err = resizeLocal(cluster, command.Flags(), sizes)
+				}
+				if err != nil {
+					return err
+				}
+				ctx, cancel := context.WithTimeout(command.Context(), startTimeout)
+				defer cancel()
+				return cluster.Up(ctx)
+			}); err != nil {
 				return err
 			}
 			return cli.Report(command, map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways()}, func(out io.Writer) {
@@ -107,11 +113,7 @@ func openLocal() (*local.Cluster, error) {
 	return local.Open(dir)
 }
 
-func createLocal(flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, error) {
-	dir, err := folder.Default()
-	if err != nil {
-		return nil, err
-	}
+func createLocal(dir string, flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, error) {
 	size := local.Size{}
 	for role, wanted := range sizes {
 		if size[role] = *wanted; *wanted < 1 {
