@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // ErrOutsideRun is what Connect returns to a program that Branchyard did not start.
@@ -214,6 +215,13 @@ func (c *Client) Send(mailbox string, message []byte) error {
 // Receive implements Calls.
 func (c *Client) Receive(mailbox string) ([]byte, bool, error) {
 	return c.optional("receive", []byte(mailbox))
+}
+
+// ReceiveWait is Receive, but waits this long for a message. It reads nothing meanwhile, so a message that arrives costs no
+// conflict. A wait that runs out has read that the mailbox is empty. Waiting uses up the attempt's time limit, and holds up
+// this Client's other calls.
+func (c *Client) ReceiveWait(mailbox string, patience time.Duration) (message []byte, found bool, err error) {
+	return c.optional("receive_wait", []byte(mailbox), decimal(patience.Milliseconds()))
 }
 
 // Messages implements Calls.

@@ -30,7 +30,7 @@ type Tenant struct {
 	Weight      uint32                 `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
 	Paused      bool                   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
 	MaxLiveRuns uint32                 `protobuf:"varint,4,opt,name=max_live_runs,json=maxLiveRuns,proto3" json:"max_live_runs,omitempty"`
-	// Bytes that the tenant's commits may add to the history.
+	// Bytes that its commits may add to the history, together with its runs' retained output and kept changes.
 	MaxBytes uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// Keys that one attempt may read.
 	MaxReads uint32 `protobuf:"varint,6,opt,name=max_reads,json=maxReads,proto3" json:"max_reads,omitempty"`
@@ -51,7 +51,11 @@ type Tenant struct {
 	ScratchBytes uint64 `protobuf:"varint,16,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
 	MaxTimeoutMs uint32 `protobuf:"varint,17,opt,name=max_timeout_ms,json=maxTimeoutMs,proto3" json:"max_timeout_ms,omitempty"`
 	// SHA-256 of each valid token. Listings leave them out.
-	TokenHashes   [][]byte `protobuf:"bytes,18,rep,name=token_hashes,json=tokenHashes,proto3" json:"token_hashes,omitempty"`
+	TokenHashes [][]byte `protobuf:"bytes,18,rep,name=token_hashes,json=tokenHashes,proto3" json:"token_hashes,omitempty"`
+	// It may only make dry runs, so that only the operator lands its work.
+	DryRunsOnly bool `protobuf:"varint,24,opt,name=dry_runs_only,json=dryRunsOnly,proto3" json:"dry_runs_only,omitempty"`
+	// The tenants that had a mailbox of this tenant's name when it was made. For them the name still means their own.
+	ShadowedFor   []string `protobuf:"bytes,25,rep,name=shadowed_for,json=shadowedFor,proto3" json:"shadowed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,11 +216,25 @@ func (x *Tenant) GetTokenHashes() [][]byte {
 	return nil
 }
 
+func (x *Tenant) GetDryRunsOnly() bool {
+	if x != nil {
+		return x.DryRunsOnly
+	}
+	return false
+}
+
+func (x *Tenant) GetShadowedFor() []string {
+	if x != nil {
+		return x.ShadowedFor
+	}
+	return nil
+}
+
 var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xc7\x04\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\x8e\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -238,7 +256,9 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\rmax_processes\x18\x0f \x01(\rR\fmaxProcesses\x12#\n" +
 	"\rscratch_bytes\x18\x10 \x01(\x04R\fscratchBytes\x12$\n" +
 	"\x0emax_timeout_ms\x18\x11 \x01(\rR\fmaxTimeoutMs\x12!\n" +
-	"\ftoken_hashes\x18\x12 \x03(\fR\vtokenHashesB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\ftoken_hashes\x18\x12 \x03(\fR\vtokenHashes\x12\"\n" +
+	"\rdry_runs_only\x18\x18 \x01(\bR\vdryRunsOnly\x12!\n" +
+	"\fshadowed_for\x18\x19 \x03(\tR\vshadowedForB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_tenant_proto_rawDescOnce sync.Once

@@ -37,6 +37,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.MaxProcesses = m.MaxProcesses
 	r.ScratchBytes = m.ScratchBytes
 	r.MaxTimeoutMs = m.MaxTimeoutMs
+	r.DryRunsOnly = m.DryRunsOnly
 	if rhs := m.ReadPrefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -70,6 +71,11 @@ func (m *Tenant) CloneVT() *Tenant {
 			tmpContainer[k] = tmpBytes
 		}
 		r.TokenHashes = tmpContainer
+	}
+	if rhs := m.ShadowedFor; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ShadowedFor = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -178,6 +184,18 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 			return false
 		}
 	}
+	if this.DryRunsOnly != that.DryRunsOnly {
+		return false
+	}
+	if len(this.ShadowedFor) != len(that.ShadowedFor) {
+		return false
+	}
+	for i, vx := range this.ShadowedFor {
+		vy := that.ShadowedFor[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -217,6 +235,29 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ShadowedFor) > 0 {
+		for iNdEx := len(m.ShadowedFor) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ShadowedFor[iNdEx])
+			copy(dAtA[i:], m.ShadowedFor[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShadowedFor[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.DryRunsOnly {
+		i--
+		if m.DryRunsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.TokenHashes) > 0 {
 		for iNdEx := len(m.TokenHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -432,6 +473,15 @@ func (m *Tenant) SizeVT() (n int) {
 	if len(m.TokenHashes) > 0 {
 		for _, b := range m.TokenHashes {
 			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.DryRunsOnly {
+		n += 3
+	}
+	if len(m.ShadowedFor) > 0 {
+		for _, s := range m.ShadowedFor {
+			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -915,6 +965,58 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TokenHashes = append(m.TokenHashes, make([]byte, postIndex-iNdEx))
 			copy(m.TokenHashes[len(m.TokenHashes)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DryRunsOnly = bool(v != 0)
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShadowedFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShadowedFor = append(m.ShadowedFor, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1441,6 +1543,62 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TokenHashes = append(m.TokenHashes, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DryRunsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DryRunsOnly = bool(v != 0)
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShadowedFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ShadowedFor = append(m.ShadowedFor, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -202,6 +202,12 @@ func (c *Client) Messages(ctx context.Context, mailbox string, at *uint64) ([][]
 	})
 }
 
+// HasMessage reports whether a mailbox holds any message now.
+func (c *Client) HasMessage(ctx context.Context, mailbox string) (bool, error) {
+	page, err := unary(ctx, c, service.ListMessages, &api.KeyRequest{Key: api.QuotePath(mailbox)})
+	return len(page.GetMessages()) > 0, err
+}
+
 // Mailboxes returns the full names of the mailboxes that have messages, and that the caller may read.
 // They are in the text form of api.QuotePath.
 func (c *Client) Mailboxes(ctx context.Context, at *uint64) ([]string, error) {

@@ -50,10 +50,17 @@ func (r Rules) CanUseContext(key string) bool {
 }
 
 // Mailbox returns the full name of the mailbox that the tenant calls name, and whether it may read it.
-// "t" and "t/x" belong to tenant t if there is one, and any other name is one of the tenant's own.
+//
+// "t" and "t/x" belong to tenant t, unless there is none or this tenant had such a mailbox before t was made.
+// "/t" and "/t/x" always belong to t, and the full name is "" if there is none. Any other name is one of the tenant's own.
 func (r Rules) Mailbox(tenants map[string]*api.Tenant, name string) (fullName string, readable bool) {
-	if owner, _, _ := strings.Cut(name, "/"); tenants[owner] != nil {
-		return name, r.Operator || owner == r.Tenant.GetName()
+	name, absolute := strings.CutPrefix(name, "/")
+	first, _, _ := strings.Cut(name, "/")
+	switch owner := tenants[first]; {
+	case owner != nil && (absolute || !slices.Contains(owner.ShadowedFor, r.Tenant.GetName())):
+		return name, r.Operator || first == r.Tenant.GetName()
+	case absolute:
+		return "", false
 	}
 	return r.Tenant.GetName() + "/" + name, true
 }

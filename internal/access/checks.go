@@ -18,3 +18,6 @@ func (r Rules) NeedsSandbox(spec *api.RunSpec) bool {
 	own, required := r.Checks(spec)
 	return len(spec.GetCommand())+len(spec.GetRepairCommand())+len(own)+len(required) > 0
 }
+
+// MustDryRun reports whether the tenant is barred from landing its own work.
+func (r Rules) MustDryRun() bool { return r.Tenant.GetDryRunsOnly() && !r.Operator }

@@ -66,6 +66,10 @@ type Options struct {
 	Tenant  *api.Tenant
 	// Operator lifts the tenant's path prefixes, and the privacy of mailboxes and context keys.
 	Operator bool
+	// Tenants are those that existed when the run began, which give mailboxes' names their meaning. Nil means the current ones.
+	Tenants map[string]*api.Tenant
+	// DryRun says that the branch will not be submitted.
+	DryRun bool
 	// MaxReads is how many keys the attempt may read. Zero means no quota.
 	MaxReads int
 	Guard    Guard

@@ -22,9 +22,6 @@ const (
 	mailboxKind = "mailbox:"
 )
 
-// A mailbox is listed messagePage messages at a time, and each counts for a little more than its bytes.
-const messagePage, messageOverhead = 128, 32
-
 var errEmptyKey = withErrno(errors.New("the name is empty"), syscall.EINVAL)
 
 // data holds a branch's changes to the context store, counters and mailboxes.
@@ -34,6 +31,8 @@ type data struct {
 	// The live mutations of each context key, counter and mailbox, by its name with its kind.
 	byName map[string][]*pb.Mutation
 	space  *space
+	// The Newest keys of the mailboxes waited on. Reserving one would park the senders that the next attempt waits for.
+	awaited map[keys.Key]bool
 }
 
 func (d *data) add(kind string, m *pb.Mutation) error {
@@ -65,10 +64,14 @@ func (d *data) cancel(name string, drop func(*pb.Mutation) bool) {
 		if !drop(m) {
 			return false
 		}
-		d.space.values -= int64(len(m.Key) + len(m.Value))
-		m.Key, m.Value = "", nil
+		d.void(m)
 		return true
 	})
+}
+
+func (d *data) void(m *pb.Mutation) {
+	d.space.values -= int64(len(m.Key) + len(m.Value))
+	m.Key, m.Value = "", nil
 }
 
 // read records the read of a key that belongs to no path. The caller then asks b.snapshot, which may have moved.
@@ -268,108 +271,4 @@ func (b *Branch) contextValues(prefix string) ([]*pb.Entry, error) {
 		entries[i].Content, _, err = b.snapshot.ContextGet(b.ctx, entries[i].Name)
 	}
 	return entries, b.stored(err)
-}
-
-// openMailbox returns a mailbox's full name. Anyone may send, and only the owner may read.
-func (b *Branch) openMailbox(name string, reading bool) (string, error) {
-	fullName, readable := b.rules.Mailbox(b.world.Settings().Tenants, name)
-	if reading && !readable {
-		return "", b.forbid("read the mailbox", name)
-	}
-	return fullName, cmp.Or(checkKey(name), checkKey(fullName))
-}
-
-// Send implements agent.Calls.
-func (b *Branch) Send(name string, message []byte) error {
-	return b.do(nil, "send to", name, func() error {
-		fullName, err := b.openMailbox(name, false)
-		if err != nil {
-			return err
-		}
-		return b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
-	})
-}
-
-// pending returns the branch's receipt of a mailbox's messages, if any, and its own sends to it.
-func (d *data) pending(mailbox string) (receive *pb.Mutation, sends []*pb.Mutation) {
-	for _, m := range d.byName[mailboxKind+mailbox] {
-		if m.Op == pb.Mutation_RECEIVE {
-			receive = m
-		} else {
-			sends = append(sends, m)
-		}
-	}
-	return receive, sends
-}
-
-// peek records a read, and returns up to limit of the committed messages that the branch has not received, after skipping some.
-func (b *Branch) peek(mailbox string, key keys.Key, skip, limit int) ([][]byte, error) {
-	if err := b.read(key, mailboxKind+mailbox); err != nil || limit == 0 {
-		return nil, err
-	}
-	receive, _ := b.data.pending(mailbox)
-	messages, _, err := b.snapshot.Messages(b.ctx, mailbox, int(receive.GetAmount())+skip, limit)
-	return messages, b.stored(err)
-}
-
-// Receive implements agent.Calls. Only a receive that finds no committed message conflicts with sends.
-func (b *Branch) Receive(name string) (message []byte, found bool, err error) {
-	err = b.do(nil, "receive from", name, func() error {
-		fullName, err := b.openMailbox(name, true)
-		if err != nil {
-			return err
-		}
-		messages, err := b.peek(fullName, keys.Oldest(fullName), 0, 1)
-		if err == nil && len(messages) == 0 {
-			messages, err = b.peek(fullName, keys.Newest(fullName), 0, 1)
-		}
-		receive, sends := b.data.pending(fullName)
-		switch {
-		case err != nil:
-			return err
-		case len(messages) > 0 && receive != nil:
-			receive.Amount++
-		case len(messages) > 0:
-			if err := b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: fullName, Amount: 1}); err != nil {
-				return err
-			}
-		case len(sends) > 0:
-			messages = [][]byte{sends[0].Value}
-			b.data.cancel(mailboxKind+fullName, func(m *pb.Mutation) bool { return m == sends[0] })
-		default:
-			return nil
-		}
-		message, found = messages[0], true
-		return nil
-	})
-	return message, found, err
-}
-
-// Messages implements agent.Calls.
-func (b *Branch) Messages(name string) ([][]byte, error) {
-	return call(b, nil, "list mailbox", name, func() ([][]byte, error) {
-		fullName, err := b.openMailbox(name, true)
-		if err != nil {
-			return nil, err
-		}
-		if _, err := b.peek(fullName, keys.Oldest(fullName), 0, 0); err != nil {
-			return nil, err
-		}
-		var messages [][]byte
-		for size, more := int64(0), true; more; {
-			page, err := b.peek(fullName, keys.Newest(fullName), len(messages), messagePage)
-			for _, message := range page {
-				size += int64(len(message)) + messageOverhead
-			}
-			if err = cmp.Or(err, b.checkReply("the size of the messages listed at once", size)); err != nil {
-				return nil, err
-			}
-			messages, more = append(messages, page...), len(page) == messagePage
-		}
-		_, sends := b.data.pending(fullName)
-		for _, m := range sends {
-			messages = append(messages, m.Value)
-		}
-		return messages, nil
-	})
 }

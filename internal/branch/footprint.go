@@ -23,17 +23,17 @@ func (b *Branch) Footprint(yield func(key keys.Key, hold Hold, name string)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	names := b.allNames()
-	if b.sealed == nil {
-		for _, key := range b.otherReads {
+	reads, mutations := b.otherReads, []*pb.Mutation(nil)
+	if b.sealed != nil {
+		reads, mutations = b.sealed.Reads, b.sealed.Mutations
+	}
+	for _, key := range reads {
+		if !b.data.awaited[key] {
 			yield(key, Read, names[key])
 		}
-	} else {
-		for _, key := range b.sealed.Reads {
-			yield(key, Read, names[key])
-		}
-		for _, m := range b.sealed.Mutations {
-			b.mutationFootprint(m, yield)
-		}
+	}
+	for _, m := range mutations {
+		b.mutationFootprint(m, yield)
 	}
 	// Also what a lookup of each path will ask for, so that the next attempt waits once and not at each step.
 	for _, e := range b.entries {

@@ -53,7 +53,9 @@ func (j *Job) kept(ctx context.Context, run string) (*pb.Kept, error) {
 	if err != nil {
 		return nil, err
 	}
-	if end.KeptChanges == nil {
+	if end.Collected && end.Receipt.ChangesKept {
+		return nil, fmt.Errorf("run %q is older than the history that the cluster retains, so its changes are gone", run)
+	} else if end.KeptChanges == nil {
 		return nil, fmt.Errorf("run %q kept no changes: only a dry run does, or one that made some and then exited non-zero, failed a check or lost to conflicts", run)
 	}
 	encoded, err := j.History.RunBody(ctx, j.Tenant.Name, run, end.KeptChanges)
@@ -104,7 +106,7 @@ func (j *Job) redo(then *branch.Branch, m *pb.Mutation) error {
 	case pb.Mutation_ADD_COUNTER:
 		return j.Branch.CounterAdd(m.Key, m.Amount)
 	case pb.Mutation_SEND:
-		return j.Branch.Send(m.Key, m.Value)
+		return j.Branch.Send("/"+m.Key, m.Value)
 	case pb.Mutation_RECEIVE:
 		return fmt.Errorf("the run received from the mailbox %q, and its messages may have gone to another run since; run it again", m.Key)
 	}

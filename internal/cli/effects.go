@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,7 @@ func effect(use, short, example string, args cobra.PositionalArgs, run func(*cob
 				return err
 			}
 			defer branch.Close()
+			defer context.AfterFunc(command.Context(), func() { os.Exit(exitFailed) })() // nothing else interrupts a call that waits
 			if flags := command.Flags(); flags.Changed("at") || flags.Changed("tenant") {
 				return errHeadOnly
 			}
@@ -129,8 +132,14 @@ func newMessage() *cobra.Command {
 		change("send MAILBOX TEXT", "Send a message, which appears when the sender commits", `message send reviews "parser is ready"`,
 			func(to target, mailbox, text string) error { return to.Send(mailbox, []byte(text)) }),
 		atFlag(effect("list MAILBOX", "List a mailbox, oldest first, and take nothing", "message list reviews", cobra.ExactArgs(1), listMessages)),
-		effect("receive MAILBOX", "Take the oldest message, or exit 1 if there is none", "message receive reviews", cobra.ExactArgs(1), receiveMessage),
+		newReceive(),
 	)
+}
+
+func newReceive() *cobra.Command {
+	command := effect("receive MAILBOX", "Take the oldest message, or exit 1 if there is none", "message receive reviews --wait 5m", cobra.ExactArgs(1), receiveMessage)
+	command.Flags().Duration("wait", 0, "wait this long for a message; one that arrives meanwhile costs no conflict")
+	return command
 }
 
 func listMessages(command *cobra.Command, from target, args []string) error {
@@ -150,7 +159,11 @@ func listMessages(command *cobra.Command, from target, args []string) error {
 }
 
 func receiveMessage(command *cobra.Command, from target, args []string) error {
-	message, found, err := from.Receive(args[0])
+	patience, _ := command.Flags().GetDuration("wait") // newReceive defines it
+	if patience < 0 {
+		return UsageError("--wait cannot be negative")
+	}
+	message, found, err := from.ReceiveWait(args[0], patience)
 	if err != nil {
 		return err
 	} else if !found {

@@ -3,10 +3,12 @@ package cli
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
 // target is what a typed effect acts on: a run's branch, or the head.
@@ -19,7 +21,7 @@ type target interface {
 	ContextDelete(key string) error
 	ContextList(prefix string) ([]agent.Pair, error)
 	Send(mailbox string, message []byte) error
-	Receive(mailbox string) ([]byte, bool, error)
+	ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool, error)
 	Messages(mailbox string) ([][]byte, error)
 }
 
@@ -66,7 +68,24 @@ func (h head) Send(mailbox string, message []byte) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_MESSAGE_SEND, Key: mailbox, Value: message})
 }
 
-func (h head) Receive(mailbox string) (message []byte, found bool, err error) {
+// ReceiveWait starts a run only when there is a message for it, or the time is up.
+func (h head) ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool, error) {
+	for pause := range sleep.Polls(patience) {
+		if waiting, err := h.Cluster.HasMessage(h.Context(), h.fullName(mailbox)); err != nil {
+			return nil, false, err
+		} else if waiting {
+			if message, found, err := h.receive(mailbox); found || err != nil {
+				return message, found, err
+			}
+		}
+		if !sleep.For(h.Context(), pause) {
+			return nil, false, h.Context().Err()
+		}
+	}
+	return h.receive(mailbox)
+}
+
+func (h head) receive(mailbox string) (message []byte, found bool, err error) {
 	result, err := h.Cluster.RunAttached(h.Context(), h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
 		func(frame *api.OutputFrame) { message = append(message, frame.Data...) })
 	switch {
@@ -103,8 +122,16 @@ func (h head) ContextList(prefix string) ([]agent.Pair, error) {
 }
 
 func (h head) Messages(mailbox string) ([][]byte, error) {
-	if tenant := h.tenant(); tenant != "" && mailbox != tenant && !strings.HasPrefix(mailbox, tenant+"/") {
-		mailbox = tenant + "/" + mailbox
+	return h.Cluster.Messages(h.Context(), h.fullName(mailbox), h.version("at"))
+}
+
+// fullName is for calls that name no tenant. A tenant reads only its own mailboxes, so any short name is one of those.
+func (h head) fullName(mailbox string) string {
+	switch first, _, _ := strings.Cut(mailbox, "/"); {
+	case h.tenant() == "" || first == "":
+		return mailbox
+	case first == h.tenant():
+		return "/" + mailbox
 	}
-	return h.Cluster.Messages(h.Context(), mailbox, h.version("at"))
+	return "/" + h.tenant() + "/" + mailbox
 }

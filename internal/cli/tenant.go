@@ -70,7 +70,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.Uint32Var(&tenant.Weight, "weight", 1, "its share of a saturated cluster, relative to other tenants")
 	flags.Uint32Var(&tenant.MaxLiveRuns, "max-live-runs", 0, fmt.Sprintf("runs with no receipt yet (default %d)", limits.DefaultLiveRuns))
-	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits may add to the history (default: no limit)")
+	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits, and its runs' output and kept changes, may take (default: no limit)")
 	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one attempt may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
 	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", fmt.Sprintf("memory of one run (default %s)", humanize.IBytes(limits.DefaultMemoryBytes)))
@@ -80,6 +80,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.StringArrayVar(&tenant.ReadPrefixes, "read-prefix", nil, "let it read only under this path (repeatable)")
 	flags.StringArrayVar(&tenant.WritePrefixes, "write-prefix", nil, "let it write only under this path (repeatable)")
 	flags.BoolVar(&tenant.AllowApply, "allow-apply", false, "let it land kept changes whose reads were not validated")
+	flags.BoolVar(&tenant.DryRunsOnly, "dry-runs-only", false, "let it make only dry runs, so that only the operator lands its work")
 	flags.StringVar(&check, "required-check", "", "a shell command that must pass in each branch before it lands")
 	flags.StringArrayVar(&tenant.AllowHosts, "allow-host", nil, "a host that its runs may reach through the proxy (repeatable)")
 	flags.StringArrayVar(&tenant.Secrets, "secret", nil, "give its runs NAME=VALUE, or NAME from this environment, masked in output (repeatable)")
@@ -138,7 +139,12 @@ func setTenant(c Call, tenant *api.Tenant, fields ...string) error {
 	if err != nil {
 		return err
 	}
-	return Report(c.Command, tenant, func(out io.Writer) { printTenants(out, tenant) })
+	return Report(c.Command, tenant, func(out io.Writer) {
+		printTenants(out, tenant)
+		for _, other := range tenant.ShadowedFor {
+			fmt.Fprintf(out, "%s already had a mailbox called %s, and keeps it. To reach this tenant it sends to /%[2]s.\n", Inert(other), tenant.Name)
+		}
+	})
 }
 
 func listTenants(c Call) error {
@@ -155,6 +161,8 @@ func printTenants(out io.Writer, tenants ...*api.Tenant) {
 		state, bytes := "active", "no limit"
 		if t.Paused {
 			state = "paused"
+		} else if t.DryRunsOnly {
+			state = "dry runs only"
 		}
 		if t.MaxBytes > 0 {
 			bytes = humanize.IBytes(t.MaxBytes)

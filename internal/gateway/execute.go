@@ -59,7 +59,9 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		return nil, err
 	}
 	quotas := g.quotas.of(tenant.Name)
-	refusal := cmp.Or(checkTimeout(spec, tenant), who.refusal)
+	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
+	operator := who.operator && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
+	refusal := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
 		refusal = quotas.runs.enter(time.Now())
 	}
@@ -67,8 +69,6 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
 		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), request: pb.Execute{Spec: named, Detach: request.Detach}}, nil
 	}
-	// An agent is never trusted with the operator's rights, and naming a tenant takes on its limits.
-	operator := who.operator && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
 	spec.Tenant = tenant.Name
 	return &execution{gateway: g, caller: who, quotas: quotas, request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}}, nil
 }

@@ -74,6 +74,10 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if err := cmp.Or(badID, badBase, checkMessage(header.Message)); err != nil {
 		return nil, err
 	}
+	if refusal := checkLanding(who, &api.RunSpec{}, rules); refusal != nil {
+		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
+		return &api.ImportResult{Receipt: receipt}, err
+	}
 	transfers := &g.quotas.of(tenant.Name).transfers
 	if refusal := transfers.enter(); refusal != nil {
 		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)

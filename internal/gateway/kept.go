@@ -16,7 +16,9 @@ import (
 
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
 func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream *connect.ServerStream[api.FileDiff]) error {
-	if end.KeptChanges == nil {
+	if end.Collected && end.Receipt.ChangesKept {
+		return snapshot.ErrCollected
+	} else if end.KeptChanges == nil {
 		return notFound("run %q did not commit, and kept no changes", end.Receipt.Id)
 	}
 	data, err := patiently(ctx, func(ctx context.Context) ([]byte, error) {

@@ -124,6 +124,12 @@ func (o *outputStream) finish(result *api.RunResult) error {
 }
 
 func (g *gateway) storedOutput(ctx context.Context, end *pb.End) ([]*api.OutputFrame, error) {
+	switch {
+	case end.GetOutputLost():
+		return notice("the run ended without its output being stored, so whatever it printed is lost"), nil
+	case end.GetCollected():
+		return notice("the run is older than the history that the cluster retains, so its output is gone"), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	data, err := g.stores.RunBody(ctx, end.GetReceipt().GetTenant(), end.GetReceipt().GetId(), end.GetOutput())
@@ -133,6 +139,10 @@ func (g *gateway) storedOutput(ctx context.Context, end *pb.End) ([]*api.OutputF
 	var output pb.Output
 	err = output.UnmarshalVT(data)
 	return publicFrames(output.Frames), err
+}
+
+func notice(text string) []*api.OutputFrame {
+	return []*api.OutputFrame{{Stderr: true, Attempt: 1, Data: []byte("branchyard: " + text + "\n")}}
 }
 
 func publicFrames(frames []*pb.Output_Frame) (public []*api.OutputFrame) {

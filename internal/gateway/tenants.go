@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"iter"
 	"path"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/lazy"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -30,7 +32,11 @@ func (g *gateway) ListTenants(ctx context.Context, _ *api.Empty) (*api.TenantLis
 	who, tenants := callerOf(ctx), &api.TenantList{}
 	for _, tenant := range who.roster.config.Tenants {
 		if who.owns(tenant.Name) {
-			tenants.Tenants = append(tenants.Tenants, publicTenant(tenant))
+			shown := publicTenant(tenant)
+			if !who.operator {
+				shown.ShadowedFor = nil // it tells of other tenants' mailboxes
+			}
+			tenants.Tenants = append(tenants.Tenants, shown)
 		}
 	}
 	return tenants, nil
@@ -65,6 +71,7 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 	}
 	// Pausing or resuming a misspelt name must not look as if it had worked.
 	create := !slices.Contains(request.Fields, "paused")
+	isNew := callerOf(ctx).roster.tenants[request.Tenant.Name] == nil
 	tenant, err := g.changeTenant(ctx, request.Tenant.Name, create, func(tenant *api.Tenant) error {
 		changed := &api.Tenant{} // the rest is not judged again, so that any tenant can be paused
 		for _, field := range fields {
@@ -80,12 +87,42 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 			}
 		}
 		tenant.Weight = max(tenant.Weight, 1)
-		return checkTenant(changed)
+		if err := checkTenant(changed); err != nil || !isNew {
+			return err
+		}
+		return g.noteShadows(ctx, tenant)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return publicTenant(tenant), nil
+}
+
+// noteShadows lists, in a tenant that is being made, those that have ever had a message in a mailbox of its name.
+func (g *gateway) noteShadows(ctx context.Context, tenant *api.Tenant) error {
+	v, err := g.viewAt(ctx, nil)
+	if err != nil {
+		return err
+	}
+	mailboxes := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
+		return v.Keys(ctx, pb.Space_MAILBOXES, "", "", false)
+	}
+	return patientlyEach(ctx, mailboxes, func(mailbox *pb.Entry) error {
+		owner, short, _ := strings.Cut(mailbox.Name, "/")
+		if access.Within(short, tenant.Name) && owner != tenant.Name && !slices.Contains(tenant.ShadowedFor, owner) {
+			tenant.ShadowedFor = append(tenant.ShadowedFor, owner)
+		}
+		return nil
+	})
+}
+
+// checkLanding rests on a setting that can change, so the run that it rejects may have been accepted before.
+// The operator may apply a tenant's changes in its name.
+func checkLanding(who *caller, spec *api.RunSpec, rules access.Rules) error {
+	if spec.DryRun || !rules.MustDryRun() || who.operator && spec.Apply != nil {
+		return nil
+	}
+	return denied("the tenant %q may only make dry runs: use `run --dry-run`, and have the operator `apply` the result", rules.Tenant.Name)
 }
 
 func checkTenant(tenant *api.Tenant) error {

@@ -78,8 +78,9 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
 	case t.live >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
-	case t.MaxBytes > 0 && t.bytes >= t.MaxBytes:
-		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history, and may add %d", t.Name, t.bytes, t.MaxBytes))
+	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes:
+		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
+			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
 	case l.diskLow != "":
 		return refuse(t, "disk", 10*time.Second, l.diskLow)
 	case !killed && l.mustWaitForStores(t):

@@ -16,6 +16,7 @@ type tenant struct {
 	*api.Tenant
 	live                 int
 	commits, cost, bytes uint64
+	attached             attached
 
 	// Only a leader sets the rest.
 	refused       uint64

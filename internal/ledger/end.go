@@ -29,7 +29,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
 	l.logged += len(finish.KeptChanges.GetInline())
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, Head: l.state.head})
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head})
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
@@ -59,7 +59,7 @@ func (l *Leader) kill(kill *pb.Kill) *pb.Response {
 func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
 	l.fillReceipt(r, receipt)
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Head: l.state.head})
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head})
 	return receipt
 }
 
@@ -70,6 +70,7 @@ func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
 }
 
 func (l *Leader) end(r *run, end *pb.End) {
+	end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize()
 	l.log(&pb.Record{Kind: &pb.Record_End{End: end}})
 	l.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {

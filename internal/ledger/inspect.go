@@ -48,7 +48,7 @@ func (l *Leader) recentUse() *tenantUse {
 		for _, settings := range l.state.config.Tenants {
 			t := l.state.tenants[settings.Name]
 			l.use.all = append(l.use.all, &pb.TenantUse{
-				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.bytes,
+				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
 				LiveRuns: uint32(t.live), Refused: t.refused,
 			})
 			if l.clock < t.cpuShownUntil {

@@ -40,7 +40,7 @@ func (s *State) Snapshot() io.WriterTo {
 	}
 	for _, settings := range s.config.Tenants {
 		t := s.tenants[settings.Name]
-		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes})
+		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes, Charges: t.attached.encode()})
 	}
 	snap := &snapshot{
 		header: header, runs: make([]pb.RunSnapshot, 0, len(s.runs.byID)), dirs: maps.Clone(s.dirs),
@@ -107,6 +107,9 @@ func Restore(r io.Reader) (*State, error) {
 	for _, totals := range header.Totals {
 		if t := s.tenants[totals.Tenant]; t != nil {
 			t.commits, t.cost, t.bytes = totals.Commits, totals.Cost, totals.Bytes
+			for _, charge := range totals.Charges {
+				t.attached.add(charge.Head, charge.Bytes)
+			}
 		}
 	}
 	for range d.list {

@@ -145,6 +145,7 @@ func (s *State) applyEnd(end *pb.End) {
 	s.release(r)
 	s.runs.remove(r)
 	r.tenant.live--
+	r.tenant.attached.add(end.Head, end.ChargedBytes)
 	id := xxhash.Sum64String(r.Run)
 	s.ended.set(id, math.MaxUint64)
 	s.endedNow, s.hasData = append(s.endedNow, id), true
@@ -210,6 +211,11 @@ func (s *State) applyMarks(marks *pb.Marks) {
 			} else {
 				file.history.ForgetBelow(marks.ForgottenVersion)
 			}
+		}
+	}
+	if marks.Horizon > s.marks.Horizon {
+		for _, t := range s.tenants {
+			t.attached.freeBelow(marks.Horizon)
 		}
 	}
 	s.marks, s.changed.forgotten, s.ended.forgotten = marks, marks.ForgottenVersion, marks.ForgottenIndex

@@ -108,6 +108,8 @@ type Socket interface {
 	agent.Repairer
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
+	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
+	Poll(mailbox string) (message []byte, found bool, err error)
 }
 
 // Exit says how a command ended.

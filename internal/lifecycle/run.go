@@ -35,6 +35,7 @@ type Run struct {
 
 	serial  uint64
 	tenant  *api.Tenant
+	tenants map[string]*api.Tenant // as of its acceptance
 	attempt atomic.Pointer[attempt]
 	tally   tally
 
@@ -128,6 +129,7 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
 	}
 	r.serial, r.tenant = response.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
+	r.tenants = settings.Tenants
 	r.Output.hide(secretsOf(r.tenant))
 	r.begin(response, nil)
 	return nil
@@ -218,9 +220,9 @@ func (w world) Settings() *branch.Settings {
 
 func (r *Run) branchOptions(version uint64) branch.Options {
 	// The operator's check may well run an agent's code, so no program gets a branch that has the operator's rights.
-	options := branch.Options{Version: version, Tenant: r.tenant, Operator: r.request.Operator && !r.NeedsSandbox()}
+	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.request.Operator && !r.NeedsSandbox()}
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
-	if !r.spec.DryRun {
+	if options.DryRun = r.spec.DryRun; !options.DryRun {
 		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
 	}
 	return options

@@ -49,6 +49,9 @@ func (s *session) submit(staged func()) error {
 	if s.spec.DryRun {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}
+	if s.limitedSinceStart() {
+		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
+	}
 
 	var uploads []snapshot.Upload
 	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
@@ -82,6 +85,14 @@ func (s *session) submit(staged func()) error {
 		return err
 	}
 	return &branch.Conflict{Stale: response.Stale}
+}
+
+// limitedSinceStart reports whether the tenant was limited to dry runs after the gateway let this run in.
+// An apply that began under the limit is the operator's.
+func (r *Run) limitedSinceStart() bool {
+	rules := r.rules()
+	rules.Tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
+	return rules.MustDryRun() && (r.spec.Apply == nil || !r.tenant.DryRunsOnly)
 }
 
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
@@ -165,7 +176,7 @@ func (r *Run) sendFinish(e *ending) error {
 	}
 	// Nobody else will end a run whose worker lives, so it gets its receipt even if the stores take nothing.
 	receipt.Detail += " Its output and changes could not be stored."
-	finish.Output, finish.KeptChanges, finish.Proofs = nil, nil, nil
+	finish.Output, finish.KeptChanges, finish.Proofs, finish.OutputLost = nil, nil, nil, finish.Output != nil
 	_, err = r.call(r.lease, request)
 	return err
 }

@@ -410,7 +410,13 @@ type End struct {
 	Output      *Body `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
 	KeptChanges *Body `protobuf:"bytes,5,opt,name=kept_changes,json=keptChanges,proto3" json:"kept_changes,omitempty"`
 	// The head once this record is applied.
-	Head          uint64 `protobuf:"varint,6,opt,name=head,proto3" json:"head,omitempty"`
+	Head uint64 `protobuf:"varint,6,opt,name=head,proto3" json:"head,omitempty"`
+	// What the output and kept changes count against the tenant, until the horizon passes head.
+	ChargedBytes uint64 `protobuf:"varint,10,opt,name=charged_bytes,json=chargedBytes,proto3" json:"charged_bytes,omitempty"`
+	// Whatever the run printed never reached the stores.
+	OutputLost bool `protobuf:"varint,11,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
+	// Never logged. A store sets it in place of the output and kept changes, once the horizon has passed head.
+	Collected     bool `protobuf:"varint,12,opt,name=collected,proto3" json:"collected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +491,27 @@ func (x *End) GetHead() uint64 {
 		return x.Head
 	}
 	return 0
+}
+
+func (x *End) GetChargedBytes() uint64 {
+	if x != nil {
+		return x.ChargedBytes
+	}
+	return 0
+}
+
+func (x *End) GetOutputLost() bool {
+	if x != nil {
+		return x.OutputLost
+	}
+	return false
+}
+
+func (x *End) GetCollected() bool {
+	if x != nil {
+		return x.Collected
+	}
+	return false
 }
 
 // Chunk is part of an import. It stays invisible until its run commits, and for good if it does not.
@@ -602,14 +629,19 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
 	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01B\t\n" +
-	"\a_policy\"\x86\x02\n" +
+	"\a_policy\"\xea\x02\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
 	"\x06commit\x18\x03 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\x06output\x18\x04 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +
 	"\fkept_changes\x18\x05 \x01(\v2\x18.branchyard.cluster.BodyR\vkeptChanges\x12\x12\n" +
-	"\x04head\x18\x06 \x01(\x04R\x04head\"\x87\x01\n" +
+	"\x04head\x18\x06 \x01(\x04R\x04head\x12#\n" +
+	"\rcharged_bytes\x18\n" +
+	" \x01(\x04R\fchargedBytes\x12\x1f\n" +
+	"\voutput_lost\x18\v \x01(\bR\n" +
+	"outputLost\x12\x1c\n" +
+	"\tcollected\x18\f \x01(\bR\tcollected\"\x87\x01\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +

@@ -1177,11 +1177,12 @@ func (x *ChunkSummary) GetHash() []byte {
 }
 
 type LedgerSnapshot_TenantTotals struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
-	Cost          uint64                 `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Tenant        string                   `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Commits       uint64                   `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	Cost          uint64                   `protobuf:"varint,3,opt,name=cost,proto3" json:"cost,omitempty"`
+	Bytes         uint64                   `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Charges       []*LedgerSnapshot_Charge `protobuf:"bytes,10,rep,name=charges,proto3" json:"charges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1239,66 @@ func (x *LedgerSnapshot_TenantTotals) GetCost() uint64 {
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot_TenantTotals) GetCharges() []*LedgerSnapshot_Charge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+// Charge is the output and kept changes of some runs that ended at head or before.
+type LedgerSnapshot_Charge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerSnapshot_Charge) Reset() {
+	*x = LedgerSnapshot_Charge{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerSnapshot_Charge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerSnapshot_Charge) ProtoMessage() {}
+
+func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
+func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 1}
+}
+
+func (x *LedgerSnapshot_Charge) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *LedgerSnapshot_Charge) GetBytes() uint64 {
 	if x != nil {
 		return x.Bytes
 	}
@@ -1315,7 +1376,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
-	"\x0e_keep_versions\"\xc8\x03\n" +
+	"\x0e_keep_versions\"\xc2\x04\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1328,12 +1389,17 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06config\x18\a \x01(\v2\x1a.branchyard.cluster.ConfigR\x06config\x12G\n" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
 	"\aremoved\x18\n" +
-	" \x03(\tR\aremoved\x1aj\n" +
+	" \x03(\tR\aremoved\x1a\xaf\x01\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
 	"\x04cost\x18\x03 \x01(\x04R\x04cost\x12\x14\n" +
-	"\x05bytes\x18\x04 \x01(\x04R\x05bytesJ\x04\b\t\x10\n" +
+	"\x05bytes\x18\x04 \x01(\x04R\x05bytes\x12C\n" +
+	"\acharges\x18\n" +
+	" \x03(\v2).branchyard.cluster.LedgerSnapshot.ChargeR\acharges\x1a2\n" +
+	"\x06Charge\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytesJ\x04\b\t\x10\n" +
 	"\"\xfd\x02\n" +
 	"\vRunSnapshot\x128\n" +
 	"\baccepted\x18\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\x12/\n" +
@@ -1367,7 +1433,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -1382,18 +1448,19 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*RunSnapshot)(nil),                 // 10: branchyard.cluster.RunSnapshot
 	(*ChunkSummary)(nil),                // 11: branchyard.cluster.ChunkSummary
 	(*LedgerSnapshot_TenantTotals)(nil), // 12: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*End)(nil),                         // 13: branchyard.cluster.End
-	(*Chunk)(nil),                       // 14: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 15: branchyard.v1.Conflict
-	(*Node)(nil),                        // 16: branchyard.cluster.Node
-	(*Shard)(nil),                       // 17: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 18: branchyard.v1.Tenant
-	(*Config)(nil),                      // 19: branchyard.cluster.Config
+	(*LedgerSnapshot_Charge)(nil),       // 13: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 14: branchyard.cluster.End
+	(*Chunk)(nil),                       // 15: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 16: branchyard.v1.Conflict
+	(*Node)(nil),                        // 17: branchyard.cluster.Node
+	(*Shard)(nil),                       // 18: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 19: branchyard.v1.Tenant
+	(*Config)(nil),                      // 20: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	13, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	14, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	14, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	15, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	3,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	4,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
@@ -1401,24 +1468,25 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	6,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	7,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
 	8,  // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	15, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	16, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	17, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	18, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	16, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	17, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	18, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	19, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
 	7,  // 14: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	19, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	20, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
 	12, // 16: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
 	2,  // 17: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
 	4,  // 18: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	15, // 19: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	16, // 19: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
 	5,  // 20: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
 	6,  // 21: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
 	11, // 22: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 23: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -1446,7 +1514,7 @@ func file_branchyard_cluster_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1434,6 +1434,7 @@ type Finish struct {
 	Output        *Body                  `protobuf:"bytes,2,opt,name=output,proto3" json:"output,omitempty"`
 	KeptChanges   *Body                  `protobuf:"bytes,3,opt,name=kept_changes,json=keptChanges,proto3" json:"kept_changes,omitempty"`
 	Proofs        []*StageProof          `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	OutputLost    bool                   `protobuf:"varint,10,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1494,6 +1495,13 @@ func (x *Finish) GetProofs() []*StageProof {
 		return x.Proofs
 	}
 	return nil
+}
+
+func (x *Finish) GetOutputLost() bool {
+	if x != nil {
+		return x.OutputLost
+	}
+	return false
 }
 
 // AddChunk logs part of an import, which submit later publishes. It conflicts, now or at
@@ -2331,12 +2339,15 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x1d\n" +
 	"\n" +
-	"over_share\x18\x06 \x01(\bR\toverShare\"\xe1\x01\n" +
+	"over_share\x18\x06 \x01(\bR\toverShare\"\x82\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +
 	"\fkept_changes\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\vkeptChanges\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xaa\x01\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12\x1f\n" +
+	"\voutput_lost\x18\n" +
+	" \x01(\bR\n" +
+	"outputLost\"\xaa\x01\n" +
 	"\bAddChunk\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +

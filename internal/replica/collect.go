@@ -13,6 +13,9 @@ import (
 // stepRows is about how many rows one step of background work visits.
 const stepRows = 2048
 
+// Receipts stay for ever, so a pass takes at most this many steps through them, and the next goes on from there.
+const receiptSteps = 64
+
 // A Collection is one pass over a shard that deletes what nobody can read any more: staged pieces of runs
 // that have ended, the chunks of imports that did not commit, and what lies under the horizon.
 //
@@ -28,12 +31,22 @@ type Collection struct {
 	// keepFrom is the oldest version of it to keep, once its newest change at the horizon has been passed.
 	keepFrom uint64
 	passed   bool
+
+	// Runs that ended below this version lose their output and kept changes. It is the horizon of the pass
+	// before, which leaves a caller time to read what its run printed, however little is retained.
+	expired      uint64
+	walked       bool // only receipts are left
+	receiptSteps int
 }
 
 // NewCollection starts a pass. From now on, peers that are copying the shard from before its horizon fail.
 func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 	r.writing.Lock()
 	s, at, err := r.held(number)
+	var expired uint64
+	if err == nil {
+		expired = at.collected
+	}
 	if err == nil && at.collected != at.horizon {
 		at = new(*at)
 		at.collected = at.horizon
@@ -47,7 +60,7 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 	if err := r.settle(s); err != nil {
 		return nil, err
 	}
-	c, batch := &Collection{replica: r, shard: s, at: *at}, r.db.NewBatch()
+	c, batch := &Collection{replica: r, shard: s, at: *at, expired: expired}, r.db.NewBatch()
 	return c, c.commit(batch, cmp.Or(
 		c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive)),
 		c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
@@ -74,6 +87,39 @@ func (c *Collection) deleteRange(batch *pebble.Batch, lower, upper []byte) error
 
 // Step does a little of the pass, and reports whether that was the end.
 func (c *Collection) Step() (done bool, err error) {
+	if c.walked {
+		return c.stepReceipts()
+	}
+	c.walked, err = c.stepRows()
+	return c.walked && c.expired == 0, err
+}
+
+func (c *Collection) stepReceipts() (done bool, err error) {
+	r, s := c.replica, c.shard
+	batch, visited := r.db.NewBatch(), 0
+	var next []byte
+	err = r.scanPrefix(tableKey(s.number, tableReceipts), s.receipts.expiring, func(key, value []byte) (bool, error) {
+		if visited++; visited > stepRows {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		end := &pb.End{}
+		if err := end.UnmarshalVTUnsafe(value); err != nil || end.Head >= c.expired || end.Output == nil && end.KeptChanges == nil {
+			return true, err
+		}
+		for _, body := range []*pb.Body{end.Output, end.KeptChanges} {
+			piecesOf(s.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
+		}
+		end.Output, end.KeptChanges, end.Collected = nil, nil, true
+		setMessage(batch, key, end)
+		return true, nil
+	})
+	s.receipts.expiring = next
+	c.receiptSteps++
+	return next == nil || c.receiptSteps == receiptSteps, c.commit(batch, err)
+}
+
+func (c *Collection) stepRows() (done bool, err error) {
 	r, number := c.replica, c.shard.number
 	batch, visited := r.db.NewBatch(), 0
 	// History and messages are deleted by range, so the pass need not walk them.

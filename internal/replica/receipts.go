@@ -62,6 +62,9 @@ type receipts struct {
 	filling *idFilter
 	page    []byte // the key from which filling goes on
 	tooMany bool
+
+	// expiring is the key from which the next collection goes on. Only the one under way uses it, with no lock.
+	expiring []byte
 }
 
 func (r *receipts) add(run string) {

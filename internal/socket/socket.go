@@ -27,6 +27,8 @@ type Branch interface {
 	agent.Repairer
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
+	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
+	Poll(mailbox string) (message []byte, found bool, err error)
 }
 
 // Server serves one program's connections.
@@ -53,8 +55,13 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		if err != nil {
 			return
 		}
-		meter.lock()
-		reply := s.answer(string(request[0]), request[1:])
+		var reply fields
+		if string(request[0]) == waitVerb {
+			reply = s.receiveWait(request[1:], connection, meter)
+		} else {
+			meter.lock()
+			reply = s.answer(string(request[0]), request[1:])
+		}
 		if size(reply) <= largeFrame {
 			meter.reset()
 		} else if err := meter.cover(size(reply)); err != nil {
@@ -131,7 +138,10 @@ func (s *Server) answer(name string, arguments fields) fields {
 	case verb.arguments != anyNumber && verb.arguments != len(arguments):
 		return failure(invalid(fmt.Errorf("%s takes %d arguments, not %d", name, verb.arguments, len(arguments))))
 	}
-	result, err := verb.call(s.Branch, arguments)
+	return replyOf(verb.call(s.Branch, arguments))
+}
+
+func replyOf(result fields, err error) fields {
 	if err != nil {
 		return failure(err)
 	}

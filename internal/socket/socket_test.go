@@ -138,3 +138,5 @@ func TestLargeFramesNeedMemory(t *testing.T) {
 		}
 	}
 }
+
+func (l losing) Poll(mailbox string) ([]byte, bool, error) { return l.Receive(mailbox) }

@@ -47,6 +47,9 @@ func (s *socket) Read(into []byte) (int, error) {
 }
 
 func (s *socket) Write(data []byte) (written int, err error) {
+	if len(data) == 0 {
+		return s.Conn.Write(nil) // it tells whether the connection is open
+	}
 	s.out.Lock()
 	defer s.out.Unlock()
 	for n := 0; written < len(data) && err == nil; written += n {

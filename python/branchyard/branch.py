@@ -146,9 +146,14 @@ class Branch:
         """Add a message to a mailbox when the run commits."""
         self._call("send", mailbox, message)
 
-    def receive(self, mailbox: str) -> bytes | None:
-        """Take the oldest message. It leaves the mailbox when the run commits."""
-        return next(iter(self._call("receive", mailbox)), None)
+    def receive(self, mailbox: str, wait: float = 0) -> bytes | None:
+        """Take the oldest message. It leaves the mailbox when the run commits.
+
+        If there is none, wait up to `wait` seconds for one. Waiting reads nothing unless it runs out, so a message
+        that arrives costs no conflict. It uses up the time limit, and holds up this connection's other calls.
+        """
+        milliseconds = round(min(wait * 1000, 2 ** 53))  # math.inf is allowed
+        return next(iter(self._call("receive_wait", mailbox, str(milliseconds))), None)
 
     def messages(self, mailbox: str) -> list[bytes]:
         """List a mailbox, oldest first, and take nothing."""

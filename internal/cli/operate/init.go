@@ -48,7 +48,7 @@ Without --sequencers, the first five hosts of stores, gateways and workers also 
 					}
 				}
 			}
-			if err := folder.Create(cluster); err != nil {
+			if err := folder.Exclusively(dir, func() error { return folder.Create(cluster) }); err != nil {
 				return err
 			}
 			return cli.Report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
