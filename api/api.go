@@ -66,3 +66,6 @@ const (
 func (r *Receipt) DryRunSucceeded() bool {
 	return r.GetReason() == ReasonDryRun && r.GetExitCode() == 0
 }
+
+// FullMailbox goes before a mailbox's full name, such as "red/inbox", to mean that mailbox whoever asks.
+const FullMailbox = "tenant:"

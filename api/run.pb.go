@@ -102,8 +102,9 @@ type RunSpec struct {
 	Revert       *Revert   `protobuf:"bytes,6,opt,name=revert,proto3" json:"revert,omitempty"`
 	Effects      []*Effect `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
 	// NAME=VALUE pairs.
-	Env   []string `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty"`
-	Stdin []byte   `protobuf:"bytes,9,opt,name=stdin,proto3" json:"stdin,omitempty"`
+	Env []string `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty"`
+	// Without it, standard input is /dev/null.
+	Stdin []byte `protobuf:"bytes,9,opt,name=stdin,proto3,oneof" json:"stdin,omitempty"`
 	// The commit message.
 	Message string `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	// The time limit of one attempt. Waiting for a reservation does not count. Zero means 10 minutes.
@@ -1040,7 +1041,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\x9c\x04\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xab\x04\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1049,8 +1050,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x05apply\x18\x05 \x01(\v2\x14.branchyard.v1.ApplyR\x05apply\x12-\n" +
 	"\x06revert\x18\x06 \x01(\v2\x15.branchyard.v1.RevertR\x06revert\x12/\n" +
 	"\aeffects\x18\a \x03(\v2\x15.branchyard.v1.EffectR\aeffects\x12\x10\n" +
-	"\x03env\x18\b \x03(\tR\x03env\x12\x14\n" +
-	"\x05stdin\x18\t \x01(\fR\x05stdin\x12\x18\n" +
+	"\x03env\x18\b \x03(\tR\x03env\x12\x19\n" +
+	"\x05stdin\x18\t \x01(\fH\x00R\x05stdin\x88\x01\x01\x12\x18\n" +
 	"\amessage\x18\n" +
 	" \x01(\tR\amessage\x12\x1d\n" +
 	"\n" +
@@ -1062,7 +1063,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vsocket_only\x18\x10 \x01(\bR\n" +
 	"socketOnly\x12\x1f\n" +
 	"\vplain_retry\x18\x11 \x01(\bR\n" +
-	"plainRetry\"I\n" +
+	"plainRetryB\b\n" +
+	"\x06_stdin\"I\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\adepends\x18\x02 \x03(\tR\adepends\x12\x14\n" +
@@ -1187,6 +1189,7 @@ func file_branchyard_v1_run_proto_init() {
 	if File_branchyard_v1_run_proto != nil {
 		return
 	}
+	file_branchyard_v1_run_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -359,7 +359,7 @@ func (this *RunSpec) EqualVT(that *RunSpec) bool {
 			return false
 		}
 	}
-	if string(this.Stdin) != string(that.Stdin) {
+	if p, q := this.Stdin, that.Stdin; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	if this.Message != that.Message {
@@ -875,7 +875,7 @@ func (m *RunSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if len(m.Stdin) > 0 {
+	if m.Stdin != nil {
 		i -= len(m.Stdin)
 		copy(dAtA[i:], m.Stdin)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Stdin)))
@@ -1664,8 +1664,8 @@ func (m *RunSpec) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.Stdin)
-	if l > 0 {
+	if m.Stdin != nil {
+		l = len(m.Stdin)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Message)

@@ -24,9 +24,9 @@ func TestAMailboxKeepsItsMeaningWhenATenantIsMade(t *testing.T) {
 	c.ok("tenant", "set", "drafts")
 	red.ok("message", "send", "go", "now")
 	ended(t, c.receipt("live"), api.Committed, "")
-	red.sh("branchyard message send notes private; branchyard message send notes/new private; branchyard message send /notes public")
+	red.sh("branchyard message send notes private; branchyard message send notes/new private; branchyard message send tenant:notes public")
 	blue.ok("message", "send", "notes", "from blue")
-	contains(t, red.exits(1, "message", "send", "/nobody", "x").stderr, "tenant's")
+	contains(t, red.exits(1, "message", "send", "tenant:nobody", "x").stderr, "no such tenant")
 
 	restored := newCluster(t)
 	backup := filepath.Join(t.TempDir(), "backup")
@@ -43,9 +43,9 @@ func TestAMailboxKeepsItsMeaningWhenATenantIsMade(t *testing.T) {
 		c.prints("", "message", "list", "drafts")
 	}
 
-	red.sh("branchyard message send /notes/kept public", "--dry-run", "--id", "dry")
+	red.sh("branchyard message send tenant:notes/kept public", "--dry-run", "--id", "dry")
 	c.ok("apply", "dry")
-	c.prints("public\n", "message", "list", "/notes/kept")
+	c.prints("public\n", "message", "list", "tenant:notes/kept")
 }
 
 func TestWaitingForMessagesCostsNoAbort(t *testing.T) {

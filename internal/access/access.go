@@ -52,9 +52,9 @@ func (r Rules) CanUseContext(key string) bool {
 // Mailbox returns the full name of the mailbox that the tenant calls name, and whether it may read it.
 //
 // "t" and "t/x" belong to tenant t, unless there is none or this tenant had such a mailbox before t was made.
-// "/t" and "/t/x" always belong to t, and the full name is "" if there is none. Any other name is one of the tenant's own.
+// "tenant:t" and "tenant:t/x" always belong to t, and the full name is "" if there is none. Any other name is one of the tenant's own.
 func (r Rules) Mailbox(tenants map[string]*api.Tenant, name string) (fullName string, readable bool) {
-	name, absolute := strings.CutPrefix(name, "/")
+	name, absolute := strings.CutPrefix(name, api.FullMailbox)
 	first, _, _ := strings.Cut(name, "/")
 	switch owner := tenants[first]; {
 	case owner != nil && (absolute || !slices.Contains(owner.ShadowedFor, r.Tenant.GetName())):

@@ -152,7 +152,7 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
 	}
 	for _, mailbox := range mailboxes {
 		name, _ := api.UnquotePath(mailbox) // the gateway quoted it
-		messages, err := cluster.Messages(ctx, "/"+name, &w.Version)
+		messages, err := cluster.Messages(ctx, api.FullMailbox+name, &w.Version)
 		if err != nil {
 			return err
 		}

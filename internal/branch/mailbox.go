@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -17,12 +18,12 @@ const messagePage, messageOverhead = 128, 32
 // maxAwaited bounds the memory that an agent can take by waiting on mailboxes, which no quota counts.
 const maxAwaited = 1024
 
-var errNoOwner = withErrno(errors.New("a mailbox's name that starts with a slash must go on with a tenant's"), syscall.EINVAL)
+var errNoOwner = withErrno(errors.New("there is no such tenant"), syscall.EINVAL)
 
 // openMailbox returns a mailbox's full name. Anyone may send, and only the owner may read.
 func (b *Branch) openMailbox(name string, reading bool) (string, error) {
 	tenants := b.options.Tenants
-	if tenants == nil || strings.HasPrefix(name, "/") {
+	if tenants == nil || strings.HasPrefix(name, api.FullMailbox) {
 		tenants = b.world.Settings().Tenants
 	}
 	fullName, readable := b.rules.Mailbox(tenants, name)

@@ -106,7 +106,7 @@ func (j *Job) redo(then *branch.Branch, m *pb.Mutation) error {
 	case pb.Mutation_ADD_COUNTER:
 		return j.Branch.CounterAdd(m.Key, m.Amount)
 	case pb.Mutation_SEND:
-		return j.Branch.Send("/"+m.Key, m.Value)
+		return j.Branch.Send(api.FullMailbox+m.Key, m.Value)
 	case pb.Mutation_RECEIVE:
 		return fmt.Errorf("the run received from the mailbox %q, and its messages may have gone to another run since; run it again", m.Key)
 	}

@@ -87,7 +87,11 @@ func (h head) ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool,
 
 func (h head) receive(mailbox string) (message []byte, found bool, err error) {
 	result, err := h.Cluster.RunAttached(h.Context(), h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
-		func(frame *api.OutputFrame) { message = append(message, frame.Data...) })
+		func(frame *api.OutputFrame) {
+			if !frame.Stderr {
+				message = append(message, frame.Data...)
+			}
+		})
 	switch {
 	case err != nil:
 		return nil, false, err
@@ -128,10 +132,10 @@ func (h head) Messages(mailbox string) ([][]byte, error) {
 // fullName is for calls that name no tenant. A tenant reads only its own mailboxes, so any short name is one of those.
 func (h head) fullName(mailbox string) string {
 	switch first, _, _ := strings.Cut(mailbox, "/"); {
-	case h.tenant() == "" || first == "":
+	case h.tenant() == "" || strings.HasPrefix(mailbox, api.FullMailbox):
 		return mailbox
 	case first == h.tenant():
-		return "/" + mailbox
+		return api.FullMailbox + mailbox
 	}
-	return "/" + h.tenant() + "/" + mailbox
+	return api.FullMailbox + h.tenant() + "/" + mailbox
 }

@@ -142,7 +142,7 @@ func setTenant(c Call, tenant *api.Tenant, fields ...string) error {
 	return Report(c.Command, tenant, func(out io.Writer) {
 		printTenants(out, tenant)
 		for _, other := range tenant.ShadowedFor {
-			fmt.Fprintf(out, "%s already had a mailbox called %s, and keeps it. To reach this tenant it sends to /%[2]s.\n", Inert(other), tenant.Name)
+			fmt.Fprintf(out, "%s already had a mailbox called %s, and keeps it. To reach this tenant it sends to tenant:%[2]s.\n", Inert(other), tenant.Name)
 		}
 	})
 }

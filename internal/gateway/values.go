@@ -82,7 +82,7 @@ func (g *gateway) ListMailboxes(ctx context.Context, request *api.KeyRequest) (p
 // seesKey reports whether the caller may read a context key, a counter or a mailbox.
 func (c *caller) seesKey(space pb.Space, key string) bool {
 	if space == pb.Space_MAILBOXES {
-		_, readable := c.rules.Mailbox(c.roster.tenants, "/"+key)
+		_, readable := c.rules.Mailbox(c.roster.tenants, api.FullMailbox+key)
 		return readable
 	}
 	return space != pb.Space_CONTEXT || c.rules.CanUseContext(key)
@@ -123,7 +123,7 @@ func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*a
 	}
 	mailbox, readable := v.caller.rules.Mailbox(v.caller.roster.tenants, name)
 	if mailbox == "" {
-		return nil, invalid("the mailbox %q starts with a slash, so a tenant's name must follow", name)
+		return nil, notFound("there is no such tenant as the mailbox %q names", name)
 	} else if !readable {
 		return nil, denied("the mailbox %q is private to another tenant", mailbox)
 	}

@@ -32,7 +32,14 @@ func newBranch(t testing.TB) losing {
 	return losing{branchtest.New(t, map[string]string{"d/text": "a\nb\n", "keys": "k=v\n"}).Branch(branch.Options{})}
 }
 
-func transcript(b socket.Branch) string {
+// calls is what both a branch and a client offer.
+type calls interface {
+	agent.Calls
+	agent.Repairer
+	Stale() ([]agent.Stale, error)
+}
+
+func transcript(b calls) string {
 	var lines strings.Builder
 	note := func(results ...any) {
 		err, _ := results[len(results)-1].(error)
@@ -97,14 +104,16 @@ func exchange(t testing.TB, input string) string {
 
 func TestFramesAsDocumented(t *testing.T) {
 	for input, want := range map[string]string{
-		"4 4\nreadkeys":                    "2 4\nokk=v\n",
-		"4\nread4 4\nreadkeys":             "takes 1 arguments, not 02 4\nok",
-		"4\nfrob":                          `EINVALthere is no call named "frob"`,
-		"11 1 1\ncounter_addcx":            `"x" is not a 64-bit integer`,
-		"GET / HTTP/1.1\r\n":               "a frame starts with a line of lengths",
-		"5 1 999999999999\nwritex":         "a frame holds at most",
-		strings.Repeat("0 ", 200_000):      "a frame holds at most",
-		strings.Repeat("9", 100) + "\nxyz": "a frame starts with a line of lengths",
+		"12 1 1\nreceive_waitm1":                    "2\nok",
+		"4 1 1\nsendmx12 1 7\nreceive_waitm3600000": "2\nok2 1\nokx",
+		"4 4\nreadkeys":                             "2 4\nokk=v\n",
+		"4\nread4 4\nreadkeys":                      "takes 1 arguments, not 02 4\nok",
+		"4\nfrob":                                   `EINVALthere is no call named "frob"`,
+		"11 1 1\ncounter_addcx":                     `"x" is not a 64-bit integer`,
+		"GET / HTTP/1.1\r\n":                        "a frame starts with a line of lengths",
+		"5 1 999999999999\nwritex":                  "a frame holds at most",
+		strings.Repeat("0 ", 200_000):               "a frame holds at most",
+		strings.Repeat("9", 100) + "\nxyz":          "a frame starts with a line of lengths",
 	} {
 		if got := exchange(t, input); !strings.Contains(got, want) {
 			t.Errorf("%.40q was answered %q, want %q in it", input, got, want)
