@@ -75,7 +75,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Empty struct {
@@ -905,18 +905,76 @@ func (x *LogsRequest) GetFromFrame() uint32 {
 	return 0
 }
 
+// Fence keeps a call that was given up on, and arrives late, from undoing what was done since. Take a new position
+// for each try. If another call about the same setting, tenant, node or run came after it, the answer is UNAVAILABLE.
+// With no fence, the position is the one at which the gateway reads the call.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From GetHead.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Random, and the same in every try, so that a change of settings is made once.
+	Id            string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Fence) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Fence) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // KillRequest names one run, or a tenant all of whose runs are to end.
 type KillRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KillRequest) Reset() {
 	*x = KillRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[14]
+	mi := &file_branchyard_v1_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +986,7 @@ func (x *KillRequest) String() string {
 func (*KillRequest) ProtoMessage() {}
 
 func (x *KillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[14]
+	mi := &file_branchyard_v1_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +999,7 @@ func (x *KillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillRequest.ProtoReflect.Descriptor instead.
 func (*KillRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KillRequest) GetId() string {
@@ -958,6 +1016,13 @@ func (x *KillRequest) GetTenant() string {
 	return ""
 }
 
+func (x *KillRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type ReservationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reservations  []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
@@ -967,7 +1032,7 @@ type ReservationList struct {
 
 func (x *ReservationList) Reset() {
 	*x = ReservationList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[15]
+	mi := &file_branchyard_v1_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1044,7 @@ func (x *ReservationList) String() string {
 func (*ReservationList) ProtoMessage() {}
 
 func (x *ReservationList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[15]
+	mi := &file_branchyard_v1_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1057,7 @@ func (x *ReservationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationList.ProtoReflect.Descriptor instead.
 func (*ReservationList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReservationList) GetReservations() []*Reservation {
@@ -1003,15 +1068,17 @@ func (x *ReservationList) GetReservations() []*Reservation {
 }
 
 type Head struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// For a Fence.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	mi := &file_branchyard_v1_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1090,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	mi := &file_branchyard_v1_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,12 +1103,19 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Head) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Head) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
 	}
 	return 0
 }
@@ -1059,7 +1133,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	mi := &file_branchyard_v1_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1145,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	mi := &file_branchyard_v1_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1158,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1126,7 +1200,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	mi := &file_branchyard_v1_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1212,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	mi := &file_branchyard_v1_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1225,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetPath() string {
@@ -1209,7 +1283,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	mi := &file_branchyard_v1_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1295,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	mi := &file_branchyard_v1_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1308,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -1269,7 +1343,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1355,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1368,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -1326,7 +1400,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1412,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1425,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -1393,7 +1467,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1479,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1492,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -1447,7 +1521,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1533,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1546,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -1509,7 +1583,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1595,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1608,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -1584,7 +1658,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1670,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1683,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -1667,7 +1741,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1753,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1766,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -1749,7 +1823,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1835,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1848,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -1847,7 +1921,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1859,7 +1933,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1872,7 +1946,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Change) GetKind() string {
@@ -1917,7 +1991,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2003,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2016,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -1978,7 +2052,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1990,7 +2064,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2003,7 +2077,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -2031,7 +2105,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2117,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2130,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -2084,7 +2158,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2170,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2183,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -2140,7 +2214,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2226,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2239,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -2207,7 +2281,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2293,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2306,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -2259,7 +2333,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2345,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2358,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -2312,7 +2386,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2398,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2411,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -2409,7 +2483,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2495,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2508,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -2469,7 +2543,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2555,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2568,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Counter) GetKey() string {
@@ -2522,7 +2596,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2534,7 +2608,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2547,7 +2621,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -2581,7 +2655,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2667,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2680,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -2634,7 +2708,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2720,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2733,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -2695,7 +2769,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2707,7 +2781,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2720,7 +2794,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -2756,7 +2830,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2842,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2855,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -2817,7 +2891,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2903,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2916,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Policy) GetText() string {
@@ -2870,7 +2944,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2956,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2969,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -2921,7 +2995,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3007,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3020,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -2962,13 +3036,14 @@ type SetTenantRequest struct {
 	Tenant *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The fields to set, by their names in Tenant. None means those that are not zero.
 	Fields        []string `protobuf:"bytes,2,rep,name=fields,proto3" json:"fields,omitempty"`
+	Fence         *Fence   `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3055,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3068,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -3010,18 +3085,26 @@ func (x *SetTenantRequest) GetFields() []string {
 	return nil
 }
 
+func (x *SetTenantRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type TokenRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// RevokeTokens: the one to revoke. Empty means all of the tenant's.
 	Token         string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	Fence         *Fence `protobuf:"bytes,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3116,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3129,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -3063,6 +3146,13 @@ func (x *TokenRequest) GetToken() string {
 	return ""
 }
 
+func (x *TokenRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 type Token struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
@@ -3072,7 +3162,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3174,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3187,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Token) GetToken() string {
@@ -3114,13 +3204,14 @@ type ConfigureRequest struct {
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
 	KeepVersions  *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	Fence         *Fence  `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3223,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3236,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -3169,6 +3260,13 @@ func (x *ConfigureRequest) GetKeepVersions() uint64 {
 	return 0
 }
 
+func (x *ConfigureRequest) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 // Status is answered even when no sequencer leads. Only the operator sees nodes, shards and other tenants.
 type Status struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3185,7 +3283,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3197,7 +3295,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3210,7 +3308,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -3274,7 +3372,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3384,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3397,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3375,7 +3473,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3485,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3498,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3432,7 +3530,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3444,7 +3542,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3457,7 +3555,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3506,7 +3604,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3616,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3531,7 +3629,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -3614,7 +3712,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3724,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3737,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -3696,7 +3794,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3806,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3819,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -3806,14 +3904,19 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x1d\n" +
 	"\n" +
-	"from_frame\x18\x03 \x01(\rR\tfromFrame\"5\n" +
+	"from_frame\x18\x03 \x01(\rR\tfromFrame\"3\n" +
+	"\x05Fence\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"a\n" +
 	"\vKillRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"Q\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12*\n" +
+	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"Q\n" +
 	"\x0fReservationList\x12>\n" +
-	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\" \n" +
+	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\"<\n" +
 	"\x04Head\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"S\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"S\n" +
 	"\vPathRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
@@ -3964,21 +4067,24 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\tR\x02id\"=\n" +
 	"\n" +
 	"TenantList\x12/\n" +
-	"\atenants\x18\x01 \x03(\v2\x15.branchyard.v1.TenantR\atenants\"Y\n" +
+	"\atenants\x18\x01 \x03(\v2\x15.branchyard.v1.TenantR\atenants\"\x85\x01\n" +
 	"\x10SetTenantRequest\x12-\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x06tenant\x12\x16\n" +
-	"\x06fields\x18\x02 \x03(\tR\x06fields\"<\n" +
+	"\x06fields\x18\x02 \x03(\tR\x06fields\x12*\n" +
+	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"h\n" +
 	"\fTokenRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"\x1d\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12*\n" +
+	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x1d\n" +
 	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\x8e\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xba\x01\n" +
 	"\x10ConfigureRequest\x12\x1d\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
+	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12*\n" +
+	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fenceB\x10\n" +
 	"\x0e_keep_versions\"\xf1\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12/\n" +
@@ -4075,7 +4181,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),             // 1: branchyard.v1.Empty
@@ -4092,164 +4198,169 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*ListRunsRequest)(nil),   // 12: branchyard.v1.ListRunsRequest
 	(*RunList)(nil),           // 13: branchyard.v1.RunList
 	(*LogsRequest)(nil),       // 14: branchyard.v1.LogsRequest
-	(*KillRequest)(nil),       // 15: branchyard.v1.KillRequest
-	(*ReservationList)(nil),   // 16: branchyard.v1.ReservationList
-	(*Head)(nil),              // 17: branchyard.v1.Head
-	(*PathRequest)(nil),       // 18: branchyard.v1.PathRequest
-	(*Entry)(nil),             // 19: branchyard.v1.Entry
-	(*Listing)(nil),           // 20: branchyard.v1.Listing
-	(*File)(nil),              // 21: branchyard.v1.File
-	(*ExportRequest)(nil),     // 22: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),         // 23: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),     // 24: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),      // 25: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),        // 26: branchyard.v1.ImportFile
-	(*ImportResult)(nil),      // 27: branchyard.v1.ImportResult
-	(*Commit)(nil),            // 28: branchyard.v1.Commit
-	(*Change)(nil),            // 29: branchyard.v1.Change
-	(*LogRequest)(nil),        // 30: branchyard.v1.LogRequest
-	(*CommitList)(nil),        // 31: branchyard.v1.CommitList
-	(*WatchRequest)(nil),      // 32: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),       // 33: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),          // 34: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),     // 35: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),       // 36: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),        // 37: branchyard.v1.FileChange
-	(*KeyRequest)(nil),        // 38: branchyard.v1.KeyRequest
-	(*Counter)(nil),           // 39: branchyard.v1.Counter
-	(*CounterList)(nil),       // 40: branchyard.v1.CounterList
-	(*ContextEntry)(nil),      // 41: branchyard.v1.ContextEntry
-	(*ContextList)(nil),       // 42: branchyard.v1.ContextList
-	(*MessageList)(nil),       // 43: branchyard.v1.MessageList
-	(*MailboxList)(nil),       // 44: branchyard.v1.MailboxList
-	(*Policy)(nil),            // 45: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),  // 46: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),        // 47: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),  // 48: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),      // 49: branchyard.v1.TokenRequest
-	(*Token)(nil),             // 50: branchyard.v1.Token
-	(*ConfigureRequest)(nil),  // 51: branchyard.v1.ConfigureRequest
-	(*Status)(nil),            // 52: branchyard.v1.Status
-	(*NodeStatus)(nil),        // 53: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),       // 54: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),     // 55: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),      // 56: branchyard.v1.TenantStatus
-	(*VerifyReport)(nil),      // 57: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil), // 58: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),           // 59: branchyard.v1.RunSpec
-	(*Receipt)(nil),           // 60: branchyard.v1.Receipt
-	(*LiveRun)(nil),           // 61: branchyard.v1.LiveRun
-	(*Reservation)(nil),       // 62: branchyard.v1.Reservation
-	(*Tenant)(nil),            // 63: branchyard.v1.Tenant
+	(*Fence)(nil),             // 15: branchyard.v1.Fence
+	(*KillRequest)(nil),       // 16: branchyard.v1.KillRequest
+	(*ReservationList)(nil),   // 17: branchyard.v1.ReservationList
+	(*Head)(nil),              // 18: branchyard.v1.Head
+	(*PathRequest)(nil),       // 19: branchyard.v1.PathRequest
+	(*Entry)(nil),             // 20: branchyard.v1.Entry
+	(*Listing)(nil),           // 21: branchyard.v1.Listing
+	(*File)(nil),              // 22: branchyard.v1.File
+	(*ExportRequest)(nil),     // 23: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),         // 24: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),     // 25: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),      // 26: branchyard.v1.ImportHeader
+	(*ImportFile)(nil),        // 27: branchyard.v1.ImportFile
+	(*ImportResult)(nil),      // 28: branchyard.v1.ImportResult
+	(*Commit)(nil),            // 29: branchyard.v1.Commit
+	(*Change)(nil),            // 30: branchyard.v1.Change
+	(*LogRequest)(nil),        // 31: branchyard.v1.LogRequest
+	(*CommitList)(nil),        // 32: branchyard.v1.CommitList
+	(*WatchRequest)(nil),      // 33: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),       // 34: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),          // 35: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),     // 36: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),       // 37: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),        // 38: branchyard.v1.FileChange
+	(*KeyRequest)(nil),        // 39: branchyard.v1.KeyRequest
+	(*Counter)(nil),           // 40: branchyard.v1.Counter
+	(*CounterList)(nil),       // 41: branchyard.v1.CounterList
+	(*ContextEntry)(nil),      // 42: branchyard.v1.ContextEntry
+	(*ContextList)(nil),       // 43: branchyard.v1.ContextList
+	(*MessageList)(nil),       // 44: branchyard.v1.MessageList
+	(*MailboxList)(nil),       // 45: branchyard.v1.MailboxList
+	(*Policy)(nil),            // 46: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),  // 47: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),        // 48: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),  // 49: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),      // 50: branchyard.v1.TokenRequest
+	(*Token)(nil),             // 51: branchyard.v1.Token
+	(*ConfigureRequest)(nil),  // 52: branchyard.v1.ConfigureRequest
+	(*Status)(nil),            // 53: branchyard.v1.Status
+	(*NodeStatus)(nil),        // 54: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),       // 55: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),     // 56: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),      // 57: branchyard.v1.TenantStatus
+	(*VerifyReport)(nil),      // 58: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil), // 59: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),           // 60: branchyard.v1.RunSpec
+	(*Receipt)(nil),           // 61: branchyard.v1.Receipt
+	(*LiveRun)(nil),           // 62: branchyard.v1.LiveRun
+	(*Reservation)(nil),       // 63: branchyard.v1.Reservation
+	(*Tenant)(nil),            // 64: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	59, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	60, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	60, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	61, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	60, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	61, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	61, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	60, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	61, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
-	62, // 13: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	19, // 14: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	19, // 15: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	21, // 16: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	25, // 17: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	26, // 18: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	60, // 19: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	29, // 20: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	28, // 21: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	21, // 22: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	21, // 23: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	37, // 24: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 25: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	58, // 26: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	28, // 27: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	39, // 28: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	41, // 29: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	63, // 30: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	63, // 31: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	53, // 32: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	54, // 33: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	56, // 34: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	55, // 35: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	1,  // 36: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 37: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 38: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 39: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 40: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 41: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 42: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	15, // 43: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 44: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	1,  // 45: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	18, // 46: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	18, // 47: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	22, // 48: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	24, // 49: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	30, // 50: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	32, // 51: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	33, // 52: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	35, // 53: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	38, // 54: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	38, // 55: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	38, // 56: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	38, // 57: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	38, // 58: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	38, // 59: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 60: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 61: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 62: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	46, // 63: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	48, // 64: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	49, // 65: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	49, // 66: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	51, // 67: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 68: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 69: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 70: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 71: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 72: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 73: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 74: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 75: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 76: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	16, // 77: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	17, // 78: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	20, // 79: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	21, // 80: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	23, // 81: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	27, // 82: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	31, // 83: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	31, // 84: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	34, // 85: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	36, // 86: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	39, // 87: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	40, // 88: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	41, // 89: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	42, // 90: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	43, // 91: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	44, // 92: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	45, // 93: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	47, // 94: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	52, // 95: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	60, // 96: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	63, // 97: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	50, // 98: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 99: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 100: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	57, // 101: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	69, // [69:102] is the sub-list for method output_type
-	36, // [36:69] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	61, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	62, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	62, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	61, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	62, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
+	63, // 14: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	20, // 15: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	20, // 16: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	22, // 17: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	26, // 18: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	27, // 19: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	61, // 20: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	30, // 21: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	29, // 22: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	22, // 23: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	22, // 24: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	38, // 25: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 26: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	59, // 27: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	29, // 28: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	40, // 29: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	42, // 30: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	64, // 31: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	64, // 32: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 33: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 34: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 35: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	54, // 36: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	55, // 37: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	57, // 38: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	56, // 39: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	1,  // 40: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 41: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 42: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 43: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 44: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 45: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 46: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 47: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 48: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	1,  // 49: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	19, // 50: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	19, // 51: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	23, // 52: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	25, // 53: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	31, // 54: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	33, // 55: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	34, // 56: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	36, // 57: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	39, // 58: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	39, // 59: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	39, // 60: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	39, // 61: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	39, // 62: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	39, // 63: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 64: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 65: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 66: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	47, // 67: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	49, // 68: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	50, // 69: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	50, // 70: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	52, // 71: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 72: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 73: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 74: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 75: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 76: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 77: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 78: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 79: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 80: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	17, // 81: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	18, // 82: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	21, // 83: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	22, // 84: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	24, // 85: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	28, // 86: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	32, // 87: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	32, // 88: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	35, // 89: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	37, // 90: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	40, // 91: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	41, // 92: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	42, // 93: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	43, // 94: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	44, // 95: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	45, // 96: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	46, // 97: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	48, // 98: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	53, // 99: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	61, // 100: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	64, // 101: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	51, // 102: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 103: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 104: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	58, // 105: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	73, // [73:106] is the sub-list for method output_type
+	40, // [40:73] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -4259,21 +4370,21 @@ func file_branchyard_v1_service_proto_init() {
 	}
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
-	file_branchyard_v1_service_proto_msgTypes[17].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[21].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[24].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[18].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[22].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[25].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[31].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[50].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[38].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

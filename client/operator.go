@@ -56,24 +56,34 @@ func (c *Client) Tenants(ctx context.Context) ([]*api.Tenant, error) {
 
 // SetTenant creates or changes a tenant. It sets the named fields, such as "paused", or else those that are not zero.
 func (c *Client) SetTenant(ctx context.Context, tenant *api.Tenant, fields ...string) (*api.Tenant, error) {
-	return unary(ctx, c, service.SetTenant, &api.SetTenantRequest{Tenant: tenant, Fields: fields})
+	return fenced(ctx, c, service.SetTenant, func(fence *api.Fence) *api.SetTenantRequest {
+		return &api.SetTenantRequest{Tenant: tenant, Fields: fields, Fence: fence}
+	})
 }
 
 // CreateToken returns a new token for a tenant. The cluster keeps only its hash.
 func (c *Client) CreateToken(ctx context.Context, tenant string) (string, error) {
-	token, err := unary(ctx, c, service.CreateToken, &api.TokenRequest{Tenant: tenant})
+	token, err := fenced(ctx, c, service.CreateToken, func(fence *api.Fence) *api.TokenRequest {
+		return &api.TokenRequest{Tenant: tenant, Fence: fence}
+	})
 	return token.GetToken(), err
 }
 
 // RevokeTokens revokes one of a tenant's tokens, or all of them if token is empty.
 func (c *Client) RevokeTokens(ctx context.Context, tenant, token string) error {
-	_, err := unary(ctx, c, service.RevokeTokens, &api.TokenRequest{Tenant: tenant, Token: token})
+	_, err := fenced(ctx, c, service.RevokeTokens, func(fence *api.Fence) *api.TokenRequest {
+		return &api.TokenRequest{Tenant: tenant, Token: token, Fence: fence}
+	})
 	return err
 }
 
 // Configure drains or removes a node, or sets how much history is kept.
 func (c *Client) Configure(ctx context.Context, change *api.ConfigureRequest) error {
-	_, err := unary(ctx, c, service.Configure, change)
+	_, err := fenced(ctx, c, service.Configure, func(fence *api.Fence) *api.ConfigureRequest {
+		request := change.CloneVT()
+		request.Fence = fence
+		return request
+	})
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/sleep"
 )
@@ -105,6 +106,22 @@ func unary[Request, Response any](ctx context.Context, c *Client,
 ) (response *Response, err error) {
 	err = (&retrier{client: c}).do(ctx, func(s service) error {
 		response, err = method(s, ctx, request)
+		return err
+	})
+	return response, err
+}
+
+// fenced makes a call that changes something other than through a run. Each try is tied to the position just before it,
+// so one that was given up on cannot take effect after a later one.
+func fenced[Request, Response any](ctx context.Context, c *Client,
+	method func(service, context.Context, *Request) (*Response, error), request func(*api.Fence) *Request,
+) (response *Response, err error) {
+	id := NewID()
+	err = (&retrier{client: c}).do(ctx, func(s service) error {
+		head, err := s.GetHead(ctx, &api.Empty{})
+		if err == nil {
+			response, err = method(s, ctx, request(&api.Fence{Position: head.Position, Id: id}))
+		}
 		return err
 	})
 	return response, err

@@ -96,13 +96,17 @@ func (c *Client) Runs(ctx context.Context, request *api.ListRunsRequest) (*api.R
 
 // Kill ends a run and returns its receipt, which says "committed" if the kill came too late.
 func (c *Client) Kill(ctx context.Context, id string) (*api.Receipt, error) {
-	state, err := unary(ctx, c, service.Kill, &api.KillRequest{Id: id})
+	state, err := fenced(ctx, c, service.Kill, func(fence *api.Fence) *api.KillRequest {
+		return &api.KillRequest{Id: id, Fence: fence}
+	})
 	return state.GetReceipt(), err
 }
 
 // KillTenant ends every live or queued run of a tenant.
 func (c *Client) KillTenant(ctx context.Context, tenant string) error {
-	_, err := unary(ctx, c, service.Kill, &api.KillRequest{Tenant: tenant})
+	_, err := fenced(ctx, c, service.Kill, func(fence *api.Fence) *api.KillRequest {
+		return &api.KillRequest{Tenant: tenant, Fence: fence}
+	})
 	return err
 }
 

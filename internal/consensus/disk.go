@@ -49,10 +49,12 @@ func (n *Node) queueWrite(write *raftpb.Message) {
 		head, state, _ := decodeSnapshot(snapshot) // admit has checked it
 		d.next.Base, d.next.Reset, d.next.Entries, d.snapshot, d.dirty = head, true, nil, state, true
 		n.last, n.memberships = head.Index, []*pb.Membership{head.Membership}
+		n.removal = removal{}
 		n.meetAll(head.Membership)
 	}
 	for _, entry := range write.Entries {
 		d.next.Entries, d.dirty, n.last = append(d.next.Entries, entry), true, entry.GetIndex()
+		n.removal.noteEntry(entry)
 		d.nextBytes += len(entry.Data)
 		d.unsaved += len(entry.Data)
 	}

@@ -63,6 +63,8 @@ func (n *Node) noteContact(message *raftpb.Message) {
 			n.election.heardAt, n.election.leaderTerm, n.rejoin.holdOutUntil = n.ticks, message.GetTerm(), 0
 			n.postponeCampaign(campaignTicks)
 		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		n.peer(message.GetFrom()).answeredAt = n.ticks
 	case raftpb.MsgVote:
 		if n.raft.BasicStatus().GetVote() == message.GetFrom() {
 			n.postponeCampaign(campaignTicks)
@@ -82,7 +84,7 @@ func (n *Node) noteRole(role raft.StateType, leader uint64) {
 	case role == raft.StateCandidate:
 		n.postponeCampaign(retryTicks)
 	}
-	n.role, n.leader = role, leader
+	n.role, n.leader, n.removal.withheld = role, leader, nil
 }
 
 func (n *Node) tickLeader() {

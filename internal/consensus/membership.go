@@ -90,24 +90,28 @@ func (n *Node) membershipAt(index uint64) *pb.Membership {
 func (n *Node) loadMemberships() error {
 	n.memberships = []*pb.Membership{n.Log.Base().GetMembership()}
 	for _, index := range n.Log.MembershipChanges() {
-		if index > n.applied {
-			break
-		}
 		entries, err := n.Log.Entries(index, index, 0)
 		if err != nil {
 			return err
 		}
-		n.recordChange(entries[0])
+		if n.removal.noteEntry(entries[0]); index <= n.applied {
+			n.recordChange(entries[0])
+		}
 	}
 	return nil
 }
 
-// recordChange adds the membership that a committed entry makes, and returns the change in Raft's terms.
-func (n *Node) recordChange(entry *raftpb.Entry) *raftpb.ConfChange {
+func decodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, *pb.Member) {
 	change, member := new(raftpb.ConfChange), new(pb.Member)
 	if err := errors.Join(proto.Unmarshal(entry.Data, change), member.UnmarshalVT(change.Context)); err != nil {
-		panic(fmt.Sprintf("consensus: committed entry %d is not a change of membership: %v", entry.GetIndex(), err))
+		panic(fmt.Sprintf("consensus: entry %d is not a change of membership: %v", entry.GetIndex(), err))
 	}
+	return change, member
+}
+
+// recordChange adds the membership that a committed entry makes, and returns the change in Raft's terms.
+func (n *Node) recordChange(entry *raftpb.Entry) *raftpb.ConfChange {
+	change, member := decodeChange(entry)
 	members := slices.DeleteFunc(slices.Clone(n.Membership().Members), func(m *pb.Member) bool { return m.Name == member.Name })
 	if change.GetType() != raftpb.ConfChangeRemoveNode {
 		members = append(members, member)
@@ -140,19 +144,23 @@ func (n *Node) Add(member *pb.Member) error {
 	return n.proposeChange(raftpb.ConfChangeAddLearnerNode, &pb.Member{Name: member.Name, Address: member.Address, Learner: true})
 }
 
-// Remove proposes that a member leave. The proposal may be lost: ask again until Status shows it.
+// Remove proposes that a member leave, once those that stay have caught up. The proposal may be lost: ask again until Status shows it.
 // A leader that is asked to remove itself hands over instead.
 func (n *Node) Remove(name string) error {
 	if !n.CanPropose() {
 		return ErrNotNow
 	}
-	if memberByID(n.Membership(), raftID(name)) == nil {
+	member := memberByID(n.Membership(), raftID(name))
+	if member == nil {
 		return nil
 	}
 	staying := slices.DeleteFunc(voters(n.Membership()), func(voter string) bool { return voter == name })
 	live := slices.DeleteFunc(slices.Clone(staying), func(voter string) bool { return voter != n.Self.Name && !n.inTouch(raftID(voter)) })
 	if len(live) <= len(staying)/2 {
 		return fmt.Errorf("removing %s would stop commits: of the %d voters left, %d are up", name, len(staying), len(live))
+	}
+	if !n.readyToRemove(member) {
+		return ErrNotNow
 	}
 	if name == n.Self.Name {
 		n.handOver()

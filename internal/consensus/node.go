@@ -78,6 +78,7 @@ type Node struct {
 	disk        disk
 	election    election
 	rejoin      rejoin
+	removal     removal
 }
 
 // Bootstrap gives an empty log its first snapshot. Every founding member must pass the same members and state.
@@ -159,6 +160,10 @@ func (n *Node) Advance() {
 
 // step gives Raft a message. Raft refuses only those that it is right to drop.
 func (n *Node) step(message *raftpb.Message) {
+	if n.removal.index > n.applied && n.role == raft.StateLeader && message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
+		n.stepAcknowledgement(message)
+		return
+	}
 	_ = n.raft.Step(message)
 }
 

@@ -325,3 +325,56 @@ func (c *cluster) injectFault(forgetful *member, image world.Image) {
 		c.startAll()
 	}
 }
+
+func (c *cluster) removes(leader, gone *member) bool {
+	_ = leader.node.Remove(gone.Name) // the caller asks again
+	return !slices.Contains(voters(leader.node.Membership()), gone.Name)
+}
+
+// One follower of three hears nothing from the leader, but is heard. The other is to be removed.
+func TestARemovalWaitsForThoseThatStay(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	leader, behind, gone := c.leader(), c.followers()[0], c.followers()[1]
+	c.Network.Cut(leader.Machine, behind.Machine)
+	c.awaitCommits()
+	for range 20 {
+		if c.Run(100 * time.Millisecond); c.removes(leader, gone) {
+			c.fatalf("%s was removed while %s lacked entries", gone.Name, behind.Name)
+		}
+	}
+	c.awaitCommits()
+	c.Network.Heal()
+	c.change("a removal", func(*Node) (bool, error) { return c.removes(leader, gone), nil })
+	c.awaitCommits()
+	gone.Kill()
+	leader.Kill()
+	leader.Disk.Erase()
+	leader.Start()
+	c.awaitCommits()
+}
+
+// The voter that stays is cut off at some moment around the removal, and the leader may change.
+func TestWhatCommitsDuringARemovalIsOnThoseThatStay(t *testing.T) {
+	for seed := range uint64(60) {
+		c := newCluster(t, seed, 3)
+		c.Network.Delay = 10 * time.Millisecond
+		c.awaitCommits()
+		leader, behind, gone := c.leader(), c.followers()[0], c.followers()[1]
+		c.Network.Cut(leader.Machine, behind.Machine)
+		c.Network.Cut(gone.Machine, behind.Machine)
+		c.Run(c.Between(0, 200*time.Millisecond))
+		c.removes(leader, gone)
+		if c.Run(c.Between(0, 30*time.Millisecond)); seed%2 == 0 {
+			leader.node.Resign()
+		}
+		c.Run(3 * time.Second)
+		for _, m := range c.members {
+			if len(voters(m.node.Membership())) == 2 && behind.node.Log.Last().Index < c.highest {
+				c.fatalf("%s applied the removal, and %s lacks committed entries", m.Name, behind.Name)
+			}
+		}
+		c.Network.Heal()
+		c.awaitCommits()
+	}
+}

@@ -20,6 +20,7 @@ type peer struct {
 	id            uint64
 	name, address string
 	heardAt       int // in ticks
+	answeredAt    int // when it last showed that it hears this node lead
 
 	// From its last stamp.
 	life, livesSeen, round uint64

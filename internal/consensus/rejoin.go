@@ -244,6 +244,7 @@ func (n *Node) admit(from *peer, stamp *pb.Stamp, message *raftpb.Message) bool 
 
 func (n *Node) startRound() {
 	n.rejoin.round++
+	n.removal.withheld = nil
 	for _, p := range n.peers {
 		p.owed = true
 	}

@@ -19,7 +19,8 @@ const (
 )
 
 func (g *gateway) GetHead(ctx context.Context, _ *api.Empty) (*api.Head, error) {
-	return &api.Head{Version: callerOf(ctx).position.Head}, nil
+	position := callerOf(ctx).position
+	return &api.Head{Version: position.Head, Position: position.Index}, nil
 }
 
 func (g *gateway) List(ctx context.Context, request *api.PathRequest) (*api.Listing, error) {

@@ -94,6 +94,8 @@ func (g *gateway) ask(ctx context.Context, request *pb.Request) (*pb.Response, e
 		return nil, invalid("%s", response.Error)
 	case response.Status == pb.Response_REFUSED:
 		return nil, refusalOf(response.Refusal)
+	case response.Status == pb.Response_SUPERSEDED:
+		return nil, unavailable("another call about %s came in between", request.Fence.GetSubject())
 	}
 	return response, nil
 }

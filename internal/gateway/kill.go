@@ -20,12 +20,17 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	if (request.Id == "") == (request.Tenant == "") {
 		return nil, invalid("name either a run or a tenant to kill")
 	}
+	// The fence has no id: a try may close it and yet miss a silent worker's queue, and the next must look again.
+	given := &api.Fence{Position: request.Fence.GetPosition()}
 	if request.Tenant != "" {
-		return &api.RunState{}, g.killTenant(ctx, who, request.Tenant)
+		return &api.RunState{}, g.killTenant(ctx, who, who.fence(given, "the runs of "+request.Tenant), request.Tenant)
 	}
-	end, live, err := g.findRunToKill(ctx, who, request.Id)
+	fence := who.fence(given, "the run "+request.Id)
+	end, live, err := g.findRunToKill(ctx, who, fence, request.Id)
 	if live == nil {
 		return &api.RunState{Receipt: end.GetReceipt()}, err
+	} else if err := g.checkFence(ctx, fence); err != nil {
+		return nil, err
 	}
 	if worker := g.reach(live.Worker); worker != nil {
 		stopping, cancel := context.WithTimeout(ctx, stopPatience)
@@ -41,8 +46,9 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	return &api.RunState{Receipt: end.GetReceipt()}, err
 }
 
-// findRunToKill is findRun, except that a queued run is killed and so found.
-func (g *gateway) findRunToKill(ctx context.Context, who *caller, id string) (*pb.End, *api.LiveRun, error) {
+// findRunToKill is findRun, except that a queued run is killed and so found. If there is none it closes the fence,
+// so that no copy of the call kills a run that gets the id later.
+func (g *gateway) findRunToKill(ctx context.Context, who *caller, fence *pb.Fence, id string) (*pb.End, *api.LiveRun, error) {
 	end, live, err := g.findRun(ctx, who, id)
 	if connect.CodeOf(err) != connect.CodeNotFound {
 		return end, live, err
@@ -51,20 +57,24 @@ func (g *gateway) findRunToKill(ctx context.Context, who *caller, id string) (*p
 	if who.operator {
 		tenant = ""
 	}
-	unsure := g.killQueued(ctx, id, tenant)
-	if end, live, err = g.findRun(ctx, who, id); err != nil {
-		err = cmp.Or(unsure, err)
+	unsure := g.killQueued(ctx, fence, id, tenant)
+	if end, live, err = g.findRun(ctx, who, id); err == nil {
+		return end, live, nil
 	}
-	return end, live, err
+	killed, failed := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Run: id, Tenant: tenant}}})
+	if receipt := killed.GetReceipt(); receipt != nil {
+		return &pb.End{Receipt: receipt}, nil, nil
+	}
+	return nil, nil, cmp.Or(failed, unsure, err)
 }
 
-func (g *gateway) killTenant(ctx context.Context, who *caller, name string) error {
+func (g *gateway) killTenant(ctx context.Context, who *caller, fence *pb.Fence, name string) error {
 	if _, err := who.actAs(name); err != nil {
 		return err
 	}
 	// Queued runs go first, or they would start in the places of the live ones.
-	unsure := g.killQueued(ctx, "", name)
-	killed, err := g.ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
+	unsure := g.killQueued(ctx, fence, "", name)
+	killed, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/branchyard/branchyard/api"
@@ -35,8 +36,8 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	})
 }
 
-func (g *gateway) configure(ctx context.Context, change *pb.Configure) error {
-	response, err := g.ask(ctx, &pb.Request{Call: &pb.Request_Configure{Configure: change}})
+func (g *gateway) configure(ctx context.Context, fence *pb.Fence, change *pb.Configure) error {
+	response, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Configure{Configure: change}})
 	if err != nil {
 		return err
 	}
@@ -47,10 +48,16 @@ func (g *gateway) configure(ctx context.Context, change *pb.Configure) error {
 }
 
 func (g *gateway) Configure(ctx context.Context, request *api.ConfigureRequest) (*api.Empty, error) {
-	if err := callerOf(ctx).mustBeOperator("configure the cluster"); err != nil {
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("configure the cluster"); err != nil {
 		return nil, err
 	}
-	return &api.Empty{}, g.configure(ctx, &pb.Configure{DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions})
+	subject := "the history to keep"
+	if name := cmp.Or(request.DrainNode, request.RemoveNode); name != "" {
+		subject = "the node " + name
+	}
+	change := &pb.Configure{DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions}
+	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, subject), change)
 }
 
 func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, error) {

@@ -26,8 +26,8 @@ func (g *gateway) listQueued(ctx context.Context, tenant string, limit uint32) [
 
 // killQueued returns nil once no run that it names is queued: each has its receipt, was refused, or is live.
 // An empty id or tenant matches any.
-func (g *gateway) killQueued(ctx context.Context, id, tenant string) error {
-	_, err := g.askQueues(ctx, stopPatience, &pb.Queued{Run: id, Tenant: tenant, Kill: true})
+func (g *gateway) killQueued(ctx context.Context, fence *pb.Fence, id, tenant string) error {
+	_, err := g.askQueues(ctx, stopPatience, &pb.Queued{Run: id, Tenant: tenant, Kill: true, Fence: fence})
 	return err
 }
 

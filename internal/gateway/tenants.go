@@ -72,7 +72,7 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 	// Pausing or resuming a misspelt name must not look as if it had worked.
 	create := !slices.Contains(request.Fields, "paused")
 	isNew := callerOf(ctx).roster.tenants[request.Tenant.Name] == nil
-	tenant, err := g.changeTenant(ctx, request.Tenant.Name, create, func(tenant *api.Tenant) error {
+	tenant, err := g.changeTenant(ctx, request.Fence, request.Tenant.Name, create, func(tenant *api.Tenant) error {
 		changed := &api.Tenant{} // the rest is not judged again, so that any tenant can be paused
 		for _, field := range fields {
 			switch {
@@ -149,42 +149,28 @@ func checkTenant(tenant *api.Tenant) error {
 	return nil
 }
 
-// changeTenant reads, changes and writes a tenant, and starts over if someone else wrote it in between.
-func (g *gateway) changeTenant(ctx context.Context, name string, create bool, change func(*api.Tenant) error) (*api.Tenant, error) {
+// changeTenant reads, changes and writes a tenant. It goes to the leader even if nothing changes, to close the fence.
+func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name string, create bool, change func(*api.Tenant) error) (*api.Tenant, error) {
 	who := callerOf(ctx)
 	if err := who.mustBeOperator("change tenants"); err != nil {
 		return nil, err
 	}
-	for {
-		previous, next := who.roster.tenants[name], &api.Tenant{Name: name}
-		if previous != nil {
-			next = previous.CloneVT()
-		} else if !create {
-			return nil, notFound("there is no tenant %q", name)
-		}
-		if err := change(next); err != nil {
-			return nil, err
-		}
-		if next.EqualVT(previous) {
-			return next, nil
-		}
-		failed := g.configure(ctx, &pb.Configure{PreviousTenant: previous, SetTenant: next})
-		if failed == nil {
-			return next, nil
-		}
-		var err error
-		if who, err = g.refresh(ctx, who.token); err != nil {
-			return nil, err
-		}
-		if who.roster.tenants[name].EqualVT(previous) {
-			return nil, failed
-		}
+	previous, next := who.roster.tenants[name], &api.Tenant{Name: name}
+	if previous != nil {
+		next = previous.CloneVT()
+	} else if !create {
+		return nil, notFound("there is no tenant %q", name)
 	}
+	if err := change(next); err != nil {
+		return nil, err
+	}
+	return next, g.configure(ctx, who.fence(fence, "the tenant "+name), &pb.Configure{PreviousTenant: previous, SetTenant: next})
 }
 
 func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*api.Token, error) {
 	token := g.node.Settings.Credentials.NewToken()
-	_, err := g.changeTenant(ctx, request.Tenant, false, func(tenant *api.Tenant) error {
+	// The fence has no id: an earlier try made another token, which nobody knows.
+	_, err := g.changeTenant(ctx, &api.Fence{Position: request.Fence.GetPosition()}, request.Tenant, false, func(tenant *api.Tenant) error {
 		tenant.TokenHashes = append(withoutToken(tenant.TokenHashes, token), pki.HashToken(token))
 		return limits.Check("the number of a tenant's tokens", int64(len(tenant.TokenHashes)), maxTokens)
 	})
@@ -192,7 +178,7 @@ func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*
 }
 
 func (g *gateway) RevokeTokens(ctx context.Context, request *api.TokenRequest) (*api.Empty, error) {
-	_, err := g.changeTenant(ctx, request.Tenant, false, func(tenant *api.Tenant) error {
+	_, err := g.changeTenant(ctx, request.Fence, request.Tenant, false, func(tenant *api.Tenant) error {
 		if tenant.TokenHashes = withoutToken(tenant.TokenHashes, request.Token); request.Token == "" {
 			tenant.TokenHashes = nil
 		}

@@ -151,7 +151,7 @@ func (c *cluster) beat(beat *pb.Heartbeat) *answer {
 
 func (c *cluster) boot(name, role string, incarnation uint64) *pb.Heartbeat {
 	c.stop(name)
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Incarnation: incarnation}, First: true}
+	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Incarnation: incarnation}, First: true, Replaces: c.follower.nodes[name].GetIncarnation()}
 	c.beat(beat).ok()
 	beat.First = false
 	c.beats = append(c.beats, beat)

@@ -209,6 +209,10 @@ func (l *Leader) Depose() []Reply {
 }
 
 func (l *Leader) decide(c *call) {
+	if c.request.Fence != nil {
+		l.answer(c, l.decideFenced(c.request))
+		return
+	}
 	switch kind := c.request.Call.(type) {
 	case *pb.Request_Accept:
 		l.answer(c, l.accept(c.request.Tenant, kind.Accept))

@@ -53,8 +53,8 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	switch {
 	case known == nil && slices.Contains(s.removed, node.Name):
 		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
-	case fresh && !beat.First:
-		return &pb.Response{Status: pb.Response_FENCED}
+	case fresh && (!beat.First || known != nil && beat.Replaces != known.Incarnation):
+		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
 	case known != nil && known.Role != node.Role:
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
 	case known == nil && len(s.nodes) >= maxNodes:

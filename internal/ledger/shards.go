@@ -15,6 +15,9 @@ import (
 // it takes a replica's place in one record, and that replica is leaving. From that record on, stage proofs
 // need a majority of the new replicas. Bodies committed before it may be only on the old ones, so the leaver
 // serves until every new replica has made the log durable past the swap. A shard makes one move at a time.
+//
+// A store deletes a shard some time after it hears that the shard has left. If the shard is given back meanwhile, the
+// store's progress is that of a copy about to go. So progress counts only once the store has acted on the move.
 
 const (
 	replicaCount = 3
@@ -24,10 +27,10 @@ const (
 	joinsPerStore = 4
 )
 
-// A move is the step that a shard is at, and the index that ends the step.
+// A move is the step that a shard is at, the index that ends the step, and a configuration that has it.
 type move struct {
-	shard *pb.Shard
-	index uint64
+	shard        *pb.Shard
+	index, epoch uint64
 }
 
 // usableStores returns the stores that may be given shards.
@@ -140,9 +143,11 @@ func (l *Leader) tendShards() {
 // next returns a shard after its next step, or as it is.
 func (p placement) next(i int, shard *pb.Shard, replaced string) *pb.Shard {
 	if p.moves[i].shard != shard {
-		p.moves[i] = move{shard, p.state.index}
+		p.moves[i] = move{shard, p.state.index, p.state.config.Epoch}
 	}
-	behind := func(name string) bool { return p.progress(name, i).GetDurableIndex() < p.moves[i].index }
+	behind := func(name string) bool {
+		return p.members[name].heartbeat.GetShardsEpoch() < p.moves[i].epoch || p.progress(name, i).GetDurableIndex() < p.moves[i].index
+	}
 	switch {
 	case len(shard.Joining) > 0:
 		joiner := shard.Joining[0]

@@ -25,7 +25,7 @@ func (c *cluster) follow(duration time.Duration, stuck ...string) {
 			if slices.Contains(stuck, beat.Node.Name) {
 				continue
 			}
-			beat.Shards = nil
+			beat.Shards, beat.ShardsEpoch = nil, c.follower.Config().Epoch
 			for i, shard := range c.follower.Config().Shards {
 				if slices.Contains(slices.Concat(shard.Replicas, shard.Joining), beat.Node.Name) {
 					beat.Shards = append(beat.Shards, &pb.ShardProgress{Shard: uint32(i), DurableIndex: c.index})

@@ -36,7 +36,7 @@ type editSnapshot struct {
 func (s *State) Snapshot() io.WriterTo {
 	header := &pb.LedgerSnapshot{
 		Index: s.index, DataIndex: s.dataIndex, Head: s.head, Hash: s.hash, NextSerial: s.runs.nextSerial,
-		Marks: s.marks, Config: s.config, Removed: s.removed,
+		Marks: s.marks, Config: s.config, Removed: s.removed, Fenced: s.fenced,
 	}
 	for _, settings := range s.config.Tenants {
 		t := s.tenants[settings.Name]
@@ -103,6 +103,7 @@ func Restore(r io.Reader) (*State, error) {
 	d.message(header)
 	s := newState(header.Config)
 	s.index, s.dataIndex, s.head, s.hash, s.removed = header.Index, header.DataIndex, header.Head, header.Hash, header.Removed
+	s.fenced = header.Fenced
 	s.applyMarks(header.Marks)
 	for _, totals := range header.Totals {
 		if t := s.tenants[totals.Tenant]; t != nil {

@@ -34,7 +34,8 @@ type State struct {
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	removed []string // names, which are never used again
+	removed []string     // names, which are never used again
+	fenced  []*pb.Fenced // oldest first
 
 	// Of the batch being applied.
 	endedNow []uint64
@@ -121,6 +122,8 @@ func (s *State) apply(record *pb.Record) {
 		s.applyMarks(kind.Marks)
 	case *pb.Record_Reconfigured:
 		s.applyReconfigured(kind.Reconfigured)
+	case *pb.Record_Fenced:
+		s.applyFenced(kind.Fenced)
 	default:
 		panic("ledger: the log has a record that this version does not know")
 	}

@@ -36,7 +36,7 @@ func newLease(incarnation uint64) *lease {
 
 // Lease waits until the node is registered. It returns the incarnation, and a context that ends when the
 // leader says that it was given up for lost. A worker or gateway then registers as a new incarnation.
-// A store or sequencer has kept its disk and its promises, and registers as the same one.
+// A store or sequencer registers as the same one.
 func (l *Link) Lease(ctx context.Context) (uint64, context.Context, error) {
 	current := l.currentLease()
 	select {
@@ -109,21 +109,21 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		},
 		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(tune.CPU().Microseconds()),
 	}
-	select {
-	case <-current.granted:
-	default:
-		beat.First = true
-	}
 	l.report(beat)
+	l.registration.Claim(beat)
 	beat.WholeUse = l.told == nil
 	beat.Use = slices.DeleteFunc(beat.Use, func(use *pb.TenantUse) bool { return use.CpuUs == l.told[use.Tenant] })
 
 	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
-	switch {
-	case err != nil:
+	if err != nil {
 		l.node.SetHealth(false, join("cannot reach a leading sequencer", beat.Note))
+		return false
+	}
+	switch l.registration.Note(beat, response); {
+	case response.Status == pb.Response_FENCED && beat.First:
+		l.Poke()
 		return false
 	case response.Status == pb.Response_FENCED:
 		l.node.Log.Warn("the cluster gave this node up for lost; registering again")
@@ -141,7 +141,9 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	}
 	l.tryOwnGateway()
 	l.connectAhead()
-	if beat.First {
+	select {
+	case <-current.granted:
+	default:
 		close(current.granted)
 	}
 	l.node.SetHealth(beat.Ready, beat.Note)
@@ -177,14 +179,9 @@ func (l *Link) renew(lost *lease) {
 		incarnation = node.NewIncarnation()
 	}
 	l.mutex.Lock()
-	select {
-	case <-lost.granted:
-		l.lease = newLease(incarnation)
-		defer lost.fence()
-	default: // nobody has it yet, and some may be waiting for it
-		lost.incarnation = incarnation
-	}
+	l.lease = newLease(incarnation)
 	l.mutex.Unlock()
+	lost.fence()
 }
 
 func join(problem, note string) string {

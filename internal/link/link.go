@@ -44,6 +44,8 @@ type Link struct {
 	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
 	turn   uint64            // of connectAhead
 
+	registration Registration // only heartbeats use it
+
 	mutex  sync.Mutex
 	search chan struct{} // closed when the search under way finds a target
 	lease  *lease
@@ -71,6 +73,7 @@ type view struct {
 
 // Start keeps the node's lease until ctx ends. Before each heartbeat it calls report, which says whether
 // the node serves (Ready and Note, also shown by /healthz) and adds what else the role tells the leader.
+// A store's report also sets its incarnation.
 func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link {
 	l := &Link{node: n, done: ctx.Done(), report: report, poke: make(chan struct{}, 1), lease: newLease(n.Incarnation)}
 	l.view.Store(&view{&pb.Config{}, make(chan struct{})})

@@ -137,7 +137,7 @@ type Node struct {
 	Role string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	// Where other nodes reach it.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Random, and new each time the process starts.
+	// Random, and new each time the process starts. A store's also changes whenever it may have lost staged pieces.
 	Incarnation uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// Its lease ran out.
 	Lost     bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`

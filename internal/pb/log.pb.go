@@ -110,6 +110,7 @@ type Record struct {
 	//	*Record_Breached
 	//	*Record_Marks
 	//	*Record_Reconfigured
+	//	*Record_Fenced
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +234,15 @@ func (x *Record) GetReconfigured() *Reconfigured {
 	return nil
 }
 
+func (x *Record) GetFenced() *Fenced {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Fenced); ok {
+			return x.Fenced
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -273,6 +283,10 @@ type Record_Reconfigured struct {
 	Reconfigured *Reconfigured `protobuf:"bytes,9,opt,name=reconfigured,proto3,oneof"`
 }
 
+type Record_Fenced struct {
+	Fenced *Fenced `protobuf:"bytes,30,opt,name=fenced,proto3,oneof"`
+}
+
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Chunk) isRecord_Kind() {}
@@ -290,6 +304,8 @@ func (*Record_Breached) isRecord_Kind() {}
 func (*Record_Marks) isRecord_Kind() {}
 
 func (*Record_Reconfigured) isRecord_Kind() {}
+
+func (*Record_Fenced) isRecord_Kind() {}
 
 // Accepted puts a run in the run table. Its first attempt forks at the head.
 type Accepted struct {
@@ -853,6 +869,69 @@ func (x *Reconfigured) GetKeepVersions() uint64 {
 	return 0
 }
 
+// Fenced says that a call with a Fence was decided. It has hashes of the fence's texts.
+type Fenced struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject uint64                 `protobuf:"fixed64,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// Zero unless the call had an id and took effect.
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Of the last batch before this one.
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fenced) Reset() {
+	*x = Fenced{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fenced) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fenced) ProtoMessage() {}
+
+func (x *Fenced) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
+func (*Fenced) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Fenced) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *Fenced) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Fenced) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // LedgerSnapshot is the first part of a snapshot of the sequencer's state. Its large tables follow it.
 type LedgerSnapshot struct {
 	state      protoimpl.MessageState         `protogen:"open.v1"`
@@ -865,14 +944,15 @@ type LedgerSnapshot struct {
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
 	// The names of the nodes that were last removed.
-	Removed       []string `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed       []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
+	Fenced        []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +964,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +977,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -963,6 +1043,13 @@ func (x *LedgerSnapshot) GetRemoved() []string {
 	return nil
 }
 
+func (x *LedgerSnapshot) GetFenced() []*Fenced {
+	if x != nil {
+		return x.Fenced
+	}
+	return nil
+}
+
 // RunSnapshot is one live run in a snapshot.
 type RunSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -980,7 +1067,7 @@ type RunSnapshot struct {
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1079,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1092,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -1085,7 +1172,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1184,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1197,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -1189,7 +1276,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1288,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1301,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -1263,7 +1350,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1362,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1375,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -1314,7 +1401,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xff\x03\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xb5\x04\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
@@ -1324,7 +1411,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x04held\x18\x06 \x01(\v2\x18.branchyard.cluster.HeldH\x00R\x04held\x12:\n" +
 	"\bbreached\x18\a \x01(\v2\x1c.branchyard.cluster.BreachedH\x00R\bbreached\x121\n" +
 	"\x05marks\x18\b \x01(\v2\x19.branchyard.cluster.MarksH\x00R\x05marks\x12F\n" +
-	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfiguredB\x06\n" +
+	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfigured\x124\n" +
+	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fencedB\x06\n" +
 	"\x04kind\"\xa4\x02\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
@@ -1376,7 +1464,11 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
-	"\x0e_keep_versions\"\xc2\x04\n" +
+	"\x0e_keep_versions\"H\n" +
+	"\x06Fenced\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf6\x04\n" +
 	"\x0eLedgerSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
@@ -1389,7 +1481,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06config\x18\a \x01(\v2\x1a.branchyard.cluster.ConfigR\x06config\x12G\n" +
 	"\x06totals\x18\b \x03(\v2/.branchyard.cluster.LedgerSnapshot.TenantTotalsR\x06totals\x12\x18\n" +
 	"\aremoved\x18\n" +
-	" \x03(\tR\aremoved\x1a\xaf\x01\n" +
+	" \x03(\tR\aremoved\x122\n" +
+	"\x06fenced\x18\x1e \x03(\v2\x1a.branchyard.cluster.FencedR\x06fenced\x1a\xaf\x01\n" +
 	"\fTenantTotals\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x12\n" +
@@ -1433,7 +1526,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -1444,23 +1537,24 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Breached)(nil),                    // 6: branchyard.cluster.Breached
 	(*Marks)(nil),                       // 7: branchyard.cluster.Marks
 	(*Reconfigured)(nil),                // 8: branchyard.cluster.Reconfigured
-	(*LedgerSnapshot)(nil),              // 9: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 10: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 11: branchyard.cluster.ChunkSummary
-	(*LedgerSnapshot_TenantTotals)(nil), // 12: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 13: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 14: branchyard.cluster.End
-	(*Chunk)(nil),                       // 15: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 16: branchyard.v1.Conflict
-	(*Node)(nil),                        // 17: branchyard.cluster.Node
-	(*Shard)(nil),                       // 18: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 19: branchyard.v1.Tenant
-	(*Config)(nil),                      // 20: branchyard.cluster.Config
+	(*Fenced)(nil),                      // 9: branchyard.cluster.Fenced
+	(*LedgerSnapshot)(nil),              // 10: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 11: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 12: branchyard.cluster.ChunkSummary
+	(*LedgerSnapshot_TenantTotals)(nil), // 13: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 14: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 15: branchyard.cluster.End
+	(*Chunk)(nil),                       // 16: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 17: branchyard.v1.Conflict
+	(*Node)(nil),                        // 18: branchyard.cluster.Node
+	(*Shard)(nil),                       // 19: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 20: branchyard.v1.Tenant
+	(*Config)(nil),                      // 21: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	14, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	15, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	15, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	16, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	3,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	4,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
@@ -1468,25 +1562,27 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	6,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	7,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
 	8,  // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	16, // 10: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	17, // 11: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	18, // 12: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	19, // 13: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	7,  // 14: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	20, // 15: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	12, // 16: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	2,  // 17: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	4,  // 18: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	16, // 19: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	5,  // 20: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	6,  // 21: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	11, // 22: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	13, // 23: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	9,  // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
+	17, // 11: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	18, // 12: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	19, // 13: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	20, // 14: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	7,  // 15: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	21, // 16: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	13, // 17: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	9,  // 18: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 19: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	4,  // 20: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	17, // 21: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	5,  // 22: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	6,  // 23: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	12, // 24: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	14, // 25: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -1506,6 +1602,7 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Breached)(nil),
 		(*Record_Marks)(nil),
 		(*Record_Reconfigured)(nil),
+		(*Record_Fenced)(nil),
 	}
 	file_branchyard_cluster_log_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
@@ -1514,7 +1611,7 @@ func file_branchyard_cluster_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -506,9 +506,11 @@ type GroupRequest struct {
 	// At the leader: remove this sequencer.
 	Remove string `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
 	// At a restarted voter: rejoin now, without the testimony that it waits for.
-	TrustDisk     bool `protobuf:"varint,3,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrustDisk bool `protobuf:"varint,3,opt,name=trust_disk,json=trustDisk,proto3" json:"trust_disk,omitempty"`
+	// Nothing is added or removed unless the membership still has this index, so that a late copy undoes nothing.
+	MembershipIndex uint64 `protobuf:"varint,4,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GroupRequest) Reset() {
@@ -560,6 +562,13 @@ func (x *GroupRequest) GetTrustDisk() bool {
 		return x.TrustDisk
 	}
 	return false
+}
+
+func (x *GroupRequest) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
 }
 
 // GroupStatus is one sequencer's view of the Raft group.
@@ -729,12 +738,13 @@ const file_branchyard_cluster_raft_proto_rawDesc = "" +
 	"\btransfer\x18\x01 \x01(\x06R\btransfer\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"s\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"\x9e\x01\n" +
 	"\fGroupRequest\x12,\n" +
 	"\x03add\x18\x01 \x01(\v2\x1a.branchyard.cluster.MemberR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x1d\n" +
 	"\n" +
-	"trust_disk\x18\x03 \x01(\bR\ttrustDisk\"\xdf\x01\n" +
+	"trust_disk\x18\x03 \x01(\bR\ttrustDisk\x12)\n" +
+	"\x10membership_index\x18\x04 \x01(\x04R\x0fmembershipIndex\"\xdf\x01\n" +
 	"\vGroupStatus\x12>\n" +
 	"\n" +
 	"membership\x18\x01 \x01(\v2\x1e.branchyard.cluster.MembershipR\n" +

@@ -185,6 +185,7 @@ func (m *GroupRequest) CloneVT() *GroupRequest {
 	r.Add = m.Add.CloneVT()
 	r.Remove = m.Remove
 	r.TrustDisk = m.TrustDisk
+	r.MembershipIndex = m.MembershipIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -457,6 +458,9 @@ func (this *GroupRequest) EqualVT(that *GroupRequest) bool {
 		return false
 	}
 	if this.TrustDisk != that.TrustDisk {
+		return false
+	}
+	if this.MembershipIndex != that.MembershipIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -964,6 +968,11 @@ func (m *GroupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MembershipIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.TrustDisk {
 		i--
 		if m.TrustDisk {
@@ -1280,6 +1289,9 @@ func (m *GroupRequest) SizeVT() (n int) {
 	}
 	if m.TrustDisk {
 		n += 2
+	}
+	if m.MembershipIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MembershipIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2433,6 +2445,25 @@ func (m *GroupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.TrustDisk = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)
+			}
+			m.MembershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3849,6 +3880,25 @@ func (m *GroupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.TrustDisk = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipIndex", wireType)
+			}
+			m.MembershipIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MembershipIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,8 @@ const (
 	Response_FENCED Response_Status = 9
 	// See error.
 	Response_INVALID Response_Status = 10
+	// See Fence. Nothing was done.
+	Response_SUPERSEDED Response_Status = 11
 )
 
 // Enum value maps for Response_Status.
@@ -84,6 +86,7 @@ var (
 		8:  "WAITING",
 		9:  "FENCED",
 		10: "INVALID",
+		11: "SUPERSEDED",
 	}
 	Response_Status_value = map[string]int32{
 		"OK":          0,
@@ -97,6 +100,7 @@ var (
 		"WAITING":     8,
 		"FENCED":      9,
 		"INVALID":     10,
+		"SUPERSEDED":  11,
 	}
 )
 
@@ -124,7 +128,7 @@ func (x Response_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Response_Status.Descriptor instead.
 func (Response_Status) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{2, 0}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Request struct {
@@ -133,6 +137,8 @@ type Request struct {
 	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// The attempt that speaks, for the calls from check to chunk.
 	Attempt *Attempt `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// For kill and configure, which close it, and for get_head, which only asks whether it is open.
+	Fence *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Types that are valid to be assigned to Call:
 	//
 	//	*Request_Accept
@@ -194,6 +200,13 @@ func (x *Request) GetTenant() string {
 func (x *Request) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Request) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
 	}
 	return nil
 }
@@ -489,6 +502,69 @@ func (x *Attempt) GetIncarnation() uint64 {
 	return 0
 }
 
+// Fence keeps a late copy of an operator's call from taking effect. The answer is SUPERSEDED if a call about the same
+// subject was decided after the position. If a call with this id has taken effect, it is OK, and nothing is done again.
+type Fence struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Subject string                 `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
+	// A log index that was committed before the call was sent.
+	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Fence) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+func (x *Fence) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Fence) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // Response is sent only once everything that it reports is committed.
 type Response struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -517,14 +593,16 @@ type Response struct {
 	// Heartbeat: this leader has had one with whole_use from the caller.
 	KnowsUse bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
-	Challenge     uint64 `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge uint64 `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Heartbeat, with FENCED: the incarnation that has the name.
+	Incarnation   uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +614,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +627,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{2}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Response) GetStatus() Response_Status {
@@ -678,6 +756,13 @@ func (x *Response) GetChallenge() uint64 {
 	return 0
 }
 
+func (x *Response) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type Start struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Serial  uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -696,7 +781,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +793,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +806,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Start) GetSerial() uint64 {
@@ -782,7 +867,7 @@ type Stale struct {
 
 func (x *Stale) Reset() {
 	*x = Stale{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +879,7 @@ func (x *Stale) String() string {
 func (*Stale) ProtoMessage() {}
 
 func (x *Stale) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +892,7 @@ func (x *Stale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stale.ProtoReflect.Descriptor instead.
 func (*Stale) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stale) GetKey() uint64 {
@@ -849,7 +934,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +946,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +959,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Refusal) GetQuota() string {
@@ -924,7 +1009,7 @@ type Accept struct {
 
 func (x *Accept) Reset() {
 	*x = Accept{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1021,7 @@ func (x *Accept) String() string {
 func (*Accept) ProtoMessage() {}
 
 func (x *Accept) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1034,7 @@ func (x *Accept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accept.ProtoReflect.Descriptor instead.
 func (*Accept) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Accept) GetRun() string {
@@ -1052,7 +1137,7 @@ type Footprint struct {
 
 func (x *Footprint) Reset() {
 	*x = Footprint{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1149,7 @@ func (x *Footprint) String() string {
 func (*Footprint) ProtoMessage() {}
 
 func (x *Footprint) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1162,7 @@ func (x *Footprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Footprint.ProtoReflect.Descriptor instead.
 func (*Footprint) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Footprint) GetReads() []uint64 {
@@ -1120,7 +1205,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1217,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1230,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Check) GetSince() uint64 {
@@ -1178,7 +1263,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1275,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1288,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reserve) GetWanted() *Footprint {
@@ -1238,7 +1323,7 @@ type StageProof struct {
 
 func (x *StageProof) Reset() {
 	*x = StageProof{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1335,7 @@ func (x *StageProof) String() string {
 func (*StageProof) ProtoMessage() {}
 
 func (x *StageProof) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1348,7 @@ func (x *StageProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageProof.ProtoReflect.Descriptor instead.
 func (*StageProof) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageProof) GetShard() uint32 {
@@ -1296,7 +1381,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1393,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1406,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Submit) GetCommit() *Commit {
@@ -1370,7 +1455,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1467,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1480,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -1441,7 +1526,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1538,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1551,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -1518,7 +1603,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1615,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1628,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -1592,16 +1677,20 @@ type Heartbeat struct {
 	Use []*TenantUse `protobuf:"bytes,7,rep,name=use,proto3" json:"use,omitempty"`
 	// CPU time of the process so far.
 	CpuUs uint64 `protobuf:"varint,8,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	// Set until the incarnation's first reply. Only such a heartbeat may displace another incarnation.
-	First         bool `protobuf:"varint,9,opt,name=first,proto3" json:"first,omitempty"`
-	WholeUse      bool `protobuf:"varint,10,opt,name=whole_use,json=wholeUse,proto3" json:"whole_use,omitempty"`
+	// Set until the incarnation is registered. Only such a heartbeat may displace another incarnation, and only
+	// the one that it names in replaces, so that a late copy displaces nobody.
+	First    bool   `protobuf:"varint,9,opt,name=first,proto3" json:"first,omitempty"`
+	WholeUse bool   `protobuf:"varint,10,opt,name=whole_use,json=wholeUse,proto3" json:"whole_use,omitempty"`
+	Replaces uint64 `protobuf:"fixed64,30,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// A store had taken on and dropped the shards of this configuration before it looked at their progress.
+	ShardsEpoch   uint64 `protobuf:"varint,31,opt,name=shards_epoch,json=shardsEpoch,proto3" json:"shards_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1702,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1715,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1699,6 +1788,20 @@ func (x *Heartbeat) GetWholeUse() bool {
 	return false
 }
 
+func (x *Heartbeat) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetShardsEpoch() uint64 {
+	if x != nil {
+		return x.ShardsEpoch
+	}
+	return 0
+}
+
 type ShardProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1714,7 +1817,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1829,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1842,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -1793,7 +1896,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1908,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1921,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -1878,7 +1981,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1993,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2006,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -1918,7 +2021,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2033,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2046,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetRun) GetRun() string {
@@ -1971,7 +2074,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2086,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2099,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2024,7 +2127,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2139,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2152,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Kill) GetRun() string {
@@ -2079,7 +2182,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2194,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2207,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2150,7 +2253,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2265,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2278,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2217,10 +2320,11 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xec\x06\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\x9d\a\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
-	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x124\n" +
+	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
+	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x124\n" +
 	"\x06accept\x18\x03 \x01(\v2\x1a.branchyard.cluster.AcceptH\x00R\x06accept\x121\n" +
 	"\x05check\x18\x04 \x01(\v2\x19.branchyard.cluster.CheckH\x00R\x05check\x127\n" +
 	"\areserve\x18\x05 \x01(\v2\x1b.branchyard.cluster.ReserveH\x00R\areserve\x124\n" +
@@ -2241,7 +2345,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"\x9c\a\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\"M\n" +
+	"\x05Fence\x12\x18\n" +
+	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xce\a\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2263,7 +2371,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
 	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
 	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x1c\n" +
-	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\"\x9c\x01\n" +
+	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x12 \n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2279,7 +2388,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"\x06FENCED\x10\t\x12\v\n" +
 	"\aINVALID\x10\n" +
-	"\"\xb6\x01\n" +
+	"\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\v\"\xb6\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2352,7 +2463,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xd7\x02\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x96\x03\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2364,7 +2475,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06cpu_us\x18\b \x01(\x04R\x05cpuUs\x12\x14\n" +
 	"\x05first\x18\t \x01(\bR\x05first\x12\x1b\n" +
 	"\twhole_use\x18\n" +
-	" \x01(\bR\bwholeUse\"\xbb\x01\n" +
+	" \x01(\bR\bwholeUse\x12\x1a\n" +
+	"\breplaces\x18\x1e \x01(\x06R\breplaces\x12!\n" +
+	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\"\xbb\x01\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
@@ -2419,95 +2532,97 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
 	(*Attempt)(nil),         // 2: branchyard.cluster.Attempt
-	(*Response)(nil),        // 3: branchyard.cluster.Response
-	(*Start)(nil),           // 4: branchyard.cluster.Start
-	(*Stale)(nil),           // 5: branchyard.cluster.Stale
-	(*Refusal)(nil),         // 6: branchyard.cluster.Refusal
-	(*Accept)(nil),          // 7: branchyard.cluster.Accept
-	(*Footprint)(nil),       // 8: branchyard.cluster.Footprint
-	(*Check)(nil),           // 9: branchyard.cluster.Check
-	(*Reserve)(nil),         // 10: branchyard.cluster.Reserve
-	(*StageProof)(nil),      // 11: branchyard.cluster.StageProof
-	(*Submit)(nil),          // 12: branchyard.cluster.Submit
-	(*Retry)(nil),           // 13: branchyard.cluster.Retry
-	(*Finish)(nil),          // 14: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 15: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 16: branchyard.cluster.Heartbeat
-	(*ShardProgress)(nil),   // 17: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 18: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 19: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 20: branchyard.cluster.GetRun
-	(*Recall)(nil),          // 21: branchyard.cluster.Recall
-	(*Kill)(nil),            // 22: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 23: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 24: branchyard.cluster.Configure
-	(*api.Receipt)(nil),     // 25: branchyard.v1.Receipt
-	(*Config)(nil),          // 26: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 27: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 28: branchyard.v1.Reservation
-	(*Entry)(nil),           // 29: branchyard.cluster.Entry
-	(*Commit)(nil),          // 30: branchyard.cluster.Commit
-	(*Body)(nil),            // 31: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 32: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 33: branchyard.cluster.Mutation
-	(*Node)(nil),            // 34: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 35: branchyard.v1.Tenant
+	(*Fence)(nil),           // 3: branchyard.cluster.Fence
+	(*Response)(nil),        // 4: branchyard.cluster.Response
+	(*Start)(nil),           // 5: branchyard.cluster.Start
+	(*Stale)(nil),           // 6: branchyard.cluster.Stale
+	(*Refusal)(nil),         // 7: branchyard.cluster.Refusal
+	(*Accept)(nil),          // 8: branchyard.cluster.Accept
+	(*Footprint)(nil),       // 9: branchyard.cluster.Footprint
+	(*Check)(nil),           // 10: branchyard.cluster.Check
+	(*Reserve)(nil),         // 11: branchyard.cluster.Reserve
+	(*StageProof)(nil),      // 12: branchyard.cluster.StageProof
+	(*Submit)(nil),          // 13: branchyard.cluster.Submit
+	(*Retry)(nil),           // 14: branchyard.cluster.Retry
+	(*Finish)(nil),          // 15: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 16: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 17: branchyard.cluster.Heartbeat
+	(*ShardProgress)(nil),   // 18: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 19: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 20: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 21: branchyard.cluster.GetRun
+	(*Recall)(nil),          // 22: branchyard.cluster.Recall
+	(*Kill)(nil),            // 23: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 24: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 25: branchyard.cluster.Configure
+	(*api.Receipt)(nil),     // 26: branchyard.v1.Receipt
+	(*Config)(nil),          // 27: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 28: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 29: branchyard.v1.Reservation
+	(*Entry)(nil),           // 30: branchyard.cluster.Entry
+	(*Commit)(nil),          // 31: branchyard.cluster.Commit
+	(*Body)(nil),            // 32: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 33: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 34: branchyard.cluster.Mutation
+	(*Node)(nil),            // 35: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 36: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
-	7,  // 1: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
-	9,  // 2: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
-	10, // 3: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
-	12, // 4: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	13, // 5: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	14, // 6: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	15, // 7: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	16, // 8: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	19, // 9: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	20, // 10: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	22, // 11: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	23, // 12: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	24, // 13: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	21, // 14: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	0,  // 15: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	4,  // 16: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	5,  // 17: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	25, // 18: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	6,  // 19: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	26, // 20: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	27, // 21: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	28, // 22: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	16, // 23: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	18, // 24: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	29, // 25: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	8,  // 26: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	30, // 27: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	25, // 28: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	31, // 29: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	11, // 30: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	32, // 31: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	8,  // 32: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	25, // 33: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	31, // 34: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	31, // 35: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	11, // 36: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	33, // 37: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	11, // 38: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	34, // 39: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	17, // 40: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	18, // 41: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	35, // 42: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	35, // 43: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	3,  // 1: branchyard.cluster.Request.fence:type_name -> branchyard.cluster.Fence
+	8,  // 2: branchyard.cluster.Request.accept:type_name -> branchyard.cluster.Accept
+	10, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
+	11, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
+	13, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
+	14, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	15, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	16, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	17, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	20, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	21, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	23, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	24, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	25, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	22, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	0,  // 16: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	5,  // 17: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	6,  // 18: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	26, // 19: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	7,  // 20: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	27, // 21: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	28, // 22: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	29, // 23: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	17, // 24: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	19, // 25: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	30, // 26: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	9,  // 27: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	31, // 28: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	26, // 29: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	32, // 30: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	12, // 31: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	33, // 32: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 33: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	26, // 34: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	32, // 35: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	32, // 36: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 37: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	34, // 38: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 39: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	35, // 40: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	18, // 41: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	19, // 42: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	36, // 43: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	36, // 44: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2534,14 +2649,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[23].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

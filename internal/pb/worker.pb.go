@@ -362,7 +362,9 @@ type Queued struct {
 	// How many to list, oldest first.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// End them as killed instead, and answer once none of them is queued.
-	Kill          bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
+	Kill bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
+	// A kill ends nothing unless this is still open once it has arrived.
+	Fence         *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +425,13 @@ func (x *Queued) GetKill() bool {
 		return x.Kill
 	}
 	return false
+}
+
+func (x *Queued) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
 }
 
 // Kept is the stored form of the changes that an ended run did not commit.
@@ -580,12 +589,13 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\\\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\x8d\x01\n" +
 	"\x06Queued\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04kill\x18\x04 \x01(\bR\x04kill\"n\n" +
+	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
+	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"n\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
@@ -617,7 +627,8 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(Response_Status)(0), // 9: branchyard.cluster.Response.Status
 	(*api.Receipt)(nil),  // 10: branchyard.v1.Receipt
 	(*Refusal)(nil),      // 11: branchyard.cluster.Refusal
-	(*Mutation)(nil),     // 12: branchyard.cluster.Mutation
+	(*Fence)(nil),        // 12: branchyard.cluster.Fence
+	(*Mutation)(nil),     // 13: branchyard.cluster.Mutation
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
 	8,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
@@ -626,12 +637,13 @@ var file_branchyard_cluster_worker_proto_depIdxs = []int32{
 	11, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
 	7,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	12, // 6: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	12, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	13, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }

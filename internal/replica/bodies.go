@@ -190,6 +190,7 @@ func (r *Replica) locateIn(table byte, id pieceID) (location, bool, error) {
 // readPiece returns the data of a committed piece.
 func (r *Replica) readPiece(id pieceID) ([]byte, error) {
 	// The second try is for a piece that compaction moved between finding it and reading it.
+	var tried location
 	for range 2 {
 		at, found, err := r.locateIn(tablePieces, id)
 		if err != nil {
@@ -200,8 +201,9 @@ func (r *Replica) readPiece(id pieceID) ([]byte, error) {
 		if data, ok := r.segments.read(id, at, nil); ok {
 			return data, nil
 		}
+		tried = at
 	}
-	r.damage.add(id)
+	r.noteDamaged(id, tried)
 	return nil, fmt.Errorf("%w: piece %d of body %d.%d", ErrDamagedBody, id.number, id.serial, id.ordinal)
 }
 
@@ -249,7 +251,7 @@ func (r *Replica) Fetch(request *pb.Pieces) (reply *pb.Pieces, err error) {
 		if data, sound := r.segments.read(id, at, nil); sound {
 			reply.Pieces, size = append(reply.Pieces, id.piece(data)), size+len(data)
 		} else if found {
-			r.damage.add(id)
+			r.noteDamaged(id, at)
 		}
 	}
 	return reply, nil

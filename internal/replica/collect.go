@@ -70,7 +70,7 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 func (c *Collection) commit(batch *pebble.Batch, err error) error {
 	c.replica.writing.Lock()
 	defer c.replica.writing.Unlock()
-	if now := c.shard.settled.Load(); now == nil || now.index < c.at.index {
+	if !c.shard.at.Load().sameTenure(&c.at) {
 		err = ErrNotHeld
 	}
 	if err != nil || batch.Empty() {

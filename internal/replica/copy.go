@@ -37,7 +37,7 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 		return true, nil
 	})
 	now := s.at.Load()
-	if now == nil || now.index < at.index {
+	if !now.sameTenure(at) {
 		return nil, ErrNotHeld
 	}
 	reply.State.Collected = now.collected
@@ -53,9 +53,11 @@ var ErrOvertaken = errors.New("the peer collected rows before they were copied")
 // the first page. No peer takes a snapshot: one that has reached the target, and collected nothing past it, has
 // every row that a read from there on needs, and its later rows are what the log will write anyway. So each
 // page may come from any such peer. The position moves only at the end, so a rebuild may be abandoned at any point.
+// It fails if the shard is dropped, even if it is then taken on again, since the pages so far went with it.
 type Rebuild struct {
 	replica   *Replica
 	shard     *shard
+	began     *position
 	target    *position
 	collected uint64 // the most that any page's peer had
 	page      []byte
@@ -63,7 +65,7 @@ type Rebuild struct {
 
 // NewRebuild starts to rebuild a shard.
 func (r *Replica) NewRebuild(shard uint32) *Rebuild {
-	return &Rebuild{replica: r, shard: r.shards[shard]}
+	return &Rebuild{replica: r, shard: r.shards[shard], began: r.shards[shard].at.Load()}
 }
 
 // Request returns the request for the next page.
@@ -114,7 +116,7 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	at, peer := s.at.Load(), positionOf(page.State)
 	target := cmp.Or(b.target, &peer)
 	switch {
-	case at == nil:
+	case !at.sameTenure(b.began):
 		err = ErrNotHeld
 	case target.index <= at.index:
 		err = fmt.Errorf("the peer is at index %d, and no further than this replica", target.index)
@@ -136,7 +138,7 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 		return false, err
 	}
 	reached := *target
-	reached.collected = max(at.collected, b.collected)
+	reached.collected, reached.tenure = max(at.collected, b.collected), at.tenure
 	reached.horizon = max(reached.horizon, reached.collected)
 	s.receipts.forget()
 	r.move(s, &reached, func() { s.forget(reached.version) })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -19,20 +20,30 @@ const maxDamaged = 1 << 16
 // Damage seldom comes alone, so one finding puts everything in doubt until a whole scrub that began after
 // it has found nothing new. A piece that is listed already is not new, or one that no peer can replace
 // would keep the scrub going for ever.
+//
+// Staged pieces may be among the damaged, and nothing repairs those. So the replica takes a new incarnation when
+// the doubt begins and after each scrub that it lasts for, and whoever staged them does it again.
 type damage struct {
 	mutex    sync.Mutex
-	pieces   map[pieceID]struct{}
+	pieces   map[pieceID]location
 	findings uint64
 	searched uint64 // what findings was at the start of the last whole scrub
 }
 
-func (d *damage) add(id pieceID) {
+// noteDamaged lists a piece. A later copy of a listed one, which was staged again, is a new finding.
+func (r *Replica) noteDamaged(id pieceID, at location) {
+	d := &r.damage
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if _, listed := d.pieces[id]; !listed {
-		if d.findings++; len(d.pieces) < maxDamaged {
-			d.pieces[id] = struct{}{}
-		}
+	known, listed := d.pieces[id]
+	if listed && cmp.Or(cmp.Compare(at.segment, known.segment), cmp.Compare(at.offset, known.offset)) <= 0 {
+		return
+	}
+	if d.findings == d.searched {
+		r.incarnation.Add(1)
+	}
+	if d.findings++; listed || len(d.pieces) < maxDamaged {
+		d.pieces[id] = at
 	}
 }
 
@@ -69,6 +80,7 @@ func (r *Replica) noteSearched(findings uint64) {
 	defer r.damage.mutex.Unlock()
 	if findings > r.damage.searched {
 		r.damage.searched, r.dirty = findings, true
+		r.incarnation.Add(1)
 	}
 }
 

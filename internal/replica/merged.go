@@ -179,11 +179,14 @@ func (r *Replica) Checkpoint() (err error) {
 }
 
 func (r *Replica) writeCheckpoint(s *shard, path string, file *pb.Entry) error {
+	began := s.at.Load()
 	content, err := r.mergedContent(s, path, file)
 	write := func(part int64, data []byte) error {
 		r.writing.Lock()
 		defer r.writing.Unlock()
-		if err := s.covers(file.Version, file.Version); err != nil {
+		if !s.at.Load().sameTenure(began) {
+			return ErrNotHeld
+		} else if err := s.covers(file.Version, file.Version); err != nil {
 			return err
 		}
 		batch := r.db.NewBatch()

@@ -47,14 +47,16 @@ func (s *shard) covers(oldest, newest uint64) error {
 // reading runs read on a shard that covers some versions. Readers take no snapshot, so it checks again
 // afterwards: rows are deleted only once the position has ruled them out.
 func (r *Replica) reading(number int, oldest, newest uint64, read func(*shard) error) error {
-	s, _, err := r.held(uint32(number))
+	s, at, err := r.held(uint32(number))
 	if err != nil {
 		return err
 	}
 	if err := s.covers(oldest, newest); err != nil {
 		return err
 	}
-	err = read(s)
+	if err = read(s); !s.at.Load().sameTenure(at) {
+		return ErrNotHeld
+	}
 	return cmp.Or(s.covers(oldest, newest), err)
 }
 

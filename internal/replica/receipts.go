@@ -163,7 +163,7 @@ func (r *Replica) Receipt(request *pb.ReceiptRequest) (*pb.ReceiptReply, error) 
 		return nil, err
 	}
 	found, err := r.getMessage(key, end)
-	if now := s.at.Load(); now == nil || now.index < at.index {
+	if !s.at.Load().sameTenure(at) {
 		return nil, ErrNotHeld
 	} else if !found {
 		end = nil

@@ -56,6 +56,8 @@ type Options struct {
 	SegmentBytes uint32
 	// Seed keeps the layout of the caches from those who choose names.
 	Seed uint64
+	// Incarnation is the replica's first. It must be random, and new each time.
+	Incarnation uint64
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -70,6 +72,8 @@ type Replica struct {
 	merged   merged
 	broken   atomic.Bool // Pebble found damage
 
+	incarnation atomic.Uint64
+
 	deferLimit  int64 // bytes, for each shard
 	filterWords int64 // the most for each shard
 
@@ -81,8 +85,14 @@ type Replica struct {
 	listed    []rowList  // guarded by writing: for each shard, the rows that the batch in hand will defer
 }
 
-// A position is a ShardState.
-type position struct{ index, version, horizon, oldestLive, collected uint64 }
+// A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
+type position struct{ index, version, horizon, oldestLive, collected, tenure uint64 }
+
+// sameTenure reports whether the shard has been held ever since an earlier position. Whatever reads or writes its
+// rows in more than one step must ask, since those of a shard that came back are not the ones that it began with.
+func (p *position) sameTenure(earlier *position) bool {
+	return p != nil && earlier != nil && p.tenure == earlier.tenure
+}
 
 func (p position) state(shard uint32) *pb.ShardState {
 	return &pb.ShardState{
@@ -91,7 +101,7 @@ func (p position) state(shard uint32) *pb.ShardState {
 }
 
 func positionOf(s *pb.ShardState) position {
-	return position{s.Index, s.Version, s.Horizon, s.OldestLiveSerial, s.Collected}
+	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected}
 }
 
 // A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
@@ -102,6 +112,7 @@ type shard struct {
 	// settled is a position up to which Pebble has every row. It is the one that is saved.
 	settled atomic.Pointer[position]
 	durable atomic.Uint64
+	drops   uint64 // guarded by Replica.writing
 
 	deferred deferred
 	receipts receipts
@@ -115,7 +126,8 @@ type shard struct {
 // Open opens or creates a replica in dir.
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
-	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]struct{}{}}, merged: newMerged(memory / 4)}
+	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
+	r.incarnation.Store(options.Incarnation)
 	share := memory / int64(options.Shards)
 	r.deferLimit, r.filterWords, r.listed = share/32, share/8/8, make([]rowList, options.Shards)
 	for number := range uint32(options.Shards) {
@@ -191,6 +203,10 @@ func (r *Replica) Close() error { return errors.Join(r.db.Close(), r.segments.cl
 // Broken reports whether damaged rows were found. None was served.
 func (r *Replica) Broken() bool { return r.broken.Load() }
 
+// Incarnation names the replica's promise to keep what it has staged. It changes whenever some of that may be gone,
+// which voids every earlier proof once the leader has heard. Read it before Stage, and after Progress.
+func (r *Replica) Incarnation() uint64 { return r.incarnation.Load() }
+
 // Progress returns the position of each shard that the store holds.
 func (r *Replica) Progress() []*pb.ShardProgress {
 	var all []*pb.ShardProgress
@@ -210,7 +226,7 @@ func (r *Replica) Hold(number uint32) error {
 	r.writing.Lock()
 	defer r.writing.Unlock()
 	s := r.shards[number]
-	r.move(s, cmp.Or(s.at.Load(), &position{}), nil)
+	r.move(s, cmp.Or(s.at.Load(), &position{tenure: s.drops}), nil)
 	return nil
 }
 
@@ -221,21 +237,25 @@ func (r *Replica) Drop(number uint32) error {
 	defer s.deferred.settling.Unlock()
 	r.writing.Lock()
 	defer r.writing.Unlock()
-	r.staged.removeShard(number)
 	at := s.at.Load()
 	present := at != nil
 	err := r.scan(tableKey(number, 0), tableKey(number, 0xff), func(_, _ []byte) (bool, error) {
 		present = true
 		return false, nil
 	})
-	if err != nil || !present {
+	if err != nil {
 		return err
+	}
+	if r.staged.removeShard(number); !present {
+		return nil
 	}
 	// Readers look at the position again when they finish, so it must go before the rows do.
 	r.caching.Lock()
 	s.at.Store(nil)
 	s.forget(cmp.Or(at, &position{}).version + 1)
 	r.caching.Unlock()
+	s.drops++
+	r.incarnation.Add(1)
 	s.mutex.Lock()
 	clear(s.published)
 	s.mutex.Unlock()
@@ -287,7 +307,10 @@ func (r *Replica) Sync() (err error) {
 	}
 	indexed, err := r.indexStaged()
 	r.dirty = false
-	flushed := r.Progress()
+	flushed := make([]*position, len(r.shards))
+	for number, s := range r.shards {
+		flushed[number] = s.at.Load()
+	}
 	r.writing.Unlock()
 	if err == nil {
 		err = r.flush(indexed)
@@ -298,10 +321,9 @@ func (r *Replica) Sync() (err error) {
 		r.dirty = true
 		return err
 	}
-	for _, progress := range flushed {
-		s := r.shards[progress.Shard]
-		if at := s.at.Load(); at != nil && at.index >= progress.AppliedIndex {
-			s.durable.Store(progress.AppliedIndex)
+	for number, s := range r.shards {
+		if s.at.Load().sameTenure(flushed[number]) {
+			s.durable.Store(flushed[number].index)
 		}
 	}
 	return nil

@@ -109,7 +109,7 @@ func (s *Scrub) walk() error {
 		work += int(at.length)
 		data, sound := r.segments.read(id, at, s.scratch)
 		if !sound {
-			r.damage.add(id)
+			r.noteDamaged(id, at)
 			delete(s.live, at.segment) // The read may succeed another time, and this may be the last copy.
 		} else if s.moving {
 			moved = append(moved, id.piece(bytes.Clone(data)))

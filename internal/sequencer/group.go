@@ -29,7 +29,8 @@ func AddVoter(ctx context.Context, peers *wire.Pool, addresses []string, name, a
 	})
 }
 
-// RemoveVoter takes a sequencer, running or not, out of the group. It refuses if no majority would be left running.
+// RemoveVoter takes a sequencer, running or not, out of the group. It refuses if no majority would be left running,
+// and waits until a majority of those that stay has caught up and knows of it.
 func RemoveVoter(ctx context.Context, peers *wire.Pool, addresses []string, name string) error {
 	return changeGroup(ctx, peers, addresses, &pb.GroupRequest{Remove: name}, func(members []*pb.Member) bool {
 		return !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name })
@@ -47,8 +48,12 @@ func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, requ
 		if refusal, ok := errors.AsType[wire.RemoteError](err); ok {
 			return refusal
 		}
-		if status.GetLeaderAddress() == address && done(status.Membership.GetMembers()) {
+		if status.GetLeaderAddress() == address && done(status.Membership.GetMembers()) && knownToMajority(ctx, peers, status.Membership) {
 			return nil
+		}
+		if index := status.GetMembership().GetIndex(); index > request.MembershipIndex {
+			request = request.CloneVT()
+			request.MembershipIndex = index
 		}
 		if address = status.GetLeaderAddress(); address == "" {
 			address = addresses[try%len(addresses)]
@@ -61,6 +66,23 @@ func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, requ
 	}
 }
 
+// knownToMajority reports whether most of a membership's voters have it on their disks. One that has not would wait for a removed voter after a restart.
+func knownToMajority(ctx context.Context, peers *wire.Pool, membership *pb.Membership) bool {
+	voters, knowing := 0, 0
+	for _, member := range membership.Members {
+		if member.Learner {
+			continue
+		}
+		callCtx, cancel := context.WithTimeout(ctx, groupTimeout)
+		status, _ := Group.Call(callCtx, peers.To(member.Address), &pb.GroupRequest{})
+		cancel()
+		if voters++; status.GetMembership().GetIndex() >= membership.Index {
+			knowing++
+		}
+	}
+	return knowing > voters/2
+}
+
 func (p *process) serveGroup(_ context.Context, request *pb.GroupRequest) (*pb.GroupStatus, error) {
 	type answer struct {
 		status *pb.GroupStatus
@@ -68,12 +90,13 @@ func (p *process) serveGroup(_ context.Context, request *pb.GroupRequest) (*pb.G
 	}
 	a, err := ask(p, func() (a answer) {
 		switch group := p.core.group; {
+		case request.TrustDisk:
+			group.TrustDisk()
+		case request.MembershipIndex != group.Membership().GetIndex():
 		case request.Add != nil:
 			a.err = group.Add(request.Add)
 		case request.Remove != "":
 			a.err = group.Remove(request.Remove)
-		case request.TrustDisk:
-			group.TrustDisk()
 		}
 		a.status = p.core.group.Status()
 		return a

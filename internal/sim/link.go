@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/folder"
+	reallink "github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sim/world"
 )
@@ -13,12 +14,13 @@ const heartbeatInterval = 500 * time.Millisecond
 
 // link stands in for package link: it finds the leader, keeps one life's lease and follows the configuration.
 type link struct {
-	sim         *simulation
-	machine     *world.Machine
-	target      *sequencerNode
-	config      *pb.Config
-	incarnation uint64
-	registered  bool
+	sim          *simulation
+	machine      *world.Machine
+	target       *sequencerNode
+	config       *pb.Config
+	incarnation  uint64
+	registered   bool
+	registration reallink.Registration
 	// lease ends when the leader says that this incarnation was given up for lost.
 	lease context.Context
 	fence context.CancelFunc
@@ -41,14 +43,15 @@ func (s *simulation) startLink(machine *world.Machine, role string, report func(
 
 func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	name := l.machine.Name
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation}, ConfigEpoch: l.config.Epoch, First: !l.registered}
+	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation}, ConfigEpoch: l.config.Epoch}
 	report(beat)
+	l.registration.Claim(beat)
 	response := l.try(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
-	switch {
-	case response == nil:
+	if response == nil {
 		return false
-	case response.Status == pb.Response_FENCED:
-		if l.registered = false; role == folder.Worker || role == folder.Gateway {
+	}
+	if l.registration.Note(beat, response); response.Status == pb.Response_FENCED {
+		if l.registered = false; !beat.First && (role == folder.Worker || role == folder.Gateway) {
 			l.fence()
 			l.incarnation = l.sim.Uint64() | 1
 			l.lease, l.fence = context.WithCancel(context.Background())

@@ -24,10 +24,11 @@ type storeNode struct {
 	*world.Machine
 	sim *simulation
 
-	replica *replica.Replica
-	link    *link
-	reading waiters
-	copied  time.Duration // when a peer last asked for rows
+	replica  *replica.Replica
+	link     *link
+	reading  waiters
+	placedBy uint64
+	copied   time.Duration // when a peer last asked for rows
 }
 
 func (s *simulation) addStore() *storeNode {
@@ -39,7 +40,7 @@ func (s *simulation) addStore() *storeNode {
 }
 
 func (n *storeNode) boot() error {
-	fs, options := n.Disk.FS(), replica.Options{Shards: n.sim.shape.shards, MemoryBytes: 512 << 20, SegmentBytes: 64 << 10}
+	fs, options := n.Disk.FS(), replica.Options{Shards: n.sim.shape.shards, MemoryBytes: 512 << 20, SegmentBytes: 64 << 10, Incarnation: n.sim.Uint64() | 1}
 	r, err := replica.Open(fs, storeDir, options)
 	if errors.Is(err, replica.ErrDamagedRows) {
 		n.sim.Events[StoreSetAside]++
@@ -50,9 +51,11 @@ func (n *storeNode) boot() error {
 	if err != nil {
 		return err
 	}
-	n.replica, n.reading = r, nil
+	n.replica, n.reading, n.placedBy = r, nil, 0
 	n.AtDeath = func() { _ = r.Close() } // its disk may be failing
-	n.link = n.sim.startLink(n.Machine, folder.Store, func(beat *pb.Heartbeat) { beat.Ready, beat.Shards = true, r.Progress() })
+	n.link = n.sim.startLink(n.Machine, folder.Store, func(beat *pb.Heartbeat) {
+		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), r.Incarnation()
+	})
 	n.Every(100*time.Millisecond, n.assign)
 	n.Every(2*time.Second, func() { n.check(r.Sync()) })
 	n.Spawn(func() { n.follow(true) })
@@ -74,6 +77,7 @@ func (n *storeNode) check(err error) bool {
 }
 
 func (n *storeNode) assign() {
+	n.placedBy = n.link.config.Epoch
 	for number, shard := range n.link.config.Shards {
 		if slices.Contains(storeapi.Holders(shard), n.Name) {
 			n.check(n.replica.Hold(uint32(number)))
@@ -234,10 +238,11 @@ func (n *storeNode) tidy() {
 func (n *storeNode) stage(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
 	n.sim.reached(Staging, n.Machine, request.SizeVT())
 	n.After(n.Disk.Latency(), func() {
+		incarnation := n.replica.Incarnation()
 		err := n.replica.Stage(request.Pieces)
 		n.check(err)
 		n.sim.reached(Staged, n.Machine, request.SizeVT())
-		reply(&pb.StageReply{Incarnation: n.link.incarnation}, err)
+		reply(&pb.StageReply{Incarnation: incarnation}, err)
 	})
 }
 

@@ -45,6 +45,8 @@ type server struct {
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
 	replica *replica.Replica
+	// incarnation is the one with which the next replica starts. Only Serve's goroutine changes it, holding life.
+	incarnation uint64
 
 	assigned signal // the set of shards may have changed
 
@@ -53,6 +55,7 @@ type server struct {
 
 	configured atomic.Bool   // the shards of some configuration have been taken on
 	ready      atomic.Bool   // every shard has caught up since the replica was opened
+	placedBy   atomic.Uint64 // the epoch of the last configuration whose shards were taken on and dropped
 	starved    atomic.Bool   // a read has waited long for its version
 	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
 	level      atomic.Int32  // a disk.Level
@@ -63,7 +66,7 @@ type server struct {
 
 // Serve runs a store until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	s := &server{node: n, disk: disk.NewPatient(ctx, vfs.Default, n.Log), shards: make([]standing, n.Settings.Shards)}
+	s := &server{node: n, incarnation: n.Incarnation, disk: disk.NewPatient(ctx, vfs.Default, n.Log), shards: make([]standing, n.Settings.Shards)}
 	defer s.disk.Release()
 	s.metrics = newMetrics(s)
 	s.readers, s.stager = newReaders(s), newStager(s)
@@ -87,7 +90,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
-	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), replica.Options{Shards: s.node.Settings.Shards, Seed: rand.Uint64(), Log: s.node.Log})
+	options := replica.Options{Shards: s.node.Settings.Shards, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log}
+	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), options)
 	if err != nil {
 		return err
 	}
@@ -115,7 +119,9 @@ func (s *server) run(parent context.Context) error {
 func (s *server) setReplica(r *replica.Replica) {
 	s.life.Lock()
 	defer s.life.Unlock()
-	s.replica = r
+	if s.replica = r; r == nil {
+		s.incarnation = node.NewIncarnation()
+	}
 	s.configured.Store(false)
 	s.ready.Store(false)
 	s.attended.Store(0)
@@ -158,10 +164,14 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 			if slices.Contains(storeapi.Holders(shard), s.node.Name) {
 				s.complain("taking on a shard", r.Hold(uint32(number)))
 			} else if len(shard.Replicas) > 0 {
-				s.complain("dropping a shard", r.Drop(uint32(number)))
+				incarnation := r.Incarnation()
+				if s.complain("dropping a shard", r.Drop(uint32(number))); r.Incarnation() != incarnation {
+					s.link.Load().Poke()
+				}
 				s.shards[number].forget()
 			}
 		}
+		s.placedBy.Store(config.Epoch)
 		// A new cluster's shards are placed only once all its stores have registered.
 		s.configured.Store(len(config.Shards) > 0 && len(config.Shards[0].Replicas) > 0)
 		s.assigned.fire()
@@ -178,13 +188,16 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 func (s *server) report(heartbeat *pb.Heartbeat) {
 	// This is read first, so that a store that opens meanwhile is not called ready with its damage unseen.
 	ready, mending := s.ready.Load(), false
-	_ = s.with(func(r *replica.Replica) error {
+	s.life.RLock()
+	heartbeat.Node.Incarnation, heartbeat.ShardsEpoch = s.incarnation, s.placedBy.Load()
+	if r := s.replica; r != nil {
 		heartbeat.Shards, mending = r.Progress(), s.mending(r)
-		for _, shard := range heartbeat.Shards {
-			shard.CopiedIndex = s.shards[shard.Shard].wantedLog()
-		}
-		return nil
-	})
+		heartbeat.Node.Incarnation = r.Incarnation()
+	}
+	s.life.RUnlock()
+	for _, shard := range heartbeat.Shards {
+		shard.CopiedIndex = s.shards[shard.Shard].wantedLog()
+	}
 	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
 	switch t := s.trouble.Load(); {
 	case t != nil && time.Since(t.at) < troubleLasts:

@@ -170,10 +170,10 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	if len(accepted) == 0 {
 		return
 	}
+	reply := &pb.StageReply{Incarnation: r.Incarnation()}
 	err := r.Stage(pieces)
 	s.server.complain("staging", err)
 	s.synced.fire()
-	reply := &pb.StageReply{Incarnation: s.server.node.Incarnation}
 	for _, call := range accepted {
 		call.reply(reply, err)
 	}

@@ -52,6 +52,12 @@ func (q *runQueue) add(run *queuedRun) {
 	q.runs[run] = struct{}{}
 }
 
+func (q *runQueue) empty() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.runs) == 0
+}
+
 // claim reports whether the caller is the first to want a run. It must then remove it.
 func (q *runQueue) claim(run *queuedRun) bool {
 	q.mutex.Lock()
@@ -71,14 +77,15 @@ func (q *runQueue) remove(run *queuedRun) {
 	}
 }
 
-// find returns the runs that a request names. For a kill it claims them, and returns instead a channel for each
-// that was claimed already, which is closed when that run is removed.
-func (q *runQueue) find(request *pb.Queued) (found []*queuedRun, leaving []chan struct{}) {
+// find returns the runs that a request names, of those offered by some time. For a kill it claims them, and returns
+// instead a channel for each that was claimed already, which is closed when that run is removed.
+func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, leaving []chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for run := range q.runs {
 		switch spec := run.request.Spec; {
 		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != spec.GetTenant():
+		case run.offered.After(by):
 		case request.Kill && run.claimed:
 			run.left = cmp.Or(run.left, make(chan struct{}))
 			leaving = append(leaving, run.left)
@@ -90,7 +97,19 @@ func (q *runQueue) find(request *pb.Queued) (found []*queuedRun, leaving []chan 
 }
 
 func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, error) {
-	runs, leaving := w.queue.find(request)
+	arrived := time.Now()
+	if w.queue.empty() {
+		return &api.RunList{}, nil
+	} else if request.Kill {
+		// A kill that has not been answered yet may end whatever was here before it. A late copy ends nothing.
+		open, err := w.sequencer.Call(ctx, &pb.Request{Fence: request.Fence, Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
+		if err != nil {
+			return nil, err
+		} else if open.Status != pb.Response_OK {
+			return nil, errors.New("another kill came in between")
+		}
+	}
+	runs, leaving := w.queue.find(request, arrived)
 	if !request.Kill {
 		return w.describeQueued(runs, int(request.Limit)), nil
 	}

@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// fence returns the fence for a call about a subject. A position that the log has not reached is none of this cluster's.
+func (c *caller) fence(given *api.Fence, subject string) *pb.Fence {
+	now := c.position.Index
+	return &pb.Fence{Subject: subject, Position: min(cmp.Or(given.GetPosition(), now), now), Id: given.GetId()}
+}
+
+// checkFence fails unless a fence is still open. The call has then not been answered, so whatever was seen before is its to change.
+func (g *gateway) checkFence(ctx context.Context, fence *pb.Fence) error {
+	_, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
+	return err
+}
