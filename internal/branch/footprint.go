@@ -3,7 +3,6 @@ package branch
 import (
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -63,10 +62,6 @@ func (b *Branch) mutationFootprint(m *pb.Mutation, yield func(keys.Key, Hold, st
 	}
 	for name := range edit.Reads(m.Edit) {
 		yield(keys.Entry(m.Key, name), Read, m.Key)
-	}
-	// Lines have no names that outlast other edits, so only the whole file can be reserved.
-	if b.guess(m.Key).Rule.Kind == merge.Lines {
-		yield(keys.File(m.Key), Write, m.Key)
 	}
 }
 

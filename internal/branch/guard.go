@@ -95,7 +95,7 @@ func (*Conflict) Unwrap() error { return syscall.ESTALE }
 // keyToHold returns the key that a reserving attempt holds before it looks up a path. Holding all of a hot
 // file would stop every merged edit, so only the token holder does, or an attempt that depends on all of it.
 func (b *Branch) keyToHold(path string, level reliance) keys.Key {
-	if kind := b.guess(path).Rule.Kind; b.guard.Token || level == strict || kind == merge.None || kind == merge.Lines {
+	if b.guard.Token || level == strict || b.guess(path).Rule.Kind == merge.None {
 		return keys.File(path)
 	}
 	return keys.Base(path)
