@@ -33,6 +33,8 @@ const (
 	FileChange_KIND_SPLICED FileChange_Kind = 2
 	// The file is over 8 MiB. Export it at this version.
 	FileChange_KIND_OMITTED FileChange_Kind = 3
+	// Only with for_git: path is a context key, and data its value, which is empty if it was deleted.
+	FileChange_KIND_CONTEXT FileChange_Kind = 4
 )
 
 // Enum value maps for FileChange_Kind.
@@ -42,12 +44,14 @@ var (
 		1: "KIND_DELETED",
 		2: "KIND_SPLICED",
 		3: "KIND_OMITTED",
+		4: "KIND_CONTEXT",
 	}
 	FileChange_Kind_value = map[string]int32{
 		"KIND_WHOLE":   0,
 		"KIND_DELETED": 1,
 		"KIND_SPLICED": 2,
 		"KIND_OMITTED": 3,
+		"KIND_CONTEXT": 4,
 	}
 )
 
@@ -116,10 +120,12 @@ func (*Empty) Descriptor() ([]byte, []int) {
 
 // Caller says whose token made the call.
 type Caller struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Operator      bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
-	Gateway       string                 `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Operator bool                   `protobuf:"varint,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Gateway  string                 `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// The fingerprint of the cluster's authority, which is also in each of its tokens.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -171,6 +177,13 @@ func (x *Caller) GetOperator() bool {
 func (x *Caller) GetGateway() string {
 	if x != nil {
 		return x.Gateway
+	}
+	return ""
+}
+
+func (x *Caller) GetCluster() string {
+	if x != nil {
+		return x.Cluster
 	}
 	return ""
 }
@@ -1576,7 +1589,13 @@ type ImportHeader struct {
 	Tenant  string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// Conflict if a path that the import changes was changed after this version.
-	Base          *uint64 `protobuf:"varint,4,opt,name=base,proto3,oneof" json:"base,omitempty"`
+	Base *uint64 `protobuf:"varint,4,opt,name=base,proto3,oneof" json:"base,omitempty"`
+	// Context keys to put in the same commit. An empty value deletes its key.
+	Context []*ContextEntry `protobuf:"bytes,5,rep,name=context,proto3" json:"context,omitempty"`
+	// Conflict if a context key with one of these prefixes was changed after the base.
+	ContextReads []string `protobuf:"bytes,6,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
+	// Paths that the caller could not merge. Nothing lands, and the receipt names who last changed each.
+	Conflicts     []string `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1639,6 +1658,27 @@ func (x *ImportHeader) GetBase() uint64 {
 	return 0
 }
 
+func (x *ImportHeader) GetContext() []*ContextEntry {
+	if x != nil {
+		return x.Context
+	}
+	return nil
+}
+
+func (x *ImportHeader) GetContextReads() []string {
+	if x != nil {
+		return x.ContextReads
+	}
+	return nil
+}
+
+func (x *ImportHeader) GetConflicts() []string {
+	if x != nil {
+		return x.Conflicts
+	}
+	return nil
+}
+
 // ImportFile puts or deletes one path. Content may continue in ImportFiles that have no path.
 // A path may appear once. Deletions come before the files that take their place.
 type ImportFile struct {
@@ -1651,7 +1691,9 @@ type ImportFile struct {
 	Size uint64 `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// If set, conflict unless the path now has this content, or already has the new one. Empty means no file.
-	ExpectSha256  []byte `protobuf:"bytes,6,opt,name=expect_sha256,json=expectSha256,proto3,oneof" json:"expect_sha256,omitempty"`
+	ExpectSha256 []byte `protobuf:"bytes,6,opt,name=expect_sha256,json=expectSha256,proto3,oneof" json:"expect_sha256,omitempty"`
+	// The content is a rewrite of the file at the header's base, and merges with later edits under the file's rule.
+	Merge         bool `protobuf:"varint,7,opt,name=merge,proto3" json:"merge,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1726,6 +1768,13 @@ func (x *ImportFile) GetExpectSha256() []byte {
 		return x.ExpectSha256
 	}
 	return nil
+}
+
+func (x *ImportFile) GetMerge() bool {
+	if x != nil {
+		return x.Merge
+	}
+	return false
 }
 
 type ImportResult struct {
@@ -2272,9 +2321,12 @@ func (x *FileDiff) GetDataOmitted() bool {
 
 // ReplayRequest names the versions above after, up to and including last.
 type ReplayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	After uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last  uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	// Send first what git must know before it stores a version's other files: changes to the context keys that
+	// start with "git-import/" or "git-submodule/", and to files named ".gitattributes".
+	ForGit        bool `protobuf:"varint,3,opt,name=for_git,json=forGit,proto3" json:"for_git,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2321,6 +2373,13 @@ func (x *ReplayRequest) GetLast() uint64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *ReplayRequest) GetForGit() bool {
+	if x != nil {
+		return x.ForGit
+	}
+	return false
 }
 
 type ReplayBatch struct {
@@ -3848,11 +3907,12 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\a\n" +
-	"\x05Empty\"V\n" +
+	"\x05Empty\"p\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\tR\agateway\"b\n" +
+	"\agateway\x18\x03 \x01(\tR\agateway\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"b\n" +
 	"\n" +
 	"RunRequest\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12\x16\n" +
@@ -3948,13 +4008,16 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rImportRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.branchyard.v1.ImportHeaderR\x06header\x12/\n" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"r\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xec\x01\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x17\n" +
-	"\x04base\x18\x04 \x01(\x04H\x00R\x04base\x88\x01\x01B\a\n" +
-	"\x05_base\"\xb0\x01\n" +
+	"\x04base\x18\x04 \x01(\x04H\x00R\x04base\x88\x01\x01\x125\n" +
+	"\acontext\x18\x05 \x03(\v2\x1b.branchyard.v1.ContextEntryR\acontext\x12#\n" +
+	"\rcontext_reads\x18\x06 \x03(\tR\fcontextReads\x12\x1c\n" +
+	"\tconflicts\x18\a \x03(\tR\tconflictsB\a\n" +
+	"\x05_base\"\xc6\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -3962,7 +4025,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x12\n" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
-	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01B\x10\n" +
+	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01\x12\x14\n" +
+	"\x05merge\x18\a \x01(\bR\x05mergeB\x10\n" +
 	"\x0e_expect_sha256\"\xa8\x01\n" +
 	"\fImportResult\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x18\n" +
@@ -4005,12 +4069,13 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
 	"\x05after\x18\x03 \x01(\v2\x13.branchyard.v1.FileR\x05after\x12!\n" +
-	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\"9\n" +
+	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\"R\n" +
 	"\rReplayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last\"B\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x17\n" +
+	"\afor_git\x18\x03 \x01(\bR\x06forGit\"B\n" +
 	"\vReplayBatch\x123\n" +
-	"\achanges\x18\x01 \x03(\v2\x19.branchyard.v1.FileChangeR\achanges\"\xbe\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x19.branchyard.v1.FileChangeR\achanges\"\xd0\x03\n" +
 	"\n" +
 	"FileChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -4024,13 +4089,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06Splice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\x04R\x06remove\x12\x16\n" +
-	"\x06insert\x18\x03 \x01(\fR\x06insert\"L\n" +
+	"\x06insert\x18\x03 \x01(\fR\x06insert\"^\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WHOLE\x10\x00\x12\x10\n" +
 	"\fKIND_DELETED\x10\x01\x12\x10\n" +
 	"\fKIND_SPLICED\x10\x02\x12\x10\n" +
-	"\fKIND_OMITTED\x10\x03\"P\n" +
+	"\fKIND_OMITTED\x10\x03\x12\x10\n" +
+	"\fKIND_CONTEXT\x10\x04\"P\n" +
 	"\n" +
 	"KeyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x13\n" +
@@ -4270,97 +4336,98 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	22, // 17: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
 	26, // 18: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
 	27, // 19: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	61, // 20: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	30, // 21: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	29, // 22: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	22, // 23: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	22, // 24: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	38, // 25: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 26: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	59, // 27: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	29, // 28: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	40, // 29: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	42, // 30: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	64, // 31: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	64, // 32: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 33: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 34: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 35: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	54, // 36: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	55, // 37: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	57, // 38: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	56, // 39: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	1,  // 40: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 41: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 42: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 43: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 44: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 45: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 46: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 47: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 48: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	1,  // 49: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	19, // 50: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	19, // 51: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	23, // 52: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	25, // 53: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	31, // 54: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	33, // 55: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	34, // 56: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	36, // 57: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	39, // 58: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	39, // 59: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	39, // 60: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	39, // 61: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	39, // 62: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	39, // 63: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 64: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 65: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 66: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	47, // 67: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	49, // 68: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	50, // 69: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	50, // 70: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	52, // 71: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 72: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 73: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 74: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 75: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 76: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 77: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 78: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 79: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 80: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	17, // 81: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	18, // 82: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	21, // 83: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	22, // 84: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	24, // 85: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	28, // 86: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	32, // 87: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	32, // 88: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	35, // 89: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	37, // 90: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	40, // 91: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	41, // 92: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	42, // 93: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	43, // 94: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	44, // 95: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	45, // 96: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	46, // 97: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	48, // 98: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	53, // 99: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	61, // 100: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	64, // 101: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	51, // 102: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 103: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 104: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	58, // 105: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	73, // [73:106] is the sub-list for method output_type
-	40, // [40:73] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	42, // 20: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	61, // 21: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	30, // 22: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	29, // 23: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	22, // 24: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	22, // 25: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	38, // 26: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 27: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	59, // 28: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	29, // 29: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	40, // 30: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	42, // 31: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	64, // 32: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	64, // 33: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 34: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 35: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 36: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	54, // 37: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	55, // 38: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	57, // 39: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	56, // 40: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	1,  // 41: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 42: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 43: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 44: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 45: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 46: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 47: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 48: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 49: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	1,  // 50: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	19, // 51: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	19, // 52: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	23, // 53: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	25, // 54: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	31, // 55: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	33, // 56: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	34, // 57: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	36, // 58: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	39, // 59: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	39, // 60: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	39, // 61: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	39, // 62: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	39, // 63: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	39, // 64: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 65: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 66: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 67: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	47, // 68: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	49, // 69: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	50, // 70: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	50, // 71: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	52, // 72: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 73: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 74: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 75: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 76: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 77: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 78: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 79: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 80: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 81: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	17, // 82: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	18, // 83: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	21, // 84: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	22, // 85: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	24, // 86: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	28, // 87: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	32, // 88: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	32, // 89: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	35, // 90: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	37, // 91: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	40, // 92: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	41, // 93: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	42, // 94: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	43, // 95: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	44, // 96: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	45, // 97: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	46, // 98: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	48, // 99: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	53, // 100: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	61, // 101: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	64, // 102: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	51, // 103: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 104: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 105: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	58, // 106: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	74, // [74:107] is the sub-list for method output_type
+	41, // [41:74] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }

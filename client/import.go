@@ -24,6 +24,8 @@ type File struct {
 	Size int64
 	// ExpectSHA256, unless nil, makes the import conflict if the path has other content. Empty means no file.
 	ExpectSHA256 []byte
+	// Merge says that the content is a rewrite of the file at the header's base, which merges with later edits under its rule.
+	Merge bool
 }
 
 // Import lands any number of files as one commit, which no reader sees half of. Deletions must come before
@@ -87,7 +89,7 @@ func (s *importSender) sendFile(file File) error {
 		}
 		defer content.Close()
 	}
-	piece := &api.ImportFile{Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size), ExpectSha256: file.ExpectSHA256}
+	piece := &api.ImportFile{Path: api.QuotePath(file.Path), Delete: file.Delete, Mode: file.Mode, Size: uint64(file.Size), ExpectSha256: file.ExpectSHA256, Merge: file.Merge}
 	for offset := int64(0); ; piece = (&api.ImportFile{}) {
 		end := min(offset+batchBytes, file.Size)
 		if content == nil {

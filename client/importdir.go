@@ -19,6 +19,8 @@ type ImportOptions struct {
 	Prefix string
 	// Delete removes the files under Prefix that the folder lacks.
 	Delete bool
+	// Ignored lists files and directories of the folder that git ignores. They are skipped.
+	Ignored map[string]bool
 	// Progress, if set, is told how many of the folder's files have been dealt with.
 	Progress func(done, total int)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -93,6 +94,8 @@ func (f *tree) sort(dir string, entries []fs.DirEntry) (children []string) {
 		switch name := path.Join(dir, entry.Name()); {
 		case entry.Name() == ".git":
 			f.skipped = append(f.skipped, Skipped{name, "git's own data"})
+		case f.options.Ignored[name]:
+			f.skipped = append(f.skipped, Skipped{name, "git ignores it"})
 		case entry.IsDir():
 			children = append(children, name)
 		case entry.Type().IsRegular() || entry.Type() == fs.ModeSymlink:
@@ -171,12 +174,23 @@ func (f *tree) missing() (names []string) {
 		}
 	}
 	for name := range f.present {
-		if !kept[name] {
+		if !kept[name] && !f.isIgnored(name) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	return names
+}
+
+// isIgnored reports whether a workspace path stands for something that the folder has, but does not import.
+func (f *tree) isIgnored(name string) bool {
+	local := strings.TrimPrefix(strings.TrimPrefix(name, f.options.Prefix), "/")
+	for ; local != "" && local != "."; local = path.Dir(local) {
+		if f.options.Ignored[local] {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *tree) load(group fileGroup) (files []File, err error) {

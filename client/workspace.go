@@ -148,17 +148,23 @@ func (c *Client) Diff(ctx context.Context, request *api.DiffRequest, visit func(
 
 // Replay hands visit, once each and in order, what the versions above after and up to last did to files.
 func (c *Client) Replay(ctx context.Context, after, last uint64, visit func(*api.FileChange) error) error {
+	return c.ReplayWith(ctx, &api.ReplayRequest{After: after, Last: last}, visit)
+}
+
+// ReplayWith is Replay with all of the request's options.
+func (c *Client) ReplayWith(ctx context.Context, request *api.ReplayRequest, visit func(*api.FileChange) error) error {
+	request = request.CloneVT()
 	r, visited := &retrier{client: c}, 0 // of the first version above after that has any
 	return r.do(ctx, func(s service) error {
 		repeats := visited
-		return receive(ctx, r, s, service.Replay, &api.ReplayRequest{After: after, Last: last}, func(batch *api.ReplayBatch) error {
+		return receive(ctx, r, s, service.Replay, request, func(batch *api.ReplayBatch) error {
 			for _, change := range batch.Changes {
 				if repeats > 0 {
 					repeats--
 					continue
 				}
 				if visited++; change.Commit != nil {
-					after, visited = change.Version, 0
+					request.After, visited = change.Version, 0
 				}
 				if err := visit(change); err != nil {
 					return err

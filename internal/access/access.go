@@ -43,7 +43,11 @@ func (r Rules) CanSee(path string) bool {
 }
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
+// A git note is for those who can see the path that it is about.
 func (r Rules) CanUseContext(key string) bool {
+	if path, isNote := GitNotePath(key); isNote {
+		return r.CanSee(path)
+	}
 	rest, private := strings.CutPrefix(key, "private/")
 	owner, _, owned := strings.Cut(rest, "/")
 	return !private || !owned || owner == "" || r.Operator || owner == r.Tenant.GetName()

@@ -35,6 +35,9 @@ type manifest struct {
 	Version uint64        `json:"version"`
 	Tenants []*api.Tenant `json:"tenants"`
 	Policy  string        `json:"policy"`
+	// Cluster is the one that was saved, and Origins are those that it was restored from.
+	Cluster string   `json:"cluster,omitempty"`
+	Origins []Origin `json:"origins,omitempty"`
 }
 
 // Summary says what a backup holds.
@@ -77,10 +80,15 @@ func Write(ctx context.Context, cluster *client.Client, to io.Writer, progress f
 
 // describe picks a version, and finds the policy that held at it.
 func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
-	if caller, err := cluster.Ping(ctx); err != nil {
+	caller, err := cluster.Ping(ctx)
+	if err != nil {
 		return nil, err
 	} else if !caller.Operator {
 		return nil, errors.New("a backup needs the operator's token, since a tenant sees only part of the workspace")
+	}
+	origins, err := Origins(ctx, cluster)
+	if err != nil {
+		return nil, err
 	}
 	for {
 		head, err := cluster.Head(ctx)
@@ -96,7 +104,7 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 			for _, tenant := range tenants {
 				tenant.Secrets, tenant.TokenHashes = nil, nil
 			}
-			return &manifest{format, head, tenants, policy.Text}, err
+			return &manifest{format, head, tenants, policy.Text, caller.Cluster, origins}, err
 		}
 	}
 }

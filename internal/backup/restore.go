@@ -17,6 +17,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/limits"
 )
 
@@ -31,6 +32,8 @@ type Backup struct {
 	Summary
 	path     string
 	manifest manifest
+	// submodules are the context keys that belong to the tree, and so are restored with the files.
+	submodules []*api.ContextEntry
 }
 
 // Open checks a backup from end to end, so that a damaged one is refused before anything is restored.
@@ -47,6 +50,11 @@ func Open(path string) (*Backup, error) {
 		default:
 			b.Values++
 		}
+		if isSubmodule(header) {
+			value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))
+			b.submodules = append(b.submodules, &api.ContextEntry{Key: header.PAXRecords[keyRecord], Value: value})
+			return err
+		}
 		return nil
 	})
 	if b.manifest.Format != format && b.manifest.Format != 0 {
@@ -60,6 +68,10 @@ func Open(path string) (*Backup, error) {
 	}
 	b.Version = b.manifest.Version
 	return b, nil
+}
+
+func isSubmodule(header *tar.Header) bool {
+	return header.Name == contextName && header.Size > 0 && strings.HasPrefix(header.PAXRecords[keyRecord], access.GitSubmodules)
 }
 
 func (b *Backup) each(visit func(*tar.Header, io.Reader) error) error {
@@ -121,11 +133,9 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 	return errors.Join(failures...)
 }
 
-func (b *Backup) message() string { return fmt.Sprintf("Restore the backup of version %d", b.Version) }
-
 func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error {
 	stopped := errors.New("the import stopped")
-	result, err := cluster.Import(ctx, &api.ImportHeader{Message: b.message()}, func(yield func(client.File, error) bool) {
+	result, err := cluster.Import(ctx, &api.ImportHeader{Message: b.message(), Context: b.submodules}, func(yield func(client.File, error) bool) {
 		err := b.each(func(header *tar.Header, content io.Reader) error {
 			path, isFile := strings.CutPrefix(header.Name, filePrefix)
 			file := client.File{Path: path, Mode: syscall.S_IFLNK | uint32(header.Mode), Data: []byte(header.Linkname)}
@@ -158,7 +168,7 @@ func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) erro
 	}
 	if err := b.each(func(header *tar.Header, content io.Reader) error {
 		key, isValue := header.PAXRecords[keyRecord]
-		if !isValue {
+		if !isValue || isSubmodule(header) {
 			return nil
 		}
 		value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))

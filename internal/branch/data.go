@@ -194,6 +194,9 @@ func (b *Branch) changeContext(verb string, m *pb.Mutation) error {
 		if err := b.checkContextKey(m.Key); err != nil {
 			return err
 		}
+		if !b.rules.CanWriteContext(m.Key) {
+			return b.forbid("change the context key", m.Key)
+		}
 		if err := b.data.add(contextKind, m); err != nil {
 			return err
 		}

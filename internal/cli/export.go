@@ -61,7 +61,7 @@ func exportGit(c Call, options gitbridge.ExportOptions) error {
 	}
 	return Report(c.Command, result, func(out io.Writer) {
 		for _, path := range result.Skipped {
-			fmt.Fprintf(out, "skipped %s: git does not allow that path\n", Inert(path))
+			fmt.Fprintf(out, "skipped %s: git does not allow that path, or has a submodule there\n", Inert(path))
 		}
 		fmt.Fprintf(out, "added %s to branch %s, up to version %d\n", Count(result.Commits, "commit"), result.Branch, result.Version)
 	})

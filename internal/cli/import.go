@@ -20,8 +20,9 @@ func newImport() *cobra.Command {
 		Long: `Commit a folder's files, permissions and symbolic links as one version, which no reader sees half of.
 Whatever a workspace cannot hold is skipped and listed.
 
-From a git repository it takes the tracked files at a revision. A later import commits the difference
-from the last revision that was imported or exported, and names each file that the workspace has also changed.`,
+From a git repository it takes the tracked files at a revision. A later import merges a revision into the
+workspace, from their merge base and under the merge rules. If any file conflicts, nothing is imported.
+From a folder inside a repository it leaves out what git ignores.`,
 		Example: "  branchyard import ./project\n  branchyard import ./docs --prefix docs --delete\n  branchyard import ./repository --rev v1.2",
 		Args:    cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
@@ -38,7 +39,7 @@ from the last revision that was imported or exported, and names each file that t
 			case options.Revision != "" || options.Base != "":
 				return UsageError("--rev and --base need the top of a git repository")
 			default:
-				result, err = c.Cluster.ImportDir(c.Context(), c.Operands[0], options.ImportOptions)
+				result, err = importFolder(c, options.ImportOptions, asFolder)
 			}
 			meter.End()
 			if err != nil {
@@ -54,9 +55,18 @@ from the last revision that was imported or exported, and names each file that t
 	flags.StringVar(&options.ID, "id", "", "the import's run id")
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
 	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
-	flags.StringVar(&options.Base, "base", "", "import only the difference from this git revision")
-	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked or not")
+	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
+	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
 	return command
+}
+
+func importFolder(c Call, options client.ImportOptions, withIgnored bool) (_ *client.ImportReport, err error) {
+	if !withIgnored {
+		if options.Ignored, err = gitbridge.Ignored(c.Context(), c.Operands[0]); err != nil {
+			return nil, fmt.Errorf("cannot tell which files git ignores there (--no-git takes them all): %w", err)
+		}
+	}
+	return c.Cluster.ImportDir(c.Context(), c.Operands[0], options)
 }
 
 func reportImport(c Call, result *client.ImportReport) error {

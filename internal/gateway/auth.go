@@ -164,5 +164,5 @@ func (c *caller) actAs(name string) (*api.Tenant, error) {
 
 func (g *gateway) Ping(ctx context.Context, _ *api.Empty) (*api.Caller, error) {
 	who := callerOf(ctx)
-	return &api.Caller{Tenant: who.tenant, Operator: who.operator, Gateway: g.node.Name}, nil
+	return &api.Caller{Tenant: who.tenant, Operator: who.operator, Gateway: g.node.Name, Cluster: pki.ClusterOf(who.token)}, nil
 }

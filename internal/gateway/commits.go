@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"path"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
@@ -103,19 +104,42 @@ type changedFile struct {
 	path    string
 	deleted bool
 	edit    *pb.Edit
+	// note is set if this is no file, but the change of a git note.
+	note *pb.Mutation
+}
+
+// rankForGit puts notes first, and then the files that say how git stores the others.
+func (f changedFile) rankForGit() int {
+	switch {
+	case f.note != nil:
+		return 0
+	case path.Base(f.path) == ".gitattributes":
+		return 1
+	}
+	return 2
 }
 
 // changedFiles returns those of a commit's files that the caller may read, sorted by path.
-func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End) (files []changedFile, err error) {
+// With forGit it adds the git notes, and sorts by rankForGit first.
+func (g *gateway) changedFiles(ctx context.Context, who *caller, end *pb.End, forGit bool) (files []changedFile, err error) {
 	mutations := func(ctx context.Context) iter.Seq2[*pb.Mutation, error] {
 		return g.stores.Mutations(ctx, who.tenant, end)
 	}
 	err = patientlyEach(ctx, mutations, func(m *pb.Mutation) error {
 		if m.Op <= pb.Mutation_DELETE_FILE && who.rules.CanRead(m.Key) {
-			files = append(files, changedFile{m.Key, m.Op == pb.Mutation_DELETE_FILE, m.Edit})
+			files = append(files, changedFile{path: m.Key, deleted: m.Op == pb.Mutation_DELETE_FILE, edit: m.Edit})
+		} else if forGit && (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT) {
+			if _, isNote := access.GitNotePath(m.Key); isNote && who.rules.CanUseContext(m.Key) {
+				files = append(files, changedFile{path: m.Key, note: m})
+			}
 		}
 		return nil
 	})
-	slices.SortFunc(files, func(a, b changedFile) int { return cmp.Compare(a.path, b.path) })
+	slices.SortFunc(files, func(a, b changedFile) int {
+		if forGit && a.rankForGit() != b.rankForGit() {
+			return a.rankForGit() - b.rankForGit()
+		}
+		return cmp.Compare(a.path, b.path)
+	})
 	return files, err
 }

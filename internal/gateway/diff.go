@@ -46,7 +46,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 	if err != nil {
 		return err
 	}
-	files, err := g.changedFiles(ctx, who, end)
+	files, err := g.changedFiles(ctx, who, end, false)
 	if err != nil {
 		return err
 	}

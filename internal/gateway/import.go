@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/policy"
 	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
@@ -40,6 +41,12 @@ type importer struct {
 	chunks   uint32
 	// held is the part that goes in the commit itself.
 	held part
+	// reads are the keys that the commit depends on, besides those that its mutations imply.
+	reads []keys.Key
+	// policy is the merge policy at the fork.
+	policy func() (*policy.Policy, error)
+
+	editBytes atomic.Int64
 
 	mutex   sync.Mutex
 	result  *api.ImportResult
@@ -71,7 +78,8 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 	id, badID := runID(header.Id)
 	_, badBase := g.viewAt(ctx, header.Base)
-	if err := cmp.Or(badID, badBase, checkMessage(header.Message)); err != nil {
+	values, badValues := contextMutations(header.Context, rules)
+	if err := cmp.Or(badID, badBase, badValues, checkMessage(header.Message)); err != nil {
 		return nil, err
 	}
 	if refusal := checkLanding(who, &api.RunSpec{}, rules); refusal != nil {
@@ -88,11 +96,17 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	result := &api.ImportResult{}
 	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
 		i := &importer{
-			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result,
+			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
 		}
 		if header.Base != nil && *header.Base < run.fork {
 			i.seen = new(g.stores.At(tenant.Name, *header.Base))
+		}
+		if len(header.Conflicts) > 0 {
+			return i.nameGivenConflicts(ctx, header.Conflicts, rules)
+		}
+		if err := i.holdContext(ctx, values, header.ContextReads, rules); err != nil {
+			return err
 		}
 		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir})
 	})
@@ -143,8 +157,15 @@ func (i *importer) run(ctx context.Context, source *upload) error {
 	}
 	// A removal comes before what takes its place.
 	slices.SortStableFunc(i.held.mutations, func(a, b *pb.Mutation) int { return int(b.Op - a.Op) })
+	for _, m := range i.held.mutations {
+		if m.Op == pb.Mutation_EDIT_FILE {
+			i.merged, i.reads = append(i.merged, api.QuotePath(m.Key)), append(i.reads, keys.Policy(), keys.Base(m.Key))
+		}
+	}
+	slices.Sort(i.reads)
+	i.reads = slices.Compact(i.reads)
 	return i.send(ctx, &i.held, func() (*pb.Response, error) {
-		return i.submit(&pb.Commit{Mutations: i.held.mutations, Chunks: i.chunks}, i.held.proofs)
+		return i.submit(&pb.Commit{Mutations: i.held.mutations, Chunks: i.chunks, Reads: i.reads}, i.held.proofs)
 	})
 }
 
@@ -210,11 +231,17 @@ func (i *importer) nameConflicts(ctx context.Context, stale []*pb.Stale) error {
 			keys.Changed(m, func(changed keys.Key, _ bool) {
 				if changed == key.Key {
 					conflict.Path = api.QuotePath(m.Key)
+					if m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT {
+						conflict.Path = api.QuotePath(contextKind + m.Key)
+					}
 				}
 			})
 			if conflict.Path != "" {
 				break
 			}
+		}
+		if key.Key == keys.Policy() {
+			conflict.Path = "the merge policy"
 		}
 		lost.conflicts = append(lost.conflicts, conflict)
 	}

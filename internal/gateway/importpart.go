@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
@@ -23,7 +24,7 @@ const stagePatience = 2 * time.Minute
 type part struct {
 	files     []*uploaded
 	mutations []*pb.Mutation
-	// Files that take a directory's place, which only the commit itself can put.
+	// What only the commit itself can carry: edits, and files that take a directory's place.
 	late    []*pb.Mutation
 	uploads []snapshot.Upload
 	proofs  []*pb.StageProof
@@ -53,6 +54,13 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	var unexpected []string
 	now := time.Now().UnixNano()
 	for n, file := range p.files {
+		if m, err := i.editOf(ctx, file, seen[n], present[n], now); err != nil {
+			return err
+		} else if m != nil {
+			i.count(file, m)
+			p.late = append(p.late, m)
+			continue
+		}
 		old, at := present[n], i.base
 		moved := seen[n] != old
 		if moved {
@@ -102,6 +110,22 @@ func (i *importer) lookupSeen(ctx context.Context, files []*uploaded, present []
 		}
 	}
 	return seen, err
+}
+
+// nameGivenConflicts ends an import whose client could not merge some paths.
+func (i *importer) nameGivenConflicts(ctx context.Context, quoted []string, rules access.Rules) error {
+	var paths []string
+	for _, text := range quoted[:min(len(quoted), namedConflicts)] {
+		path, err := parsePath(text)
+		if err != nil {
+			return err
+		}
+		if path == "" || !rules.CanRead(path) {
+			return denied("the tenant %q may not read %q", i.tenant, path)
+		}
+		paths = append(paths, path)
+	}
+	return i.nameLastWriters(ctx, paths)
 }
 
 // nameLastWriters makes conflicts of paths that do not have the content that the client expects.

@@ -24,7 +24,10 @@ type ownRun struct {
 	tenant  string
 	attempt *pb.Attempt
 	fork    uint64
-	message string
+	// configEpoch is that of the configuration at the fork.
+	configEpoch uint64
+	message     string
+	merged      []string
 	// lease ends when the gateway stops or is given up for lost, and the run with it.
 	lease context.Context
 }
@@ -123,7 +126,7 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 		switch response.Status {
 		case pb.Response_OK:
 			attempt := &pb.Attempt{Run: id, Serial: response.Start.Serial, Number: response.Start.Attempt, Incarnation: incarnation}
-			return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: response.Head, lease: lease}, nil, nil
+			return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: response.Head, configEpoch: response.ConfigEpoch, lease: lease}, nil, nil
 		case pb.Response_REFUSED:
 			return nil, nil, refusalOf(response.Refusal)
 		case pb.Response_INVALID:
@@ -176,6 +179,6 @@ func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
 func (r *ownRun) submit(commit *pb.Commit, proofs []*pb.StageProof) (*pb.Response, error) {
 	commit.Fork = r.fork
 	return r.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{
-		Commit: commit, Receipt: &api.Receipt{Message: r.message}, Proofs: proofs,
+		Commit: commit, Receipt: &api.Receipt{Message: r.message, Merged: r.merged}, Proofs: proofs,
 	}}})
 }

@@ -48,7 +48,7 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 	group.Go(func() error {
 		defer close(steps)
 		history := func(ctx context.Context) iter.Seq2[*pb.End, error] { return v.History(ctx, request.After+1, false) }
-		return patientlyEach(ctx, history, func(end *pb.End) error { return g.startSteps(ctx, v.caller, end, steps) })
+		return patientlyEach(ctx, history, func(end *pb.End) error { return g.startSteps(ctx, v.caller, end, request.ForGit, steps) })
 	})
 	group.Go(func() error {
 		out := &replay{stream: stream}
@@ -62,8 +62,8 @@ func (g *gateway) Replay(ctx context.Context, request *api.ReplayRequest, stream
 	return group.Wait()
 }
 
-func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, steps chan<- *step) error {
-	left, err := g.changedFiles(ctx, who, end)
+func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, forGit bool, steps chan<- *step) error {
+	left, err := g.changedFiles(ctx, who, end, forGit)
 	for err == nil && len(left) > 0 {
 		count := min(len(left), stepFiles)
 		next := &step{at: g.stores.At(who.tenant, end.Commit.Version), files: left[:count], ready: make(chan struct{})}
@@ -87,7 +87,7 @@ func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, step
 func (s *step) read(ctx context.Context) error {
 	var paths []string
 	for _, file := range s.files {
-		if !file.deleted && file.edit.GetBaseSize() <= maxWholeMerge {
+		if !file.deleted && file.note == nil && file.edit.GetBaseSize() <= maxWholeMerge {
 			paths = append(paths, file.path)
 		}
 	}
@@ -104,6 +104,8 @@ func (s *step) read(ctx context.Context) error {
 func (s *step) change(ctx context.Context, file changedFile) (change *api.FileChange, err error) {
 	change = &api.FileChange{Version: s.at.Version, Path: api.QuotePath(file.path)}
 	switch entry := s.entries[file.path]; {
+	case file.note != nil:
+		change.Kind, change.Data = api.FileChange_KIND_CONTEXT, file.note.Value
 	case file.deleted:
 		change.Kind = api.FileChange_KIND_DELETED
 	case entry == nil:

@@ -26,11 +26,14 @@ type uploaded struct {
 	delete bool
 	mode   uint32
 	expect []byte
+	merge  bool
 	size   uint64
 	data   []byte
 	spool  *os.File
 	sha256 []byte // of the spool
 }
+
+func (f *uploaded) isLink() bool { return f.mode&syscall.S_IFMT == syscall.S_IFLNK }
 
 // An upload reads files from an import's stream.
 type upload struct {
@@ -83,7 +86,7 @@ func (u *upload) check(piece *api.ImportFile) (*uploaded, error) {
 		return nil, invalid("%v", err)
 	}
 	file := &uploaded{
-		path: path, delete: piece.Delete, mode: cmp.Or(piece.Mode, 0o644), expect: piece.ExpectSha256,
+		path: path, delete: piece.Delete, mode: cmp.Or(piece.Mode, 0o644), expect: piece.ExpectSha256, merge: piece.Merge,
 		size: cmp.Or(piece.Size, uint64(len(piece.Data))), data: piece.Data,
 	}
 	if file.mode&syscall.S_IFMT == 0 {

@@ -8,13 +8,11 @@ import (
 	"strings"
 )
 
-const treeMode = 0o40000
-
-// A treeChange puts a blob or a tree at a path, or with no mode removes the path.
+// A treeChange puts a blob, a tree or a submodule at a path, or with no mode removes the path.
 type treeChange struct {
 	path string
-	mode int
-	// A blob is named by its mark, and a tree by its id.
+	mode uint32
+	// A blob is named by its mark, and a tree or a submodule by its id.
 	mark int
 	id   string
 }
@@ -23,7 +21,7 @@ func (c treeChange) String() string {
 	switch c.mode {
 	case 0:
 		return "D " + quote(c.path)
-	case treeMode:
+	case treeMode, submoduleMode:
 		return fmt.Sprintf("M %o %s %s", c.mode, c.id, quote(c.path))
 	}
 	return fmt.Sprintf("M %o :%d %s", c.mode, c.mark, quote(c.path))

@@ -3,21 +3,13 @@ package gitbridge
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"errors"
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 
 	"github.com/branchyard/branchyard/client"
 )
 
 // DefaultBranch receives the exported history.
 const DefaultBranch = "branchyard"
-
-// errForeign says that a git commit is not an export of this cluster.
-var errForeign = errors.New("was not exported from this cluster")
 
 // ExportOptions configures Export.
 type ExportOptions struct {
@@ -34,27 +26,34 @@ type ExportReport struct {
 	Version uint64 `json:"version"`
 	Commits int    `json:"commits"`
 	Branch  string `json:"branch"`
-	// Skipped lists paths that git does not allow, such as those under ".git".
+	// Skipped lists paths that git cannot hold, such as those under ".git" or in a submodule.
 	Skipped []string `json:"skipped"`
 }
 
 // Export adds the commits that a git branch lacks. It creates the repository if there is none, and
 // updates its files if the branch is checked out. The branch moves only once everything is written.
 func Export(ctx context.Context, cluster *client.Client, dir string, options ExportOptions) (*ExportReport, error) {
-	repo, report := repository{ctx, dir}, &ExportReport{Branch: cmp.Or(options.Branch, DefaultBranch), Skipped: []string{}}
-	ref := "refs/heads/" + report.Branch
-	if err := repo.prepare(report.Branch); err != nil {
-		return nil, err
-	}
-	tip, err := repo.resolve(ref)
+	report := &ExportReport{Branch: cmp.Or(options.Branch, DefaultBranch), Skipped: []string{}}
+	repo, err := openOrCreate(ctx, dir, report.Branch)
 	if err != nil {
 		return nil, err
 	}
-	var first uint64
-	if tip != "" {
-		if first, err = exportedVersion(repo, cluster, tip); err != nil {
-			return nil, fmt.Errorf("cannot add to branch %s (choose another with --branch): %w", report.Branch, err)
-		}
+	w, err := connect(ctx, cluster, "")
+	if err != nil {
+		return nil, err
+	}
+	objects, err := repo.openObjects()
+	if err != nil {
+		return nil, err
+	}
+	defer objects.stop()
+	tip, err := newVerifier(w, objects).tipOf(report.Branch)
+	if err != nil {
+		return nil, fmt.Errorf("cannot add to branch %s (choose another with --branch): %w", report.Branch, err)
+	}
+	first := tip.version
+	if tip.inherited {
+		first = 0
 	}
 	listing, err := cluster.Log(ctx, "", options.At, 1)
 	if err != nil {
@@ -66,73 +65,49 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 	last := listing[0]
 	report.Version = last.Version
 
-	stream, err := repo.startStream(cluster, tip, report)
+	stream, err := startStream(w, objects, tip.id, report)
 	if err != nil {
 		return nil, err
 	}
 	if options.Squash {
-		err = stream.writeSnapshot(first, last)
+		err = stream.writeSquashed(first, last)
 	} else {
+		// After a restore, the first version takes the place of whatever the branch had.
+		stream.stale = tip.inherited
 		err = stream.writeHistory(first, last.Version, options.Progress)
 	}
 	written, err := stream.finish(err)
 	if err != nil || report.Commits == 0 {
 		return report, err
 	}
-	return report, repo.advance(ref, tip, written)
+	return report, repo.advance(report.Branch, tip.id, written)
 }
 
-func (r repository) prepare(branch string) error {
-	if !IsRepository(r.dir) {
-		if err := os.MkdirAll(r.dir, 0o777); err != nil {
-			return err
-		}
-		if _, err := r.run("init", "--quiet", "--initial-branch="+branch); err != nil {
-			return err
+func openOrCreate(ctx context.Context, dir, branch string) (repository, error) {
+	if !IsRepository(dir) {
+		if err := create(ctx, dir, branch); err != nil {
+			return repository{}, err
 		}
 	}
-	_, err := r.run("check-ref-format", "refs/heads/"+branch)
-	return err
+	repo, err := open(ctx, dir)
+	if err == nil {
+		_, err = repo.run("check-ref-format", "refs/heads/"+branch)
+	}
+	return repo, err
 }
 
-// advance moves ref. Where it is checked out, git refuses rather than overwrite local changes.
-func (r repository) advance(ref, from, to string) error {
-	current, _ := r.run("symbolic-ref", "--quiet", "HEAD") // fails when detached
-	bare, err := r.run("rev-parse", "--is-bare-repository")
-	switch {
-	case err != nil:
-	case current == ref && bare == "false":
-		_, err = r.run("merge", "--quiet", "--ff-only", to)
-	default:
-		_, err = r.run("update-ref", ref, to, from)
+// tipOf returns the export that a branch ends with, which is the zero export if there is no such branch.
+func (v *verifier) tipOf(branch string) (*export, error) {
+	id, err := v.objects.repo.resolve("refs/heads/" + branch)
+	if err != nil || id == "" {
+		return &export{}, err
 	}
-	return err
-}
-
-// exportedVersion returns the version that a git commit is the export of, once the hash chain confirms it.
-func exportedVersion(repo repository, cluster *client.Client, commit string) (uint64, error) {
-	message, err := repo.run("log", "-1", "--format=%B", commit)
-	if err != nil {
-		return 0, err
+	tip, err := v.claim(id)
+	if err == nil {
+		err = v.verify(tip)
 	}
-	head, err := cluster.Head(repo.ctx)
-	if err != nil {
-		return 0, err
+	if err == nil && tip.collected {
+		err = fmt.Errorf("its version %d is no longer kept", tip.version)
 	}
-	foreign := fmt.Errorf("commit %.12s %w", commit, errForeign)
-	version, err := strconv.ParseUint(trailer(message, versionTrailer), 10, 64)
-	if err != nil || version > head {
-		return 0, foreign
-	}
-	commits, err := cluster.Log(repo.ctx, "", &version, 1)
-	if err != nil {
-		return 0, err
-	}
-	if len(commits) == 0 {
-		return 0, fmt.Errorf("%w, or its version %d is no longer kept", foreign, version)
-	}
-	if !strings.EqualFold(hex.EncodeToString(commits[0].Hash), trailer(message, hashTrailer)) {
-		return 0, foreign
-	}
-	return version, nil
+	return tip, err
 }

@@ -3,195 +3,267 @@ package gitbridge
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"path"
+	"maps"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/merge"
+	"github.com/branchyard/branchyard/internal/policy"
+	"github.com/branchyard/branchyard/internal/sleep"
 )
 
-const submoduleMode = 0o160000
+// An import that loses a race for its paths merges again, up to importTries times, after a random rest of up to retryRest for each try so far.
+const importTries, retryRest = 12, 50 * time.Millisecond
 
-// ImportOptions says which difference to import.
+// ImportOptions says what to import.
 type ImportOptions struct {
 	client.ImportOptions
 	// Revision defaults to HEAD.
 	Revision string
-	// Base is the revision that the workspace already has. It defaults to the last one imported or exported.
+	// Base is the revision that the workspace already has. It defaults to the merge base.
 	Base string
 }
 
-// A change is one line of git's raw diff. A mode of 0 means no file.
-type change struct {
-	path             string
-	oldMode, newMode uint32
-	oldID, newID     string
+// An importer merges one revision into one version of the workspace. Its paths start at the prefix.
+type importer struct {
+	*workspace
+	ancestry
+	repo     repository
+	objects  *objects
+	options  ImportOptions
+	revision string
+
+	policy     *policy.Policy
+	attributes *attributes
+	files      map[string]*api.Entry
+	// submodules are the workspace's, and notedSubmodules those of them that have a context key.
+	submodules, notedSubmodules map[string]string
+
+	// unclean holds the content of the files that were fetched, where git stores another.
+	unclean map[string][]byte
 }
 
-// Import commits the difference between two revisions. A file that both the difference and the workspace
-// have changed is a conflict, which the receipt names, and then nothing is imported.
+// Import merges a revision into the workspace, as one commit. After a conflict, which the receipt names, nothing is imported.
 func Import(ctx context.Context, cluster *client.Client, dir string, options ImportOptions) (*client.ImportReport, error) {
-	repo := repository{ctx, dir}
+	repo, err := open(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
 	revision, err := repo.mustResolve(cmp.Or(options.Revision, "HEAD"))
 	if err != nil {
 		return nil, err
 	}
-	caller, err := cluster.Ping(ctx)
-	if err != nil {
-		return nil, err
-	}
-	tenant := cmp.Or(options.Tenant, caller.Tenant, api.DefaultTenant)
-	marker := path.Join("private", tenant, "git-import", options.Prefix)
-	base, err := findBase(repo, cluster, marker, revision, options)
-	if err != nil {
-		return nil, err
-	}
-	changes, skipped, err := repo.changes(base, revision)
-	if err != nil {
-		return nil, err
-	}
 	if options.Message == "" {
-		if options.Message, err = repo.run("log", "-1", "--format=%s", revision); err != nil {
+		if options.Message, err = repo.run("rev-list", "--max-count=1", "--no-commit-header", "--format=%s", revision, "--"); err != nil {
 			return nil, err
 		}
 	}
-	header := &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: strings.ToValidUTF8(options.Message, "?") + "\n\n" + gitTrailer + revision}
-	result, err := cluster.Import(ctx, header, func(yield func(client.File, error) bool) {
-		if err := repo.send(changes, options.ImportOptions, yield); err != nil {
+	for tries := 1; ; tries++ {
+		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}}
+		report, raced, err := i.run(cluster)
+		if !raced || options.ID != "" || tries == importTries {
+			return report, err
+		}
+		sleep.For(ctx, rand.N(time.Duration(tries)*retryRest))
+	}
+}
+
+// run also reports whether the merge was clean, but lost to a commit that came after it.
+func (i *importer) run(cluster *client.Client) (report *client.ImportReport, raced bool, err error) {
+	if i.objects, err = i.repo.openObjects(); err != nil {
+		return nil, false, err
+	}
+	defer i.objects.stop()
+	if err := i.readWorkspace(cluster); err != nil {
+		return nil, false, err
+	}
+	defer i.attributes.close()
+	bases, err := i.findBases()
+	if err != nil {
+		return nil, false, err
+	}
+	base, baseErr := i.baseTree(bases)
+	theirs, err := i.repo.readTree(i.revision)
+	if err := errors.Join(baseErr, err); err != nil {
+		return nil, false, err
+	}
+	p, err := i.mergeTrees(bases, base, theirs)
+	if err != nil {
+		return nil, false, err
+	}
+	header, err := i.header(bases, p)
+	if err != nil {
+		return nil, false, err
+	}
+	stopped := errors.New("the import stopped")
+	result, err := cluster.Import(i.ctx, header, func(yield func(client.File, error) bool) {
+		err := i.send(p, func(file client.File) error {
+			if !yield(file, nil) {
+				return stopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, stopped) {
 			yield(client.File{}, err)
 		}
 	})
-	if err != nil || result.Receipt.GetOutcome() != api.Committed {
-		return &client.ImportReport{ImportResult: result}, err
-	}
-	// If this is lost, importing the same revision again finds every file unchanged, and records it.
-	noted, err := cluster.Run(ctx, &api.RunSpec{Tenant: options.Tenant, Message: "Note the imported revision", Effects: []*api.Effect{
-		{Kind: api.Effect_KIND_CONTEXT_PUT, Key: api.QuotePath(marker), Value: []byte(revision)},
-	}})
-	if err == nil && noted.Receipt.Outcome != api.Committed {
-		err = errors.New(noted.Receipt.Detail)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("imported as version %d, but could not note the revision; import it again: %w", result.Receipt.Version, err)
+		return nil, false, err
 	}
-	return &client.ImportReport{ImportResult: result, Skipped: skipped}, nil
+	result.Unchanged += p.unchanged
+	report = &client.ImportReport{ImportResult: result}
+	for _, path := range slices.Sorted(maps.Keys(tree(p.after).submodules())) {
+		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
+	}
+	return report, len(p.conflicts) == 0 && result.Receipt.GetReason() == api.ReasonConflict, nil
 }
 
-// findBase returns the newest revision whose content has passed between the two, or "" for none.
-func findBase(repo repository, cluster *client.Client, marker, revision string, options ImportOptions) (string, error) {
-	if options.Base != "" {
-		return repo.mustResolve(options.Base)
+func (i *importer) readWorkspace(cluster *client.Client) (err error) {
+	ctx, dir := i.repo.ctx, i.options.Prefix
+	if i.workspace, err = connect(ctx, cluster, i.options.Tenant); err != nil {
+		return err
 	}
-	noted, err := cluster.Context(repo.ctx, marker, nil)
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return "", err
-	}
-	var imported, exported string
-	if len(noted) > 0 {
-		if imported, err = repo.resolve(string(noted)); err != nil {
-			return "", err
-		}
-	}
-	if options.Prefix == "" {
-		if exported, err = repo.run("log", "-1", "--topo-order", "--format=%H", "--grep=^"+hashTrailer, revision); err != nil {
-			return "", err
-		}
-	}
-	if exported != "" {
-		if _, err := exportedVersion(repo, cluster, exported); errors.Is(err, errForeign) {
-			exported = ""
-		} else if err != nil {
-			return "", err
-		}
-	}
-	switch {
-	case imported == "":
-		return exported, nil
-	case exported != "" && (!repo.isAncestor(exported, imported) || !repo.isAncestor(imported, revision)):
-		return exported, nil
-	}
-	return imported, nil
-}
-
-// changes lists deletions first, as an import needs them.
-func (r repository) changes(base, revision string) (changes []change, skipped []client.Skipped, err error) {
-	if base == "" {
-		if base, err = r.run("hash-object", "-t", "tree", "--stdin"); err != nil {
-			return nil, nil, err
-		}
-	}
-	raw, err := r.run("diff-tree", "-r", "-z", "--no-renames", "--raw", "--no-abbrev", base, revision)
-	if err != nil {
-		return nil, nil, err
-	}
-	for fields := strings.Split(raw, "\x00"); len(fields) >= 2; fields = fields[2:] {
-		head := strings.Fields(strings.TrimPrefix(fields[0], ":"))
-		if head[1] == strconv.FormatUint(submoduleMode, 8) {
-			skipped = append(skipped, client.Skipped{Path: api.QuotePath(fields[1]), Reason: "a submodule; import it with --prefix"})
-		}
-		if c := (change{fields[1], workspaceMode(head[0]), workspaceMode(head[1]), head[2], head[3]}); c.oldMode|c.newMode != 0 {
-			changes = append(changes, c)
-		}
-	}
-	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(min(a.newMode, 1), min(b.newMode, 1)) })
-	return changes, skipped, nil
-}
-
-func workspaceMode(octal string) uint32 {
-	switch mode, _ := strconv.ParseUint(octal, 8, 32); mode { // git wrote it
-	case submoduleMode:
-		return 0
-	case syscall.S_IFLNK:
-		return syscall.S_IFLNK | 0o777
-	default:
-		return uint32(mode)
-	}
-}
-
-func (r repository) send(changes []change, options client.ImportOptions, yield func(client.File, error) bool) error {
-	var ids []string
-	for _, c := range changes {
-		if c.oldMode != 0 {
-			ids = append(ids, c.oldID)
-		}
-		if c.newMode != 0 {
-			ids = append(ids, c.newID)
-		}
-	}
-	blobs, err := r.readBlobs(ids)
+	declared, err := cluster.Policy(ctx)
 	if err != nil {
 		return err
 	}
-	defer blobs.stop()
-	for done, c := range changes {
-		// Not path.Join, which would let a ".." in a crafted tree leave the prefix.
-		file := client.File{Path: strings.TrimPrefix(options.Prefix+"/"+c.path, "/"), Mode: c.newMode, Delete: c.newMode == 0, ExpectSHA256: []byte{}}
-		if c.oldMode != 0 {
-			old, err := blobs.next(limits.FileSize)
-			if err != nil {
-				return fmt.Errorf("%q: %w", c.path, err)
-			}
-			sum := sha256.Sum256(old)
-			file.ExpectSHA256 = sum[:]
+	var errs [4]error
+	i.policy, errs[0] = policy.Parse(declared.Text)
+	i.ancestry, errs[1] = i.readAncestry(i.head)
+	i.files, errs[2] = i.list(i.head, dir)
+	i.notedSubmodules, errs[3] = readSubmodules(ctx, cluster, i.head, dir)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	if i.submodules = i.notedSubmodules; len(i.notes) == 0 && i.lastImported != "" {
+		last, err := i.repo.readTree(i.lastImported)
+		if err != nil {
+			return err
 		}
-		if !file.Delete {
-			if file.Data, err = blobs.next(limits.FileSize); err != nil {
-				return fmt.Errorf("%q: %w", c.path, err)
-			}
-		}
-		if options.Progress != nil {
-			options.Progress(done, len(changes))
-		}
-		if !yield(file, nil) {
-			break
-		}
+		i.submodules = last.submodules()
+	}
+	i.attributes, err = i.loadAttributes(i.head, dir, i.files)
+	return err
+}
+
+// privateSpace is for the notes of a tenant that may write only part of the directory. Nobody else relies on those.
+func (i *importer) privateSpace() string { return "private/" + i.rules.Tenant.Name + "/" }
+
+func (i *importer) checkReadable(path string) error {
+	if path = within(i.options.Prefix, path); !i.rules.CanRead(path) {
+		return fmt.Errorf("%w: the revision changes %q, which the tenant %q may not read", client.ErrDenied, path, i.rules.Tenant.Name)
 	}
 	return nil
+}
+
+// header has the conflicts of a plan, or else the context keys that land with its files.
+func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
+	dir := i.options.Prefix
+	header := &api.ImportHeader{
+		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
+		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + gitTrailer + i.revision,
+	}
+	for _, path := range p.conflicts {
+		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))
+	}
+	if len(p.conflicts) > 0 || slices.Contains(bases, i.revision) && i.options.Base == "" {
+		return header, nil
+	}
+	space := ""
+	if !i.rules.CanWrite(dir) {
+		space = i.privateSpace()
+	}
+	n, err := i.newNote(bases)
+	if err != nil {
+		return nil, err
+	}
+	put := func(key string, value []byte) {
+		header.Context = append(header.Context, &api.ContextEntry{Key: api.QuotePath(key), Value: value})
+	}
+	// Two imports that edit one file under its rule could both bring the same commit.
+	exclusive := false
+	for path, after := range p.after {
+		before := p.before[path]
+		if before.mode == submoduleMode || after.mode == submoduleMode {
+			exclusive = true
+			put(access.GitSubmodules+within(dir, path), []byte(tree{path: after}.submodules()[path]))
+		}
+		if exclusive = exclusive || i.merges(path, p); i.keepsContent(path, p) {
+			n.Local = append(n.Local, api.QuotePath(within(dir, path)))
+		}
+	}
+	for path, commit := range i.submodules {
+		if _, changes := p.after[path]; !changes && i.notedSubmodules[path] == "" && space == "" {
+			put(access.GitSubmodules+within(dir, path), []byte(commit))
+		}
+	}
+	if exclusive {
+		header.ContextReads = []string{space + access.GitImports, access.GitSubmodules}
+	}
+	value, err := json.Marshal(n)
+	put(noteKey(space, i.revision, dir), value)
+	return header, err
+}
+
+// merges reports whether a file's change can also merge with edits that land during the import.
+func (i *importer) merges(path string, p *plan) bool {
+	return p.before[path].isFile() && p.after[path].isFile() && i.rule(path).Kind != merge.None
+}
+
+// keepsContent reports whether only the mode changes of a file that git stores otherwise.
+func (i *importer) keepsContent(path string, p *plan) bool {
+	return i.unclean[path] != nil && p.after[path].isFile() && p.after[path].id == p.before[path].id
+}
+
+// send hands over the deletions, and then the files.
+func (i *importer) send(p *plan, send func(client.File) error) error {
+	if len(p.conflicts) > 0 {
+		return nil
+	}
+	var paths, ids []string
+	for _, path := range slices.Sorted(maps.Keys(p.after)) {
+		if after := p.after[path]; after.isBlob() {
+			paths, ids = append(paths, path), append(ids, after.id)
+		} else if p.before[path].isBlob() {
+			if err := send(client.File{Path: within(i.options.Prefix, path), Delete: true}); err != nil {
+				return err
+			}
+		}
+	}
+	return i.objects.readAll(ids, func(n int, content []byte, err error) error {
+		path := paths[n]
+		if err != nil {
+			return fmt.Errorf("%q: %w", path, err)
+		}
+		if i.options.Progress != nil {
+			i.options.Progress(n, len(paths))
+		}
+		file := client.File{Path: within(i.options.Prefix, path), Mode: p.after[path].mode, Data: content, Merge: i.merges(path, p)}
+		if i.keepsContent(path, p) {
+			file.Data = i.unclean[path]
+		}
+		if p.before[path].isFile() && p.after[path].isFile() {
+			file.Mode = withPermissions(i.files[path].Mode, file.Mode)
+		}
+		return send(file)
+	})
+}
+
+// withPermissions keeps the permissions that git does not know of. Whoever may read an executable file may run it.
+func withPermissions(old, mode uint32) uint32 {
+	switch mode {
+	case gitMode(old):
+		return old
+	case executableMode:
+		return old | 0o100 | old&0o444>>2
+	}
+	return old &^ 0o111
 }

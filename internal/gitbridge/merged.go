@@ -61,6 +61,27 @@ func (s *stream) splice(path string, change *api.FileChange) (file *mergedFile, 
 	return file, nil
 }
 
+// putSpliced adds a merged file to the commit under way.
+func (s *stream) putSpliced(path string, file *mergedFile) error {
+	mark := s.put(path, file.mode)
+	if mark == 0 {
+		return nil
+	}
+	content := file.content
+	if isAttributes(path) {
+		s.attributes.set(path, gitMode(file.mode), content.Bytes())
+	}
+	how, err := s.attributes.treatment(path)
+	if err == nil && how != asItIs {
+		var blob []byte
+		if blob, err = s.blobOf(path, content.Bytes(), s.isImported(path)); int64(len(blob)) != content.Len() || how == asLFS {
+			content, s.merged.bytes = rope.New(blob), s.merged.bytes+len(blob)
+		}
+	}
+	s.merged.held[path] = append(s.merged.held[path], heldBlob{mark, content})
+	return err
+}
+
 // writeHeld writes the blobs and then the commits that were held back.
 func (s *stream) writeHeld() error {
 	for _, path := range slices.Sorted(maps.Keys(s.merged.held)) {

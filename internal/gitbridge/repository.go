@@ -2,23 +2,15 @@
 package gitbridge
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
-)
-
-// The trailers that tie the two histories together.
-const (
-	gitTrailer     = "Git-Commit: "         // on a workspace commit that imported a revision
-	versionTrailer = "Branchyard-Version: " // on an exported commit
-	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
 )
 
 // IsRepository reports whether dir is the top of a git repository, bare or not.
@@ -27,17 +19,72 @@ func IsRepository(dir string) bool {
 		_, err := os.Lstat(filepath.Join(dir, name))
 		return err == nil
 	}
-	return exists(".git") || exists("HEAD") && exists("objects") && exists("refs")
+	return hasDotGit(dir) || exists("HEAD") && exists("objects") && exists("refs")
+}
+
+// sealedEnvironment takes the place of the caller's GIT_* variables, and shuts out every file of settings but the repository's own.
+var sealedEnvironment = []string{
+	"GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1", "GIT_ATTR_NOSYSTEM=1",
+	"GIT_NO_REPLACE_OBJECTS=1", "GIT_GRAFT_FILE=/dev/null/none", "GIT_LITERAL_PATHSPECS=1", "GIT_FLUSH=1",
+}
+
+// sealedSettings outrank those of the repository's own settings that would change a result or start a program.
+var sealedSettings = []string{
+	"-c", "core.hooksPath=/dev/null", "-c", "core.fsmonitor=false", "-c", "maintenance.auto=false", "-c", "core.useReplaceRefs=false",
+	"-c", "core.attributesFile=/dev/null", "-c", "core.excludesFile=/dev/null", "-c", "i18n.logOutputEncoding=UTF-8",
+	"-c", "safe.directory=*", // open has asked the caller's
 }
 
 type repository struct {
 	ctx context.Context
 	dir string
+	// sha256 says which hash names the objects.
+	sha256 bool
 }
 
-// command has git write files from as many processes as there are cores.
+// open returns the repository whose top is dir. Only here do the caller's settings count: they say whose repositories to trust.
+func open(ctx context.Context, dir string) (repository, error) {
+	dir, err := realPath(dir)
+	if err != nil {
+		return repository{}, err
+	}
+	r := repository{ctx: ctx, dir: dir}
+	probe := exec.CommandContext(ctx, "git", "-C", dir, "rev-parse", "--show-object-format")
+	probe.Env = r.environment("GIT_CONFIG_GLOBAL", "GIT_CONFIG_SYSTEM", "GIT_CONFIG_NOSYSTEM")
+	format, err := r.output(probe, "rev-parse")
+	r.sha256 = format == "sha256"
+	return r, err
+}
+
+// create makes dir a repository, from no template.
+func create(ctx context.Context, dir, branch string) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	_, err := repository{ctx: ctx, dir: dir}.run("init", "--quiet", "--template=", "--initial-branch="+branch)
+	return err
+}
+
+func realPath(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(dir)
+}
+
+// environment returns the caller's, without the GIT_* variables that are not kept. Git may not look for a repository above r.dir.
+func (r repository) environment(kept ...string) []string {
+	return append(slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return strings.HasPrefix(name, "GIT_") && !slices.Contains(kept, name)
+	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.dir))
+}
+
 func (r repository) command(args ...string) *exec.Cmd {
-	return exec.CommandContext(r.ctx, "git", append([]string{"-C", r.dir, "-c", "checkout.workers=0"}, args...)...)
+	command := exec.CommandContext(r.ctx, "git", slices.Concat([]string{"-C", r.dir}, sealedSettings, args)...)
+	command.Env = append(r.environment(), sealedEnvironment...)
+	return command
 }
 
 // run returns git's output without its final newline.
@@ -47,19 +94,32 @@ func (r repository) run(args ...string) (string, error) { return r.feed("", args
 func (r repository) feed(input string, args ...string) (string, error) {
 	command := r.command(args...)
 	command.Stdin = strings.NewReader(input)
+	for args[0] == "-c" {
+		args = args[2:]
+	}
+	return r.output(command, args[0])
+}
+
+func (r repository) output(command *exec.Cmd, name string) (string, error) {
 	output, err := command.Output()
 	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
-		return "", fmt.Errorf("git %s in %s: %w: %s", args[0], r.dir, err, bytes.TrimSpace(exit.Stderr))
+		return "", fmt.Errorf("git %s in %s: %w: %s", name, r.dir, err, bytes.TrimSpace(exit.Stderr))
 	}
 	return strings.TrimSuffix(string(output), "\n"), err
 }
 
+// ask is run for a command that answers "no" or "none" by exiting 1.
+func (r repository) ask(args ...string) (output string, yes bool, err error) {
+	output, err = r.run(args...)
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
+		return "", false, nil
+	}
+	return output, err == nil, err
+}
+
 // resolve returns the id of the commit that revision names, or "" if there is none.
 func (r repository) resolve(revision string) (string, error) {
-	id, err := r.run("rev-parse", "--quiet", "--verify", "--end-of-options", revision+"^{commit}")
-	if exit, failed := errors.AsType[*exec.ExitError](err); failed && exit.ExitCode() == 1 {
-		return "", nil
-	}
+	id, _, err := r.ask("rev-parse", "--quiet", "--verify", "--end-of-options", revision+"^{commit}")
 	return id, err
 }
 
@@ -71,50 +131,37 @@ func (r repository) mustResolve(revision string) (string, error) {
 	return id, err
 }
 
-func (r repository) isAncestor(older, newer string) bool {
-	return r.command("merge-base", "--is-ancestor", older, newer).Run() == nil
+// present returns those of some ids that name commits here.
+func (r repository) present(ids ...string) (found []string, err error) {
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !r.isID(id) })
+	if len(ids) == 0 {
+		return nil, nil
+	}
+	listing, err := r.feed(strings.Join(ids, "\n")+"\n", "cat-file", "--batch-check=%(objectname) %(objecttype)")
+	for line := range strings.SplitSeq(listing, "\n") {
+		if id, isCommit := strings.CutSuffix(line, " commit"); isCommit {
+			found = append(found, id)
+		}
+	}
+	return found, err
 }
 
-// trailer returns the value of the last line of message that starts with name.
-func trailer(message, name string) string {
-	start := strings.LastIndex("\n"+message, "\n"+name)
-	if start < 0 {
-		return ""
-	}
-	value, _, _ := strings.Cut(message[start+len(name):], "\n")
-	return value
+func (r repository) isAncestor(older, newer string) (bool, error) {
+	_, yes, err := r.ask("merge-base", "--is-ancestor", older, newer)
+	return yes, err
 }
 
-// blobReader reads objects in the order in which they were asked for.
-type blobReader struct {
-	out  *bufio.Reader
-	stop func()
+// mergeBases returns the best common ancestors of a commit and of a merge of the others.
+func (r repository) mergeBases(commit string, others []string) ([]string, error) {
+	if len(others) == 0 {
+		return nil, nil
+	}
+	ids, _, err := r.ask(append([]string{"merge-base", "--all", commit}, others...)...)
+	return strings.Fields(ids), err
 }
 
-func (r repository) readBlobs(ids []string) (*blobReader, error) {
-	command := r.command("cat-file", "--batch", "--buffer")
-	command.Stdin = strings.NewReader(strings.Join(ids, "\n") + "\n")
-	out, err := command.StdoutPipe()
-	if err != nil {
-		return nil, err
-	}
-	return &blobReader{bufio.NewReaderSize(out, 1<<20), func() { out.Close(); _ = command.Wait() }}, command.Start()
-}
-
-func (b *blobReader) next(limit int64) ([]byte, error) {
-	header, err := b.out.ReadString('\n')
-	if err != nil {
-		return nil, fmt.Errorf("git cat-file stopped early: %v", err) //nolint:errorlint // an EOF here is no clean end
-	}
-	var id string
-	var size int64
-	if _, err := fmt.Sscanf(header, "%s blob %d", &id, &size); err != nil {
-		return nil, fmt.Errorf("git cannot supply an object: %s", strings.TrimSpace(header))
-	}
-	if size > limit {
-		return nil, fmt.Errorf("it is %d bytes, and at most %d are allowed", size, limit)
-	}
-	content := make([]byte, size+1)
-	_, err = io.ReadFull(b.out, content)
-	return content[:size], err
+// revList lists a commit and its ancestors, except for the excluded commits and theirs.
+func (r repository) revList(commit string, excluded []string, options ...string) ([]string, error) {
+	ids, err := r.feed(strings.Join(append([]string{commit}, excluded...), "\n^")+"\n", append([]string{"rev-list", "--stdin"}, options...)...)
+	return strings.Fields(ids), err
 }

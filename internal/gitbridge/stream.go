@@ -9,22 +9,21 @@ import (
 	"io"
 	"os/exec"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 )
 
-// scratchRef holds the new commits until all are written.
-const scratchRef = "refs/branchyard/export"
-
 // A stream feeds git fast-import.
 type stream struct {
+	*workspace
 	repo    repository
-	cluster *client.Client
+	objects *objects
 	report  *ExportReport
 	parent  string // of the first commit
+	// scratchRef holds the new commits until all are written.
+	scratchRef string
 
 	git     *exec.Cmd
 	pipe    io.Closer
@@ -33,20 +32,42 @@ type stream struct {
 	problem bytes.Buffer
 
 	marks   int
-	changes []treeChange // of the commit under way
 	merged  mergedFiles
 	commits bytes.Buffer // that wait for the merged files' blobs
+	cleaner
+	submodules submodules
+
+	pending
 }
 
-func (r repository) startStream(cluster *client.Client, parent string, report *ExportReport) (*stream, error) {
+// pending is the commit under way.
+type pending struct {
+	changes []treeChange
+	// joined are the revisions that it imports, which become its parents.
+	joined []string
+	// imported is the note of an import, whose files are already as git stores them.
+	imported *note
+	// stale says that changes cannot tell its tree, which must be written whole.
+	stale bool
+}
+
+func startStream(w *workspace, objects *objects, parent string, report *ExportReport) (*stream, error) {
+	repo := objects.repo
 	s := &stream{
-		repo: r, cluster: cluster, report: report, parent: parent, git: r.command("fast-import", "--quiet", "--force", "--done"),
+		workspace: w, repo: repo, objects: objects, report: report, parent: parent, scratchRef: "refs/branchyard/export-" + client.NewID(),
+		git:    repo.command("-c", "core.ignoreCase=false", "fast-import", "--quiet", "--force", "--done"),
 		merged: mergedFiles{newest: map[string]*mergedFile{}, held: map[string][]heldBlob{}},
 	}
+	before, err := repo.readTree(parent)
+	if err != nil {
+		return nil, err
+	}
+	s.submodules = newSubmodules(before.submodules())
+	s.cleaner, err = newCleaner(objects, before)
 	s.git.Stderr = &s.problem
 	pipe, inErr := s.git.StdinPipe()
 	answers, outErr := s.git.StdoutPipe()
-	if err := cmp.Or(inErr, outErr); err != nil {
+	if err := cmp.Or(err, inErr, outErr); err != nil {
 		return nil, err
 	}
 	s.pipe, s.out, s.answers = pipe, bufio.NewWriterSize(pipe, 1<<20), bufio.NewReader(answers)
@@ -62,7 +83,7 @@ func (s *stream) answer() (string, error) {
 
 // finish returns the last commit written. After a failure it leaves out "done", and the branch stays where it was.
 func (s *stream) finish(failure error) (string, error) {
-	if failure == nil {
+	if s.attributes.close(); failure == nil {
 		failure = s.writeHeld()
 	}
 	if failure != nil {
@@ -77,98 +98,11 @@ func (s *stream) finish(failure error) (string, error) {
 	if err := errors.Join(s.out.Flush(), s.pipe.Close(), s.git.Wait()); err != nil {
 		return "", fmt.Errorf("git fast-import: %w: %s", err, bytes.TrimSpace(s.problem.Bytes()))
 	}
-	written, err := s.repo.resolve(scratchRef)
+	written, err := s.repo.resolve(s.scratchRef)
 	if err == nil && written != "" {
-		_, err = s.repo.run("update-ref", "-d", scratchRef)
+		_, err = s.repo.run("update-ref", "-d", s.scratchRef)
 	}
 	return written, err
-}
-
-// writeHistory writes a git commit for each version in (after, last] that changed a file.
-func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
-	return s.cluster.Replay(s.repo.ctx, after, last, func(change *api.FileChange) error {
-		if err := s.apply(change); err != nil || change.Commit == nil {
-			return err
-		}
-		if progress != nil {
-			progress(change.Version, last)
-		}
-		commit := change.Commit
-		message := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
-		return s.writeCommit(commit, fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", message, commit.Tenant, commit.Run), false)
-	})
-}
-
-// apply adds a change to the commit under way.
-func (s *stream) apply(change *api.FileChange) error {
-	path, err := api.UnquotePath(change.Path)
-	if err != nil {
-		return err
-	}
-	switch change.Kind {
-	case api.FileChange_KIND_SPLICED:
-		file, err := s.splice(path, change)
-		if err != nil {
-			return err
-		}
-		if mark := s.put(path, file.mode); mark > 0 {
-			s.merged.held[path] = append(s.merged.held[path], heldBlob{mark, file.content})
-		}
-		return nil
-	case api.FileChange_KIND_OMITTED:
-		if change.Mode, change.Data, err = s.read(path, change.Version); err != nil {
-			return err
-		}
-	}
-	if delete(s.merged.newest, path); change.Kind == api.FileChange_KIND_DELETED {
-		s.changes = append(s.changes, treeChange{path: path})
-	} else {
-		s.putWhole(path, change.Mode, change.Data)
-	}
-	return nil
-}
-
-func (s *stream) read(path string, version uint64) (mode uint32, data []byte, err error) {
-	_, err = s.cluster.Walk(s.repo.ctx, &api.ExportRequest{Path: api.QuotePath(path), At: &version, OneFile: true}, func(_ string, file *api.File) error {
-		mode, data = file.Entry.Mode, file.Data
-		return nil
-	})
-	return mode, data, err
-}
-
-// writeSnapshot writes the workspace at last as one git commit.
-func (s *stream) writeSnapshot(after uint64, last *api.Commit) error {
-	if _, err := s.cluster.Walk(s.repo.ctx, &api.ExportRequest{At: &last.Version}, func(path string, file *api.File) error {
-		s.putWhole(path, file.Entry.Mode, file.Data)
-		return nil
-	}); err != nil {
-		return err
-	}
-	squashed := &api.Commit{Version: last.Version, Hash: last.Hash, UnixNs: last.UnixNs, Tenant: "branchyard"}
-	return s.writeCommit(squashed, fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version), true)
-}
-
-func (s *stream) putWhole(path string, mode uint32, data []byte) {
-	if mark := s.put(path, mode); mark > 0 {
-		s.writeBlob(mark, int64(len(data)), bytes.NewReader(data))
-	}
-}
-
-// put adds a file to the commit under way, and returns the mark that its blob must have, or zero if git forbids it.
-func (s *stream) put(path string, workspaceMode uint32) (mark int) {
-	mode := 0o100644
-	if workspaceMode&syscall.S_IFMT == syscall.S_IFLNK {
-		mode = syscall.S_IFLNK
-	} else if workspaceMode&0o100 != 0 {
-		mode = 0o100755
-	}
-	if forbidden(path, mode == syscall.S_IFLNK) {
-		s.report.Skipped, s.changes = append(s.report.Skipped, api.QuotePath(path)), append(s.changes, treeChange{path: path})
-		return 0
-	}
-	s.marks++
-	s.changes = append(s.changes, treeChange{path: path, mode: mode, mark: s.marks})
-	return s.marks
 }
 
 func (s *stream) writeBlob(mark int, size int64, content io.WriterTo) {
@@ -180,7 +114,7 @@ func (s *stream) writeBlob(mark int, size int64, content io.WriterTo) {
 // previous names the newest commit for other git commands, after a checkpoint. It is "" if there is none.
 func (s *stream) previous() string {
 	if s.report.Commits > 0 {
-		return scratchRef
+		return s.scratchRef
 	}
 	return s.parent
 }
@@ -188,20 +122,19 @@ func (s *stream) previous() string {
 // writeCommit ends the commit under way. With fresh set, it has no files but those that were put.
 func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) error {
 	changes, err := s.buildWideDirs(s.changes, fresh)
-	if s.changes = s.changes[:0]; err != nil {
+	parents := s.joined
+	if s.pending = (pending{changes: s.changes[:0]}); err != nil || len(changes)+len(parents) == 0 && !fresh {
 		return err
 	}
-	message = fmt.Sprintf("%s%s%d\n%s%x\n", strings.ReplaceAll(message, "\x00", ""), versionTrailer, commit.Version, hashTrailer, commit.Hash)
-	fmt.Fprintf(&s.commits, "commit %s\ncommitter %s <%[2]s@branchyard.invalid> %d +0000\ndata %d\n%s\n",
-		scratchRef, commit.Tenant, time.Unix(0, commit.UnixNs).Unix(), len(message), message)
+	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", strings.ReplaceAll(message, "\x00", ""),
+		clusterTrailer, s.caller.Cluster, versionTrailer, commit.Version, hashTrailer, commit.Hash)
+	fmt.Fprintf(&s.commits, "commit %s\ncommitter %s <%[2]s%s> %d +0000\ndata %d\n%s\n",
+		s.scratchRef, commit.Tenant, committerDomain, time.Unix(0, commit.UnixNs).Unix(), len(message), message)
 	if s.report.Commits++; s.report.Commits == 1 && s.parent != "" {
 		fmt.Fprintf(&s.commits, "from %s\n", s.parent)
 	}
-	// Where the repository has the revision that this version imported, the two histories join.
-	if imported := trailer(commit.Message, gitTrailer); imported != "" {
-		if id, err := s.repo.resolve(imported); err == nil && id == imported && id != s.parent {
-			fmt.Fprintf(&s.commits, "merge %s\n", id)
-		}
+	for _, id := range parents {
+		fmt.Fprintf(&s.commits, "merge %s\n", id)
 	}
 	if fresh {
 		fmt.Fprintln(&s.commits, "deleteall")

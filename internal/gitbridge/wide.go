@@ -121,7 +121,7 @@ func (s *stream) checkpoint() error {
 
 // listTree returns the mode, type and id of each name in a commit's directory.
 func (r repository) listTree(commit, dir string) (map[string]string, error) {
-	listing, err := r.run("ls-tree", "-z", "--full-tree", commit, "--", ":(literal)"+cmp.Or(dir, ".")+"/")
+	listing, err := r.run("ls-tree", "-z", "--full-tree", commit, "--", cmp.Or(dir, ".")+"/")
 	entries := map[string]string{}
 	for line := range strings.SplitSeq(listing, "\x00") {
 		if object, name, found := strings.Cut(line, "\t"); found {

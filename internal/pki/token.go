@@ -26,6 +26,13 @@ func fingerprint(authority string) string {
 // NewToken makes a token for the cluster of these credentials. Store only its HashToken.
 func (c Credentials) NewToken() string { return tokenPrefix + "." + c.Cluster() + "." + rand.Text() }
 
+// ClusterOf returns the Cluster of the credentials that made a token.
+func ClusterOf(token string) string {
+	_, rest, _ := strings.Cut(token, ".")
+	cluster, _, _ := strings.Cut(rest, ".")
+	return cluster
+}
+
 // HashToken returns what the cluster keeps of a token.
 func HashToken(token string) []byte {
 	sum := sha256.Sum256([]byte(token))

@@ -1,0 +1,27 @@
+package access
+
+import "strings"
+
+// The context keys in which imports from git note what files cannot hold. Each ends with the path that it is about.
+const (
+	// GitImports is followed by a commit id, a slash and the directory that the commit was imported into.
+	GitImports = "git-import/"
+	// GitSubmodules is followed by a submodule's path.
+	GitSubmodules = "git-submodule/"
+)
+
+// GitNotePath returns the path that a context key is about, if it is a git note.
+func GitNotePath(key string) (path string, isNote bool) {
+	if rest, isImport := strings.CutPrefix(key, GitImports); isImport {
+		_, path, _ = strings.Cut(rest, "/")
+		return path, true
+	}
+	return strings.CutPrefix(key, GitSubmodules)
+}
+
+// CanWriteContext is CanUseContext, but a git note steers what imports and exports do to its path,
+// so only those who may change that path may change the note.
+func (r Rules) CanWriteContext(key string) bool {
+	path, isNote := GitNotePath(key)
+	return r.CanUseContext(key) && (!isNote || r.CanWrite(path))
+}

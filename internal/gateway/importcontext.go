@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"iter"
+	"maps"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/snapshot"
+)
+
+// contextKind starts the name of a context key in a conflict.
+const contextKind = "context:"
+
+// contextMutations checks the context keys that an import changes.
+func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutations []*pb.Mutation, err error) {
+	given := map[string]bool{}
+	for _, entry := range entries {
+		key, err := api.UnquotePath(entry.GetKey())
+		switch {
+		case err != nil || key == "" || given[key]:
+			return nil, invalid("the context key %q is empty, badly quoted or given twice", entry.GetKey())
+		case !rules.CanWriteContext(key):
+			return nil, denied("the tenant %q may not change the context key %q", rules.Tenant.Name, key)
+		}
+		if err := cmp.Or(limits.Check("a key's length", int64(len(key)), limits.KeyLength), limits.Check("a value's size", int64(len(entry.Value)), limits.ValueSize)); err != nil {
+			return nil, err
+		}
+		m := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: entry.Value}
+		if len(m.Value) == 0 {
+			m.Op = pb.Mutation_DELETE_CONTEXT
+		}
+		mutations, given[key] = append(mutations, m), true
+	}
+	return mutations, nil
+}
+
+// holdContext keeps an import's context changes for its commit, and makes that depend on the keys with some prefixes.
+func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefixes []string, rules access.Rules) error {
+	i.held.mutations = values
+	for _, quoted := range prefixes {
+		prefix, err := api.UnquotePath(quoted)
+		if err != nil {
+			return invalid("%v", err)
+		}
+		if i.reads = append(i.reads, keys.ContextRange(prefix)); i.seen == nil {
+			continue
+		}
+		seen, errSeen := contextValues(ctx, *i.seen, prefix, rules)
+		present, errPresent := contextValues(ctx, i.base, prefix, rules)
+		if err := cmp.Or(errSeen, errPresent); err != nil {
+			return err
+		}
+		if !maps.EqualFunc(seen, present, bytes.Equal) {
+			return conflicted{[]*api.Conflict{{Path: api.QuotePath(contextKind + prefix + "*"), Attempt: 1}}}
+		}
+	}
+	return nil
+}
+
+func contextValues(ctx context.Context, at snapshot.Snapshot, prefix string, rules access.Rules) (map[string][]byte, error) {
+	values := map[string][]byte{}
+	entries := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
+		return at.Keys(ctx, pb.Space_CONTEXT, prefix, "", true)
+	}
+	return values, patientlyEach(ctx, entries, func(entry *pb.Entry) error {
+		if rules.CanUseContext(entry.Name) {
+			sum := sha256.Sum256(entry.Content)
+			values[entry.Name] = sum[:]
+		}
+		return nil
+	})
+}

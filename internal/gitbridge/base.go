@@ -1,0 +1,165 @@
+package gitbridge
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// An ancestry is what a workspace has of a repository's history.
+type ancestry struct {
+	// imported has the notes about each directory, and notes those about this one.
+	imported map[string]notes
+	notes    notes
+	whole    map[string]bool
+	// These are as from readLastImported.
+	lastImported   string
+	importedBefore bool
+}
+
+// findBases returns the merge bases of a revision and the workspace. The workspace counts as a merge of
+// every revision that it has imported whole, and of its own exports.
+func (i *importer) findBases() ([]string, error) {
+	if i.options.Base != "" {
+		base, err := i.repo.mustResolve(i.options.Base)
+		return []string{base}, err
+	}
+	heads, err := i.findHeads()
+	if err != nil {
+		return nil, err
+	}
+	bases, err := i.repo.mergeBases(i.revision, heads)
+	if err != nil || len(bases) > 0 || len(i.files) == 0 {
+		return bases, err
+	}
+	shallow, err := i.repo.run("rev-parse", "--is-shallow-repository")
+	if err == nil && shallow == "true" && (len(i.notes) > 0 || i.importedBefore) {
+		err = fmt.Errorf("the repository in %s is shallow, and has no commit in common with the workspace: run git fetch --unshallow, or name one with --base", i.repo.dir)
+	}
+	return nil, err
+}
+
+func (i *importer) findHeads() (heads []string, err error) {
+	revisions := maps.Clone(i.whole)
+	if i.options.Prefix == "" {
+		newest, err := newVerifier(i.workspace, i.objects).newestExport(i.revision)
+		if err != nil {
+			return nil, err
+		}
+		if newest != nil {
+			heads = append(heads, newest.id)
+		}
+		// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
+		if newest != nil && !newest.inherited && !newest.collected {
+			before, err := i.readAncestry(newest.version)
+			if err != nil {
+				return nil, err
+			}
+			maps.DeleteFunc(revisions, func(revision string, _ bool) bool { return before.whole[revision] })
+		}
+	}
+	found, err := i.repo.present(slices.Collect(maps.Keys(revisions))...)
+	if err != nil {
+		return nil, err
+	}
+	for _, revision := range found {
+		delete(revisions, revision)
+	}
+	var ids []string
+	for revision := range revisions {
+		ids = append(ids, i.notes[revision].Commits...)
+	}
+	standIns, err := i.repo.present(ids...)
+	return slices.Sorted(slices.Values(slices.Concat(heads, found, standIns))), err
+}
+
+func (i *importer) readAncestry(at uint64) (a ancestry, err error) {
+	var notesErr error
+	a.imported, notesErr = readNotes(i.ctx, i.Client, at, "", i.privateSpace())
+	a.notes = a.imported[i.options.Prefix]
+	a.lastImported, a.importedBefore, err = readLastImported(i.repo, i.Client, at, i.rules.Tenant.Name, i.options.Prefix)
+	if a.whole = a.notes.whole(); a.lastImported != "" {
+		a.whole[a.lastImported] = true
+	}
+	return a, errors.Join(notesErr, err)
+}
+
+// baseTree returns what the revision and the workspace have in common.
+func (i *importer) baseTree(bases []string) (tree, error) {
+	base, err := i.joinBases(bases)
+	if err != nil || i.options.Base != "" {
+		return base, err
+	}
+	partial := false
+	for revision := range i.notes {
+		partial = partial || !i.whole[revision]
+	}
+	if !partial {
+		return base, nil
+	}
+	// An import that built on one since reverted has still left its own changes.
+	arriving, err := i.repo.revList(i.revision, bases, "--topo-order", "--reverse")
+	if err != nil {
+		return nil, err
+	}
+	for _, commit := range arriving {
+		if n, noted := i.notes[commit]; noted {
+			from, err := i.repo.present(n.Bases...)
+			if err != nil {
+				return nil, err
+			}
+			if err := i.addChanges(base, from, commit); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return base, nil
+}
+
+// joinBases merges several merge bases into one tree, as git does. A path on which they conflict is disputed.
+func (i *importer) joinBases(bases []string) (tree, error) {
+	if len(bases) == 0 {
+		return tree{}, nil
+	}
+	joined, err := i.repo.readTree(bases[0])
+	for n := 1; n < len(bases) && err == nil; n++ {
+		var older []string
+		if older, err = i.repo.mergeBases(bases[n], bases[:n]); err == nil {
+			err = i.addChanges(joined, older, bases[n])
+		}
+	}
+	return joined, err
+}
+
+// addChanges merges into a tree what a commit has changed since some bases.
+func (i *importer) addChanges(into tree, bases []string, commit string) error {
+	base, baseErr := i.joinBases(bases)
+	theirs, err := i.repo.readTree(commit)
+	if err := errors.Join(baseErr, err); err != nil {
+		return err
+	}
+	for _, path := range changedPaths(base, theirs) {
+		merged, err := i.merge(path, base[path], into[path], theirs[path])
+		if err != nil {
+			return err
+		}
+		into.set(path, merged)
+	}
+	return nil
+}
+
+// newNote describes the import of the revision from these bases.
+func (i *importer) newNote(bases []string) (n note, err error) {
+	n.Bases = bases
+	for _, base := range bases {
+		for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
+			if i.whole[revision] && revision != i.revision && (revision == base || slices.Contains(i.notes[revision].Commits, base)) {
+				n.Needs = append(n.Needs, revision)
+				break
+			}
+		}
+	}
+	n.Commits, err = i.repo.revList(i.revision, bases, fmt.Sprint("--max-count=", notedCommits))
+	return n, err
+}

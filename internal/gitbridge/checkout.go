@@ -1,0 +1,54 @@
+package gitbridge
+
+import (
+	"fmt"
+	"strings"
+)
+
+// checkoutSettings let git write files from as many processes as there are cores, and give LFS files the content
+// that the repository has. With no server to ask, the others stay pointers.
+var checkoutSettings = []string{
+	"-c", "checkout.workers=0", "-c", "submodule.recurse=false",
+	"-c", "filter.lfs.process=git-lfs filter-process", "-c", "filter.lfs.required=false",
+	"-c", "lfs.url=file:///dev/null", "-c", "lfs.skipDownloadErrors=true",
+}
+
+// advance moves a branch. Where it is checked out, git refuses rather than overwrite local changes or ignored files.
+func (r repository) advance(branch, from, to string) error {
+	ref := "refs/heads/" + branch
+	dirs, err := r.checkouts(ref)
+	switch {
+	case err != nil:
+	case len(dirs) == 0:
+		_, err = r.run("update-ref", ref, to, from)
+	case len(dirs) > 1:
+		err = fmt.Errorf("branch %s is checked out in both %s and %s", branch, dirs[0], dirs[1])
+	default:
+		r.dir = dirs[0]
+		_, err = r.run(append(checkoutSettings, "-c", "branch."+branch+".mergeOptions=", "-c", "pull.twohead=ort",
+			"merge", "--quiet", "--ff-only", "--no-autostash", "--no-verify-signatures", "--no-overwrite-ignore", to)...)
+	}
+	if err == nil {
+		_, err = r.run("update-ref", writtenRef, to)
+	}
+	return err
+}
+
+// checkouts returns the working trees that have a branch checked out.
+func (r repository) checkouts(ref string) (dirs []string, err error) {
+	listing, err := r.run("worktree", "list", "--porcelain", "-z")
+	if err != nil {
+		return nil, err
+	}
+	for record := range strings.SplitSeq(listing, "\x00\x00") {
+		if record += "\x00"; strings.Contains(record, "\x00branch "+ref+"\x00") && !strings.Contains(record, "\x00prunable") {
+			dir, _, _ := strings.Cut(strings.TrimPrefix(record, "worktree "), "\x00")
+			dirs = append(dirs, dir)
+		}
+	}
+	// Git lists a working tree whose data lies elsewhere, as a submodule's does, under the path of that data.
+	if current, _, err := r.ask("symbolic-ref", "--quiet", "HEAD"); err != nil || len(dirs) == 1 && current == ref && hasDotGit(r.dir) {
+		return []string{r.dir}, err
+	}
+	return dirs, nil
+}

@@ -1,0 +1,80 @@
+package gitbridge
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+)
+
+// A cleaner turns the files of an export into blobs, as "git add" would.
+type cleaner struct {
+	objects    *objects
+	attributes *attributes
+	lfsFolder  func() (string, error)
+	// before is the tree that the export adds to. hadCRLF is newer, for the paths that it has.
+	before  tree
+	hadCRLF map[string]bool
+	// sources are trees that files may have come from, where no note says so.
+	sources []tree
+}
+
+func newCleaner(objects *objects, before tree) (cleaner, error) {
+	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}}
+	for path, e := range before {
+		if e.isFile() && isAttributes(path) {
+			content, err := objects.read(e.id)
+			if err != nil {
+				return c, err
+			}
+			c.attributes.set(path, e.mode, content)
+		}
+	}
+	return c, nil
+}
+
+// blobOf returns a regular file's blob. What came from git goes back as it was, even if git would now store it otherwise.
+func (c *cleaner) blobOf(path string, content []byte, cameFromGit bool) ([]byte, error) {
+	how, err := c.attributes.treatment(path)
+	if err != nil {
+		return nil, err
+	}
+	blob, err := how.clean(content, func() (bool, error) {
+		if had, known := c.hadCRLF[path]; known || !c.before[path].isFile() {
+			return had, nil
+		}
+		previous, err := c.objects.read(c.before[path].id)
+		return isCRLFText(previous), err
+	})
+	if err == nil && !bytes.Equal(blob, content) {
+		id := c.objects.repo.blobID(content)
+		if cameFromGit || slices.ContainsFunc(c.sources, func(t tree) bool { return t[path].id == id }) {
+			blob = content
+		} else if how == asLFS {
+			err = c.store(content)
+		}
+	}
+	c.remember(path, blob)
+	return blob, err
+}
+
+// addSource adds a commit's tree to the sources.
+func (c *cleaner) addSource(commit string) error {
+	source, err := c.objects.repo.readTree(commit)
+	c.sources = append(c.sources, source)
+	return err
+}
+
+// remember notes a path's newest blob, which is nil if it has none.
+func (c *cleaner) remember(path string, blob []byte) {
+	if c.hadCRLF[path] = isCRLFText(blob); !c.hadCRLF[path] && !c.before[path].isFile() {
+		delete(c.hadCRLF, path)
+	}
+}
+
+func (c *cleaner) store(content []byte) error {
+	folder, err := c.lfsFolder()
+	if err != nil {
+		return err
+	}
+	return storeLFS(folder, content)
+}
