@@ -25,6 +25,7 @@ const (
 	ReasonReadQuota   = "read_quota"   // aborted: it read more than its tenant may
 	ReasonCheckFailed = "check_failed" // aborted: a check exited non-zero
 	ReasonCannotStart = "cannot_start" // aborted: no such program, or no sandbox
+	ReasonAlreadyDone = "already_done" // aborted: another run has made this apply or revert
 	ReasonKill        = "kill"         // killed: on request
 	ReasonTimeLimit   = "time_limit"   // killed
 	ReasonMemoryLimit = "memory_limit" // killed

@@ -186,7 +186,7 @@ func TestExploreThenApply(t *testing.T) {
 	c.prints("old\nrival\nours\n", "cat", "NEWS")
 	c.prints("1\n", "counter", "get", "n")
 	c.exits(1, "cat", "src/gone")
-	red.aborts(api.ReasonConflict, "apply", "plan")
+	red.aborts(api.ReasonAlreadyDone, "apply", "plan")
 
 	// A run that used up its attempts keeps its work too.
 	lost := c.race("lost", "cat doc/x; echo work > result; "+awaitRival, "echo z > doc/x", "--max-attempts", "1")
@@ -200,9 +200,9 @@ func TestTheOperatorsCheckHasOnlyItsTenantsRights(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("secret/file", "hidden\n")
 	c.ok("tenant", "set", "red")
-	c.ok("tenant", "set", api.DefaultTenant, "--read-prefix", "open")
+	c.ok("tenant", "set", "blue", "--read-prefix", "open")
 	c.sh("branchyard context put private/red/key mine; branchyard message send red mine", "--tenant", "red")
-	c.sh("mkdir open; echo work > open/result", "--tenant", "red", "--dry-run", "--id", "plan")
+	c.sh("mkdir open; echo work > open/result", "--tenant", "blue", "--dry-run", "--id", "plan")
 	for _, check := range []string{
 		"branchyard context get private/red/key", "branchyard message receive red", "cat secret/file", "git log -p | grep hidden",
 	} {

@@ -42,11 +42,17 @@ func (r Rules) CanSee(path string) bool {
 	return r.CanRead(path) || slices.ContainsFunc(r.Tenant.ReadPrefixes, leadsTo) || slices.ContainsFunc(r.Tenant.WritePrefixes, leadsTo)
 }
 
+// NotePrefix begins the context keys that are the runtime's own. No tenant can have this name.
+const NotePrefix = "private/(branchyard)/"
+
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
 // A git note is for those who can see the path that it is about.
 func (r Rules) CanUseContext(key string) bool {
 	if path, isNote := GitNotePath(key); isNote {
 		return r.CanSee(path)
+	}
+	if strings.HasPrefix(key, NotePrefix) {
+		return false
 	}
 	rest, private := strings.CutPrefix(key, "private/")
 	owner, _, owned := strings.Cut(rest, "/")

@@ -71,6 +71,15 @@ func (b *Branch) liftQuota() (restore func()) {
 	}
 }
 
+// RaiseQuota lets the branch read more keys.
+func (b *Branch) RaiseQuota(more int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.options.MaxReads > 0 {
+		b.options.MaxReads += more
+	}
+}
+
 // spend fails the branch if count more keys would pass the read quota.
 func (b *Branch) spend(count int, name string) error {
 	if b.canSpend(count) {

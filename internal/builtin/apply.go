@@ -7,9 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/rope"
 )
 
 // KeptFormat is the version of pb.Kept that this build writes and reads.
@@ -22,10 +20,21 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		return fmt.Errorf("%w: apply lands changes whose reads were not validated, and tenant %s may not; "+
 			"the operator can allow it with `branchyard tenant set %[2]s --allow-apply`", branch.ErrForbidden, j.Tenant.Name)
 	}
-	kept, err := j.kept(ctx, apply.Run)
+	end, err := j.ended(ctx, apply.Run)
 	if err != nil {
 		return err
 	}
+	if owner := end.Receipt.Tenant; owner != j.Tenant.Name {
+		return fmt.Errorf("the changes of run %q land as tenant %s; ask again, and name no other", apply.Run, owner)
+	}
+	if err := j.claim(appliedNote(end), "applied the changes of run "+apply.Run); err != nil {
+		return err
+	}
+	kept, err := j.kept(ctx, end)
+	if err != nil {
+		return err
+	}
+	j.Message = end.Receipt.Message
 	then := j.Fork(kept.Fork)
 	defer then.Close()
 
@@ -37,26 +46,30 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		}
 		diverged.Names = append(diverged.Names, changed...)
 	}
-	for group := range slices.Chunk(kept.Mutations, prefetchGroup) {
-		prefetch(group, then, j.Branch)
-		for _, m := range group {
-			if err := diverged.note(m.Key, j.redo(then, m)); err != nil {
-				return err
-			}
+	fork := j.History.At(j.Tenant.Name, kept.Fork)
+	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
+	for group := range slices.Chunk(files, lookupGroup) {
+		if err := j.redoFiles(ctx, fork, group, &diverged); err != nil {
+			return err
+		}
+	}
+	for _, m := range kept.Mutations {
+		if err := diverged.note("context:"+m.Key, j.redoValue(m)); err != nil {
+			return err
 		}
 	}
 	return diverged.orNil()
 }
 
-func (j *Job) kept(ctx context.Context, run string) (*pb.Kept, error) {
-	end, err := j.ended(ctx, run)
-	if err != nil {
-		return nil, err
-	}
+func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {
+	run := end.Receipt.Id
 	if end.Collected && end.Receipt.ChangesKept {
 		return nil, fmt.Errorf("run %q is older than the history that the cluster retains, so its changes are gone", run)
 	} else if end.KeptChanges == nil {
 		return nil, fmt.Errorf("run %q kept no changes: only a dry run does, or one that made some and then exited non-zero, failed a check or lost to conflicts", run)
+	}
+	if err := j.Borrow(2 * int64(end.KeptChanges.Size)); err != nil { // encoded, and decoded
+		return nil, err
 	}
 	encoded, err := j.History.RunBody(ctx, j.Tenant.Name, run, end.KeptChanges)
 	if err != nil {
@@ -97,7 +110,10 @@ func changedMatches(then, now *branch.Branch, pattern string) (changed []string,
 	return changed, nil
 }
 
-func (j *Job) redo(then *branch.Branch, m *pb.Mutation) error {
+func (j *Job) redoValue(m *pb.Mutation) error {
+	if isNote(m) {
+		return j.redoNote(m)
+	}
 	switch m.Op {
 	case pb.Mutation_PUT_CONTEXT:
 		return j.Branch.ContextPut(m.Key, m.Value)
@@ -110,17 +126,41 @@ func (j *Job) redo(then *branch.Branch, m *pb.Mutation) error {
 	case pb.Mutation_RECEIVE:
 		return fmt.Errorf("the run received from the mailbox %q, and its messages may have gone to another run since; run it again", m.Key)
 	}
-	before, err := blobAt(then, m.Key)
+	return nil
+}
+
+// redoNote carries a note over from an apply or a revert that was itself kept, which must not land a second time this way.
+func (j *Job) redoNote(m *pb.Mutation) error {
+	if m.Op == pb.Mutation_PUT_CONTEXT {
+		return j.claim(m.Key, "made the same changes")
+	}
+	if by, err := j.Branch.Note(m.Key); err != nil {
+		return err
+	} else if by == "" {
+		return branch.ErrDiverged
+	}
+	return j.Branch.SetNote(m.Key, "")
+}
+
+func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, group []*pb.Mutation, diverged *Diverged) error {
+	paths := make([]string, len(group))
+	for i, m := range group {
+		paths[i] = m.Key
+	}
+	found, err := fork.Lookup(ctx, paths, true)
 	if err != nil {
 		return err
 	}
-	after := branch.Blob{Mode: m.Mode, Data: m.Body.GetInline()}
-	if m.Op == pb.Mutation_EDIT_FILE {
-		edited, err := edit.Apply(rope.New(before.Data), m.Edit)
-		if err != nil {
+	branch.FS{Branch: j.Branch}.Prefetch(paths)
+	for i, m := range group {
+		if before := branch.Stored(fork, m.Key, found[i]); m.Op == pb.Mutation_EDIT_FILE {
+			err = j.Branch.TransplantEdit(m.Key, before, m.Edit)
+		} else {
+			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()))
+		}
+		if err := diverged.note(m.Key, err); err != nil {
 			return err
 		}
-		after = branch.Blob{Mode: before.Mode, Data: edited.Bytes()}
 	}
-	return j.Branch.Transplant(m.Key, before, after)
+	return nil
 }

@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"iter"
-	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
@@ -31,12 +29,20 @@ type Job struct {
 	Branch  *branch.Branch
 	History History
 	// Fork returns another branch of the same tenant, at any version. The caller closes it.
-	Fork     func(version uint64) *branch.Branch
+	Fork func(version uint64) *branch.Branch
+	// LogChunk has the run's commit publish another branch's changes too. It is nil if that cannot be.
+	LogChunk func(*branch.Branch) error
+	// Run is the run's id.
+	Run      string
 	Tenant   *api.Tenant
 	Operator bool
 	// Index is a log position at which every run that the caller can know of has its receipt.
 	Index  uint64
 	Stdout io.Writer
+	// Borrow takes from the worker's memory until the attempt's agent is done.
+	Borrow func(bytes int64) error
+	// Message is set to the commit message that the changes came with.
+	Message string
 }
 
 // Diverged is the error for changes that no longer fit the workspace.
@@ -117,31 +123,7 @@ func (j *Job) ended(ctx context.Context, run string) (*pb.End, error) {
 	return end, err
 }
 
-// blobAt returns the file at a path of a branch, or the zero Blob if there is none.
-func blobAt(b *branch.Branch, path string) (branch.Blob, error) {
-	info, err := b.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && info.IsDir()) {
-		return branch.Blob{}, nil
-	}
-	if err != nil {
-		return branch.Blob{}, err
-	}
-	data, err := b.ReadFile(path)
-	return branch.Blob{Mode: info.Mode, Data: data}, err
-}
+// lookupGroup is how many files are fetched in one round trip.
+const lookupGroup = 128
 
-// prefetchGroup is how many files are fetched in one round trip.
-const prefetchGroup = 128
-
-// prefetch readies each branch to look up the files that some mutations change.
-func prefetch(mutations []*pb.Mutation, branches ...*branch.Branch) {
-	var paths []string
-	for _, m := range mutations {
-		if m.Op <= pb.Mutation_DELETE_FILE {
-			paths = append(paths, m.Key)
-		}
-	}
-	for _, b := range branches {
-		branch.FS{Branch: b}.Prefetch(slices.Clone(paths))
-	}
-}
+func changesFile(m *pb.Mutation) bool { return m.Op <= pb.Mutation_DELETE_FILE }

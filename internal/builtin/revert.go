@@ -3,6 +3,7 @@ package builtin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -13,26 +14,46 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// Revert undoes one commit, or a tenant's commits after a version, newest first. A file or context key
-// must be as the commit left it, or the undoing must merge under the file's rule. Increments are subtracted.
-// Messages and policy changes stay, and the output says so.
+// Revert undoes one commit, or a tenant's commits after a version, newest first, passing over those that are
+// undone already. A file or context key must be as the commit left it, or the undoing must merge under the
+// file's rule. Increments are subtracted. Messages and policy changes stay, and the output says so.
 func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 	versions, err := j.versionsToRevert(ctx, revert)
 	if err != nil {
 		return err
 	}
-	var diverged Diverged
+	u := &undoer{Job: j, ctx: ctx}
+	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version()}
+	for _, version := range versions {
+		u.bulk.load.add(revertedNote(version)+j.Run, 0)
+	}
+	defer u.bulk.close()
+	var skipped error
+	undone := false
 	for _, version := range slices.Backward(versions) {
+		switch err := j.claim(revertedNote(version), fmt.Sprintf("reverted version %d", version)); {
+		case errors.Is(err, ErrAlreadyDone):
+			skipped = err
+			continue
+		case err != nil:
+			return err
+		}
+		undone = true
 		for end, err := range j.History.Commits(ctx, j.Tenant.Name, version, version) {
 			if err == nil {
-				err = j.undoCommit(ctx, end, &diverged)
+				err = u.undoCommit(end)
 			}
 			if err != nil {
 				return err
 			}
 		}
 	}
-	return diverged.orNil()
+	if !undone {
+		return skipped
+	} else if err := u.diverged.orNil(); err != nil {
+		return err
+	}
+	return u.bulk.flush()
 }
 
 func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (versions []uint64, err error) {
@@ -69,75 +90,120 @@ func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (version
 	return versions, nil
 }
 
-func (j *Job) undoCommit(ctx context.Context, end *pb.End, diverged *Diverged) error {
+// An undoer is one attempt at a revert.
+type undoer struct {
+	*Job
+	ctx      context.Context
+	diverged Diverged
+	bulk     bulk
+	// The workspace on either side of the commit in hand.
+	before, after branch.Snapshot
+}
+
+// undoCommit removes the commit's new files first, since they may stand where others come back.
+// It goes through the commit twice for that, because an import's list of changes may not fit in memory.
+func (u *undoer) undoCommit(end *pb.End) error {
 	version := end.Receipt.Version
-	before, after := j.Fork(version-1), j.Fork(version)
-	defer before.Close()
-	defer after.Close()
+	u.before, u.after = u.History.At(u.Tenant.Name, version-1), u.History.At(u.Tenant.Name, version)
 	if end.Commit.Policy != nil {
-		fmt.Fprintf(j.Stdout, "The policy that version %d set stays; use `branchyard policy set` to change it.\n", version)
+		fmt.Fprintf(u.Stdout, "The policy that version %d set stays; use `branchyard policy set` to change it.\n", version)
 	}
-	var mutations []*pb.Mutation
-	for m, err := range j.History.Mutations(ctx, j.Tenant.Name, end) {
-		if err != nil {
-			return err
+	for _, creations := range []bool{true, false} {
+		var paths []string
+		for m, err := range u.History.Mutations(u.ctx, u.Tenant.Name, end) {
+			switch {
+			case err != nil || m.Creates != creations:
+			case !changesFile(m):
+				err = u.undoValue(version, m)
+			default:
+				if paths = append(paths, m.Key); len(paths) == lookupGroup {
+					err, paths = u.undoFiles(paths), nil
+				}
+			}
+			if err != nil {
+				return err
+			}
 		}
-		mutations = append(mutations, &pb.Mutation{Op: m.Op, Key: m.Key, Amount: m.Amount})
-		if err := limits.Check("the number of changes to revert", int64(len(mutations)), 2*limits.CommitPaths); err != nil {
-			return err
-		}
-	}
-	slices.Reverse(mutations)
-	for i, m := range mutations {
-		if i%prefetchGroup == 0 {
-			prefetch(mutations[i:min(i+prefetchGroup, len(mutations))], before, after, j.Branch)
-		}
-		var err error
-		switch m.Op {
-		case pb.Mutation_PUT_FILE, pb.Mutation_EDIT_FILE, pb.Mutation_DELETE_FILE:
-			err = diverged.note(m.Key, j.undoFile(before, after, m.Key))
-		case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
-			err = diverged.note("context:"+m.Key, j.undoContext(before, after, m.Key))
-		case pb.Mutation_ADD_COUNTER:
-			err = j.subtract(m.Key, m.Amount)
-		case pb.Mutation_SEND, pb.Mutation_RECEIVE:
-			fmt.Fprintf(j.Stdout, "What version %d did to the mailbox %q stays.\n", version, m.Key)
-		}
-		if err != nil {
+		if err := u.undoFiles(paths); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (j *Job) undoFile(before, after *branch.Branch, path string) error {
-	old, err := blobAt(before, path)
+func (u *undoer) undoFiles(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	old, err := u.before.Lookup(u.ctx, paths, true)
 	if err != nil {
 		return err
 	}
-	committed, err := blobAt(after, path)
+	committed, err := u.after.Lookup(u.ctx, paths, false)
 	if err != nil {
 		return err
 	}
-	return j.Branch.Transplant(path, committed, old)
-}
-
-func (j *Job) undoContext(before, after *branch.Branch, key string) error {
-	var values [3][]byte
-	var found [3]bool
-	for i, b := range []*branch.Branch{before, after, j.Branch} {
-		var err error
-		if values[i], found[i], err = b.ContextGet(key); err != nil {
+	taken, err := u.bulk.take(paths, old, committed)
+	if err != nil {
+		return err
+	}
+	if slices.Contains(taken, false) {
+		branch.FS{Branch: u.Branch}.Prefetch(slices.Clone(paths))
+	}
+	for i, path := range paths {
+		if taken[i] {
+			continue
+		}
+		err := u.Branch.Transplant(path, branch.Stored(u.after, path, committed[i]), branch.Stored(u.before, path, old[i]))
+		if err := u.diverged.note(path, err); err != nil {
 			return err
 		}
 	}
-	switch {
-	case found[1] != found[2] || !bytes.Equal(values[1], values[2]):
-		return branch.ErrDiverged
-	case found[0]:
-		return j.Branch.ContextPut(key, values[0])
+	return nil
+}
+
+func (u *undoer) undoValue(version uint64, m *pb.Mutation) error {
+	switch m.Op {
+	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
+		return u.diverged.note("context:"+m.Key, u.undoContext(m))
+	case pb.Mutation_ADD_COUNTER:
+		u.bulk.load.add(m.Key, 0)
+		return u.subtract(m.Key, m.Amount)
+	case pb.Mutation_SEND, pb.Mutation_RECEIVE:
+		fmt.Fprintf(u.Stdout, "What version %d did to the mailbox %q stays.\n", version, m.Key)
 	}
-	return j.Branch.ContextDelete(key)
+	return nil
+}
+
+func (u *undoer) undoContext(m *pb.Mutation) error {
+	old, existed, err := u.before.ContextGet(u.ctx, m.Key)
+	if err != nil {
+		return err
+	}
+	committed, left, err := u.after.ContextGet(u.ctx, m.Key)
+	if err != nil {
+		return err
+	}
+	u.bulk.load.add(m.Key, 0)
+	u.bulk.load.logged += int64(len(old))
+	if isNote(m) {
+		if now, err := u.Branch.Note(m.Key); err != nil {
+			return err
+		} else if now != string(committed) {
+			return branch.ErrDiverged
+		}
+		return u.Branch.SetNote(m.Key, string(old))
+	}
+	u.Branch.RaiseQuota(1)
+	switch now, found, err := u.Branch.ContextGet(m.Key); {
+	case err != nil:
+		return err
+	case found != left || !bytes.Equal(now, committed):
+		return branch.ErrDiverged
+	case existed:
+		return u.Branch.ContextPut(m.Key, old)
+	}
+	return u.Branch.ContextDelete(m.Key)
 }
 
 func (j *Job) subtract(key string, amount int64) error {

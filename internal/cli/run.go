@@ -80,8 +80,9 @@ func newApply() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "apply ID",
 		Short: "Land the changes that an ended run kept",
-		Long: `Land the changes of a dry run, or of a run that lost to conflicts, as a new run. Each changed file must
-still be as that run found it, or merge under its rule. What else it read is checked only through --depends.
+		Long: `Land the changes that a run kept, as a new run of its tenant with its message. A dry run keeps them, and so does
+one that exited non-zero, failed a check or lost to conflicts. Each changed file must still be as that run found it,
+or merge under its rule. What else it read is checked only through --depends. The changes land at most once.
 ` + runExitCodes,
 		Example: "  branchyard apply explore-1 --depends 'api/**' --check 'go test ./...'",
 		Args:    cobra.ExactArgs(1),
@@ -101,7 +102,8 @@ func newRevert() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "revert (ID | --all-of TENANT --since VERSION)",
 		Short:   "Undo a commit, or a tenant's commits since a version",
-		Long:    "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" + runExitCodes,
+		Long:    "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" +
+			"A commit is undone at most once.\n" + runExitCodes,
 		Example: "  branchyard revert fix-parser\n  branchyard revert --all-of red --since 1200",
 		Args:    cobra.MaximumNArgs(1),
 	}

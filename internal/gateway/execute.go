@@ -48,7 +48,11 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if spec == nil {
 		return nil, invalid("the request has no spec")
 	}
-	tenant, err := who.actAs(spec.Tenant)
+	name, err := g.tenantOf(who, spec)
+	if err != nil {
+		return nil, err
+	}
+	tenant, err := who.actAs(name)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,20 @@ import (
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
 
+// tenantOf returns the tenant that a run is for, or "" for the caller's own. Changes that the operator applies keep theirs.
+func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
+	source := spec.Apply.GetRun()
+	if !who.operator || spec.Tenant != "" || source == "" {
+		return spec.Tenant, nil
+	}
+	live, index, err := g.liveRun(g.contact.soon(), who.tenant, source, false)
+	if err != nil || live != nil {
+		return live.GetTenant(), err
+	}
+	end, _, err := g.storedEnd(who.tenant, source, index)
+	return end.GetReceipt().GetTenant(), err
+}
+
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
 func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream *connect.ServerStream[api.FileDiff]) error {
 	if end.Collected && end.Receipt.ChangesKept {

@@ -70,6 +70,8 @@ func endingOf(err error, fallback *ending) *ending {
 			" Explore with `branchyard run --dry-run`, which has no quota, and land the result with `branchyard apply`."}
 	case errors.Is(err, branch.ErrForbidden):
 		return &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: sentence(err)}
+	case errors.Is(err, builtin.ErrAlreadyDone):
+		return &ending{outcome: api.Aborted, reason: api.ReasonAlreadyDone, detail: sentence(err)}
 	case errors.Is(err, limits.ErrExceeded):
 		return &ending{outcome: api.Aborted, reason: api.ReasonLimit, detail: sentence(err)}
 	}
@@ -110,15 +112,16 @@ func (s *session) salvage(err error) error {
 
 // keeping adds the sealed branch's changes to an ending.
 func (s *session) keeping(e *ending) error {
+	if s.chunks.Load() > 0 {
+		return errors.New("part of them is in chunks")
+	}
 	if err := limits.Check("the size of the changes to keep", s.effects.LoggedBytes+s.effects.FileBytes, keptBytes); err != nil {
 		return err
 	}
 	// They are held until the run ends, once as they were read and once encoded.
-	size := 2 * (s.effects.LoggedBytes + s.effects.FileBytes)
-	if err := s.host.Memory.For(s.spec.Tenant).Take(size); err != nil {
+	if err := s.borrow(2 * (s.effects.LoggedBytes + s.effects.FileBytes)); err != nil {
 		return err
 	}
-	s.borrowed += size
 	for _, content := range s.effects.Contents {
 		if _, err := s.place(nil, snapshot.Upload{Body: content.Mutation.Body, Data: content.Data, Source: content.Source}, true); err != nil {
 			return err

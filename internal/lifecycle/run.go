@@ -38,6 +38,7 @@ type Run struct {
 	tenants map[string]*api.Tenant // as of its acceptance
 	attempt atomic.Pointer[attempt]
 	tally   tally
+	chunks  atomic.Uint32 // logged so far
 
 	// Only whoever drives the run uses the rest.
 	footprint footprint
@@ -49,7 +50,9 @@ type Run struct {
 	result   bytes.Buffer
 	receipt  *api.Receipt
 	commitUs uint64
-	borrowed int64 // from the worker's memory, until the run ends
+	borrowed int64 // from the worker's memory
+	// The message of the run whose changes this one applies.
+	inheritedMessage string
 }
 
 // tally adds up over all attempts.
@@ -87,7 +90,7 @@ func (r *Run) AddWait(d time.Duration) { r.tally.waited.Add(int64(d)) }
 func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)
 	defer r.Output.close()
-	defer func() { r.host.Memory.For(r.spec.Tenant).Give(r.borrowed) }()
+	defer r.repay()
 	if refused := r.accept(nonce); refused != nil {
 		return refused
 	}
@@ -153,7 +156,7 @@ func (r *Run) timeLimit() time.Duration {
 
 // lastAttempt reports whether a conflict would end the run.
 func (r *Run) lastAttempt() bool {
-	return r.attempt.Load().Attempt >= min(cmp.Or(r.spec.MaxAttempts, limits.Attempts), limits.Attempts)
+	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= min(cmp.Or(r.spec.MaxAttempts, limits.Attempts), limits.Attempts)
 }
 
 // over is the error of a call that found that the run has its receipt.

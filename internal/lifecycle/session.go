@@ -178,19 +178,7 @@ func (s *session) runAgent() error {
 		}
 		return exited(code)
 	}
-	s.result.Reset()
-	job := &builtin.Job{
-		Branch: s.branch, History: s.host.Stores, Tenant: s.tenant, Operator: s.request.Operator,
-		Index: s.attempt.Load().index, Stdout: &s.result,
-		Fork: func(version uint64) *branch.Branch { return s.look(s.ctx, version) },
-	}
-	switch {
-	case s.spec.Apply != nil:
-		return s.agentFailed(job.Apply(s.ctx, s.spec.Apply))
-	case s.spec.Revert != nil:
-		return s.agentFailed(job.Revert(s.ctx, s.spec.Revert))
-	}
-	return s.agentFailed(job.Effects(s.spec.Effects))
+	return s.agentFailed(s.runBuiltin())
 }
 
 // agentFailed turns the error of an agent that runs inside the worker into the run's ending.

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -53,7 +54,29 @@ func (s *session) submit(staged func()) error {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
 	}
 
-	var uploads []snapshot.Upload
+	uploads, err := s.placeContents(effects)
+	if err != nil {
+		return err
+	}
+	receipt := s.newReceipt()
+	if s.agentCPU != nil {
+		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
+	}
+	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
+	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
+	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
+
+	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	if err != nil {
+		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
+		return err
+	}
+	return &branch.Conflict{Stale: response.Stale}
+}
+
+// placeContents is place for each file of some effects.
+func (s *session) placeContents(effects *branch.Effects) (uploads []snapshot.Upload, err error) {
 	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
 	if s.attempt.Load().Reserving && effects.FileBytes <= inlineReserved {
 		largest = inlineReserved
@@ -65,26 +88,11 @@ func (s *session) submit(staged func()) error {
 			room -= int64(body.Size)
 		}
 		shard := keys.ShardOfPath(content.Mutation.Key, s.host.Stores.Shards())
-		var err error
 		if uploads, err = s.place(uploads, snapshot.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	receipt := s.newReceipt()
-	if s.agentCPU != nil {
-		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
-	}
-	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
-	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
-	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations}, Receipt: receipt}
-	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
-
-	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
-	if err != nil {
-		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
-		return err
-	}
-	return &branch.Conflict{Stale: response.Stale}
+	return uploads, nil
 }
 
 // limitedSinceStart reports whether the tenant was limited to dry runs after the gateway let this run in.
@@ -184,7 +192,7 @@ func (r *Run) sendFinish(e *ending) error {
 // newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
 func (r *Run) newReceipt() *api.Receipt {
 	return &api.Receipt{
-		Message: r.Output.secrets.mask(r.spec.Message), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
+		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
 		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
 		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}
