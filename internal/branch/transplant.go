@@ -188,7 +188,7 @@ func (b *Branch) fileFrom(blob *file) (*file, error) {
 	// Content that came with the lookup saves a round trip for each file, for as long as there is room to spare.
 	if size := int64(len(f.origin.stored.GetContent())); b.space.drafts+size <= draftMemory/2 && b.space.chargeDraft(size) == nil {
 		f.draftBytes = size
-	} else if size > 0 {
+	} else if f.origin.stored.GetHasContent() {
 		f.origin.stored = withoutContent(f.origin.stored)
 	}
 	return f, b.appendFrom(f, blob, blob.origin.size())

@@ -56,7 +56,7 @@ func TestPatternsAgreeWithGit(t *testing.T) {
 	files := []string{"a", "b", "ab", "a/b", "a/c/b", "c/a", "c/a/b", "c/a/d/e", ".a", "a.md", "c/x.md", "{a,b}", "a*", "[a]", "a/xb", "ax/y/b"}
 	patterns := []string{
 		"a", "/a", "a/b", "*", "/*", "*.md", "/*.md", "**/a", "**/a/b", "a/**", "*/a/**", "a/**/b", "a/*", "**", "/**", "?", "a**b", "a/**b",
-		"[ab]", "[!a]", "[^a]", "[a-c]b", "{a,b}", "{a,*}", `a\*`, `\[a]`, `\a*`, "**/a/**", Literal("[a]"), Literal("a*"), Literal("c/a/"),
+		"[[:lower:]]", "[]a]", "[a-]", "??", "?", "***/b", "a**/b", "/a[!x]b", "[ab]", "[!a]", "[^a]", "[a-c]b", "{a,b}", "{a,*}", `a\*`, `\[a]`, `\a*`, "**/a/**", Literal("[a]"), Literal("a*"), Literal("c/a/"),
 	}
 	dir := t.TempDir()
 	var attributes string
