@@ -42,8 +42,8 @@ func (r Rules) CanSee(path string) bool {
 	return r.CanRead(path) || slices.ContainsFunc(r.Tenant.ReadPrefixes, leadsTo) || slices.ContainsFunc(r.Tenant.WritePrefixes, leadsTo)
 }
 
-// NotePrefix begins the context keys that are the runtime's own. No tenant can have this name.
-const NotePrefix = "private/(branchyard)/"
+// MarkerPrefix begins the context keys that are the runtime's own. No tenant can have this name.
+const MarkerPrefix = "private/(branchyard)/"
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
 // A git note is for those who can see the path that it is about.
@@ -51,7 +51,7 @@ func (r Rules) CanUseContext(key string) bool {
 	if path, isNote := GitNotePath(key); isNote {
 		return r.CanSee(path)
 	}
-	if strings.HasPrefix(key, NotePrefix) {
+	if strings.HasPrefix(key, MarkerPrefix) {
 		return false
 	}
 	rest, private := strings.CutPrefix(key, "private/")

@@ -27,7 +27,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	if owner := end.Receipt.Tenant; owner != j.Tenant.Name {
 		return fmt.Errorf("the changes of run %q land as tenant %s; ask again, and name no other", apply.Run, owner)
 	}
-	if err := j.claim(appliedNote(end), "applied the changes of run "+apply.Run); err != nil {
+	if err := j.claim(appliedMarker(end), "applied the changes of run "+apply.Run); err != nil {
 		return err
 	}
 	kept, err := j.kept(ctx, end)
@@ -111,8 +111,8 @@ func changedMatches(then, now *branch.Branch, pattern string) (changed []string,
 }
 
 func (j *Job) redoValue(m *pb.Mutation) error {
-	if isNote(m) {
-		return j.redoNote(m)
+	if isMarker(m) {
+		return j.redoMarker(m)
 	}
 	switch m.Op {
 	case pb.Mutation_PUT_CONTEXT:
@@ -129,17 +129,17 @@ func (j *Job) redoValue(m *pb.Mutation) error {
 	return nil
 }
 
-// redoNote carries a note over from an apply or a revert that was itself kept, which must not land a second time this way.
-func (j *Job) redoNote(m *pb.Mutation) error {
+// redoMarker carries a marker over from an apply or a revert that was itself kept, which must not land a second time this way.
+func (j *Job) redoMarker(m *pb.Mutation) error {
 	if m.Op == pb.Mutation_PUT_CONTEXT {
 		return j.claim(m.Key, "made the same changes")
 	}
-	if by, err := j.Branch.Note(m.Key); err != nil {
+	if by, err := j.Branch.Marker(m.Key); err != nil {
 		return err
 	} else if by == "" {
 		return branch.ErrDiverged
 	}
-	return j.Branch.SetNote(m.Key, "")
+	return j.Branch.SetMarker(m.Key, "")
 }
 
 func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, group []*pb.Mutation, diverged *Diverged) error {

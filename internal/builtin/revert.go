@@ -25,13 +25,13 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 	u := &undoer{Job: j, ctx: ctx}
 	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version()}
 	for _, version := range versions {
-		u.bulk.load.add(revertedNote(version)+j.Run, 0)
+		u.bulk.load.add(revertedMarker(version)+j.Run, 0)
 	}
 	defer u.bulk.close()
 	var skipped error
 	undone := false
 	for _, version := range slices.Backward(versions) {
-		switch err := j.claim(revertedNote(version), fmt.Sprintf("reverted version %d", version)); {
+		switch err := j.claim(revertedMarker(version), fmt.Sprintf("reverted version %d", version)); {
 		case errors.Is(err, ErrAlreadyDone):
 			skipped = err
 			continue
@@ -186,13 +186,13 @@ func (u *undoer) undoContext(m *pb.Mutation) error {
 	}
 	u.bulk.load.add(m.Key, 0)
 	u.bulk.load.logged += int64(len(old))
-	if isNote(m) {
-		if now, err := u.Branch.Note(m.Key); err != nil {
+	if isMarker(m) {
+		if now, err := u.Branch.Marker(m.Key); err != nil {
 			return err
 		} else if now != string(committed) {
 			return branch.ErrDiverged
 		}
-		return u.Branch.SetNote(m.Key, string(old))
+		return u.Branch.SetMarker(m.Key, string(old))
 	}
 	u.Branch.RaiseQuota(1)
 	switch now, found, err := u.Branch.ContextGet(m.Key); {

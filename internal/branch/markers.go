@@ -5,12 +5,12 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// A note is a context key under access.NotePrefix, where the runtime keeps facts that must commit with a run.
+// A marker is a context key under access.MarkerPrefix, where the runtime keeps facts that must commit with a run.
 // It is validated like any other, and no agent or client can see it.
 
-// Note returns a note's value, or "" if there is none. It uses up no quota.
-func (b *Branch) Note(key string) (string, error) {
-	return call(b, nil, "get note", key, func() (string, error) {
+// Marker returns a marker's value, or "" if there is none. It uses up no quota.
+func (b *Branch) Marker(key string) (string, error) {
+	return call(b, nil, "get marker", key, func() (string, error) {
 		if own := b.data.byName[contextKind+key]; len(own) > 0 {
 			return string(own[0].Value), nil
 		}
@@ -23,9 +23,9 @@ func (b *Branch) Note(key string) (string, error) {
 	})
 }
 
-// SetNote changes a note, or with "" removes it.
-func (b *Branch) SetNote(key, value string) error {
-	return b.do(nil, "set note", key, func() error {
+// SetMarker changes a marker, or with "" removes it.
+func (b *Branch) SetMarker(key, value string) error {
+	return b.do(nil, "set marker", key, func() error {
 		m := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: []byte(value)}
 		if value == "" {
 			m.Op = pb.Mutation_DELETE_CONTEXT
