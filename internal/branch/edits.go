@@ -21,7 +21,11 @@ func (b *Branch) guess(path string) policy.Match {
 	if settings == nil {
 		settings = b.world.Settings()
 	}
-	return settings.Policy.Lookup(path)
+	match := settings.Policy.Lookup(path)
+	if !b.options.RunsChecks {
+		match.Check, match.Rule.Checked = "", false
+	}
+	return match
 }
 
 // match returns what the policy says about a path, and reads the policy if it says anything.

@@ -47,7 +47,8 @@ func (b *Branch) Seal() (*Effects, error) {
 	}
 	// What is read from here on is the runtime's own business, and takes no quota.
 	defer b.liftQuota()()
-	defer func(checking bool) { b.checking = checking }(b.checking)
+	checking := b.checking
+	defer func() { b.checking = checking }()
 	b.checking = false
 
 	s := sealer{Branch: b, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
@@ -61,6 +62,7 @@ func (b *Branch) Seal() (*Effects, error) {
 			return nil, err
 		}
 	}
+	s.limitMerges(checking)
 	effects := s.effects
 	effects.Mutations = append(s.removals, effects.Mutations...)
 	for _, m := range b.data.mutations {

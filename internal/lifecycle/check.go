@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,16 +24,23 @@ import (
 type check struct {
 	what      string // begins a sentence
 	argv, env []string
+	// ofRule is the command as a merge rule names it, if it is one of those.
+	ofRule string
 }
 
-// checksToRun returns the checks that the sealed branch must pass, in order.
-func (s *session) checksToRun() []check {
+// checksToRun returns the checks that the branch must pass, in order.
+func (s *session) checksToRun() ([]check, error) {
+	commands, err := s.branch.RuleChecks()
+	var checks []check
+	for _, command := range commands {
+		checks = append(checks, check{what: "A merge rule's check", argv: []string{"sh", "-c", command}, ofRule: command})
+	}
 	own, required := s.checks()
-	return slices.DeleteFunc([]check{
-		{"The check", own, s.spec.Env},
+	return slices.DeleteFunc(append(checks,
+		check{what: "The check", argv: own, env: s.spec.Env},
 		// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
-		{"The tenant's required check", required, nil},
-	}, func(c check) bool { return len(c.argv) == 0 })
+		check{what: "The tenant's required check", argv: required},
+	), func(c check) bool { return len(c.argv) == 0 }), err
 }
 
 // land takes the agent's finished work through the checks to a commit. Its error is as submit's, and a conflict is the agent's.
@@ -44,7 +52,10 @@ func (s *session) land(staged func()) error {
 		if err := s.seal(); err != nil {
 			return err
 		}
-		checks := s.checksToRun()
+		checks, err := s.checksToRun()
+		if err != nil {
+			return err
+		}
 		if len(checks) == 0 {
 			return s.submit(staged)
 		}
@@ -79,6 +90,8 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 
 	if err = c.runCheck(checks[0]); err == nil {
 		err = c.seal()
+	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
+		err = cmp.Or(s.blameMerge(c.branch.MergedUnder(checks[0].ofRule)), err)
 	}
 	if err == nil && len(checks) > 1 {
 		err = s.checkAndSubmit(c, checks[1:], staged)
@@ -101,6 +114,19 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 		return err
 	}
 	return errCheckAgain
+}
+
+// blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,
+// unless one has been counted since the agent began.
+func (s *session) blameMerge(merged []*pb.Stale) error {
+	switch {
+	case len(merged) == 0:
+		return nil
+	case s.attempt.Load().Attempt == s.began:
+		return &branch.Conflict{Stale: merged}
+	default:
+		return s.rerun("a merge rule's check failed on the merged files")
+	}
 }
 
 // resumeAfterCheck brings the agent's branch into the attempt that follows a check's conflict. If the agent's own

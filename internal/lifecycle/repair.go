@@ -142,7 +142,7 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	if !s.submitting.CompareAndSwap(false, true) {
 		return false, errSubmitting
 	}
-	if own, required := s.checks(); len(own)+len(required) > 0 {
+	if checks, err := s.checksToRun(); len(checks) > 0 || err != nil {
 		// An agent that was still running could change the branch behind the check's back.
 		s.stopAgent()
 		return false, nil

@@ -39,11 +39,12 @@ type session struct {
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
 	stale      atomic.Pointer[[]agent.Stale]
 	willRepair atomic.Bool // the agent has said that it will repair
+	began      uint32      // the attempt in which the agent started
 }
 
 // play runs one session. It returns errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
-	s := &session{Run: r}
+	s := &session{Run: r, began: r.attempt.Load().Attempt}
 	r.repairs = 0 // nothing that an earlier session kept is in this one
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
 	defer s.stop(nil)

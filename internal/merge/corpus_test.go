@@ -27,7 +27,12 @@ var traps = strings.Fields(`changelog/textual-01688890 changelog/composer-113802
 	go.sum/certificates-04ec3bfc go.mod/certificates-0b7fa907 package.json/kit-006d402f`)
 
 // TestRealMerges logs, with -v, the reason for refusing each case that git merges.
-func TestRealMerges(t *testing.T) {
+func TestRealMerges(t *testing.T) { mergeCorpus(t, false, 25) }
+
+// TestRealMergesUnderACheck has what reaches a rule's check judged by the oracle in its place.
+func TestRealMergesUnderACheck(t *testing.T) { mergeCorpus(t, true, 45) }
+
+func mergeCorpus(t *testing.T, checked bool, leastRescued int32) {
 	index, err := os.ReadFile(filepath.Join(corpus, "index.tsv"))
 	if err != nil || testing.Short() {
 		t.Skip("needs the corpus and a few seconds")
@@ -41,6 +46,7 @@ func TestRealMerges(t *testing.T) {
 		for _, row := range strings.Split(strings.TrimSpace(string(index)), "\n")[1:] {
 			columns := strings.Split(row, "\t")
 			kind, name, rule, gitMerges := columns[0], columns[0]+"/"+columns[1], policy.Suggest(columns[2]), columns[7] == "yes"
+			rule.Checked = checked
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
 				read := func(side string) []byte {
@@ -68,7 +74,7 @@ func TestRealMerges(t *testing.T) {
 					results = append(results, merged)
 				}
 				for _, trap := range traps {
-					if trap == name && len(results) > 0 {
+					if trap == name && len(results) > 0 && (!checked || kind != "go.sum") { // Only a build shows which lines are needed.
 						t.Error("a trap was merged")
 					}
 				}
@@ -85,8 +91,8 @@ func TestRealMerges(t *testing.T) {
 		}
 	})
 	t.Logf("merged in both orders: %d where git conflicts, %d where it does not", rescued.Load(), agreed.Load())
-	if rescued.Load() < 45 {
-		t.Error("fewer than 45 of git's conflicts were merged")
+	if rescued.Load() < leastRescued {
+		t.Errorf("fewer than %d of git's conflicts were merged", leastRescued)
 	}
 }
 

@@ -90,6 +90,8 @@ type comparison struct {
 	changes       []change
 	// relied holds what the edit reads even if all its splices turn out to have been made already.
 	relied []string
+	// asserted holds what it writes even then.
+	asserted []string
 }
 
 func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
@@ -104,11 +106,15 @@ func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
 	if err := c.compareRoots(f.Plain); err != nil {
 		return nil, err
 	}
-	c.addReferences(f.Unstated)
+	if !f.Plain {
+		before, after := graphOf(c.before.root), graphOf(c.after.root)
+		c.addReferences(before, after)
+		c.addDoubts(before, after)
+	}
 	var splices []*pb.Splice
 	for _, ch := range c.changes {
 		switch {
-		case (ch.old != nil && ch.old.Fixed) || (ch.new != nil && ch.new.Fixed):
+		case ch.isFileWide():
 			ch.Reads, ch.Writes = append(ch.Reads, anyEntry, settings), append(ch.Writes, settings)
 		case !f.Plain:
 			ch.Reads, ch.Writes = append(ch.Reads, settings), append(ch.Writes, anyEntry)
@@ -118,7 +124,21 @@ func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
 	if splices, err = fitEnding(splices, before, after, c.before.root.Commas); err != nil {
 		return nil, err
 	}
+	if len(c.asserted) > 0 {
+		splices = append(splices, &pb.Splice{Offset: uint64(len(before)), Order: []byte(afterAll), Writes: c.asserted})
+	}
 	return withReads(splices, len(before), c.relied), nil
+}
+
+// afterAll sorts after every orderAt.
+const afterAll = "\xff\xff\xff"
+
+// isFileWide reports whether the rest of the file depends on what a change alters.
+func (ch change) isFileWide() bool {
+	if ch.old != nil && ch.new != nil && ch.old.Options != ch.new.Options {
+		return true
+	}
+	return (ch.old != nil && ch.old.Fixed) || (ch.new != nil && ch.new.Fixed)
 }
 
 // withReads adds a splice that only reads. Unlike those of a fact, its reads are never waived.

@@ -34,6 +34,9 @@ type Rule struct {
 	Kind Kind
 	// Format is one of Formats, for Keys only. Empty means KeyValue.
 	Format string
+	// Checked says that a check must pass on whatever is merged, so that changes need not conflict
+	// merely because the file cannot tell whether they agree.
+	Checked bool
 }
 
 // KeyValue is the format of key=value lines.
@@ -63,6 +66,9 @@ func Diff(rule Rule, baseVersion uint64, before, after []byte) (*pb.Edit, error)
 		splices, err = diffLines(string(before), string(after))
 	case Keys:
 		splices, err = diffKeys(format.Named(rule.Format), string(before), string(after))
+		if rule.Checked {
+			waiveDoubts(splices)
+		}
 	case Changelog:
 		splices, err = diffKeys(format.Changelog, string(before), string(after))
 	default:

@@ -40,7 +40,9 @@ func readCases(t testing.TB) (cases []mergeCase) {
 			return text
 		}
 		parts := strings.Split(title, ": ")
-		rule := cmp.Or(policy.Suggest(parts[0]), merge.Rule{Kind: merge.Lines})
+		name, checked := strings.CutSuffix(parts[0], " with a check")
+		rule := cmp.Or(policy.Suggest(name), merge.Rule{Kind: merge.Lines})
+		rule.Checked = checked
 		cases = append(cases, mergeCase{title, parts[1], rule, version(" []-"), version(" ]<+"), version(" [>+"), version(" <>+")})
 	}
 	return cases
@@ -189,6 +191,7 @@ func FuzzFormats(f *testing.F) {
 	}
 	f.Add(uint8(2), "a=1\n# b\n", "a=2\n# b\n", "a=1\n# b\nc=1\n")
 	for _, c := range readCases(f) {
+		c.rule.Checked = false
 		f.Add(uint8(slices.Index(rules, c.rule)), c.base, c.ours, c.theirs)
 	}
 	f.Fuzz(func(t *testing.T, number uint8, base, ours, theirs string) {
@@ -267,5 +270,16 @@ func BenchmarkRewrite(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestUnknownVersionsOfAFormatAreNotUnderstood(t *testing.T) {
+	for name, text := range map[string]string{
+		"package-lock.json": `{"lockfileVersion": 5}`, "Cargo.lock": "version = 5\n", "uv.lock": "version = 2\n",
+		"pnpm-lock.yaml": "lockfileVersion: '10.0'\n", "yarn.lock": "__metadata:\n  version: 11\n", "poetry.lock": "[[package]]\n[metadata]\nlock-version = \"3.0\"\n",
+	} {
+		if _, err := merge.Diff(policy.Suggest(name), 1, []byte(text), []byte(text)); err == nil || !strings.Contains(err.Error(), "is not known") {
+			t.Errorf("%s: got %v", name, err)
+		}
 	}
 }

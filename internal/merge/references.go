@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/merge/format"
@@ -12,28 +13,21 @@ import (
 // reference ambiguous or changes what an install path resolves to.
 //
 //   - An entry that refers to a package reads the package and writes its users.
-//     It need not, if it replaces an entry of its name that recorded the same range: whoever changes the
-//     package has had to satisfy that.
-//   - An entry that defines a package reads and writes the package, and reads its users if it had a definition.
-//   - An edit that drops a reference and keeps the package reads one other entry that still refers to it,
-//     so two edits cannot leave it unused between them.
-//   - Where the file does not say what refers to what, every addition clashes with every removal.
-
-const (
-	additions = "the set of added entries, which may rely on removed ones"
-	removals  = "the set of removed entries, which added ones may rely on"
-)
+//     It need not, if it replaces an entry of its name that recorded the same need with a range: whoever changes
+//     the package has had to satisfy that.
+//   - An entry that defines a package reads and writes the package, and reads its users.
+//   - Whether a package is locked at all, and flags such as "dev", follow from every path that leads to it.
+//     So two edits clash if each cuts a path to one package, and leaves the package for the sake of the others.
+//
+// doubts.go adds the names for what a file leaves unsaid.
 
 func packageName(name string) string { return "the package " + name }
 
 func usersOf(name string) string { return "the users of " + name }
 
-// A graph is what a tree, or part of one, defines and refers to.
-type graph struct {
-	provides []string
-	needs    []format.Need
-}
+func pathsTo(name string) string { return "the reasons for keeping " + name }
 
+// A use is a need, and the package whose entry has it. The user is empty for the project itself.
 type use struct {
 	user string
 	need format.Need
@@ -44,68 +38,104 @@ func target(need format.Need) format.Need {
 	return format.Need{Package: need.Package, Which: need.Which}
 }
 
-func graphOf(node *format.Node) (g graph) {
-	if node != nil {
-		node.Walk(func(n *format.Node) {
-			g.provides, g.needs = append(g.provides, n.Provides...), append(g.needs, n.Needs...)
-		})
-	}
+// edge leaves what a use contributes to the paths through a graph.
+func (u use) edge() use {
+	u.need.Range = ""
+	return u
+}
+
+// A graph is what a document's entries refer to.
+type graph struct {
+	// owners has, for each node that defines a package or lies in one that does, the outermost such node.
+	owners map[*format.Node]*format.Node
+	// needed lists the packages that each package needs, in any of its versions.
+	needed  map[string][]string
+	edges   map[use]bool
+	targets map[format.Need]bool
+}
+
+func graphOf(root *format.Node) *graph {
+	g := &graph{map[*format.Node]*format.Node{}, map[string][]string{}, map[use]bool{}, map[format.Need]bool{}}
+	root.Walk(func(node *format.Node) {
+		if len(node.Provides) > 0 && g.owners[node] == nil {
+			node.Walk(func(part *format.Node) { g.owners[part] = node })
+		}
+		for _, need := range node.Needs {
+			if need.Weak {
+				continue
+			}
+			g.edges[use{g.userOf(node), need}.edge()], g.targets[target(need)] = true, true
+			if owner := g.owners[node]; owner != nil {
+				for _, name := range owner.Provides {
+					g.needed[name] = append(g.needed[name], need.Package)
+				}
+			}
+		}
+	})
 	return g
 }
 
-func (c *comparison) addReferences(unstated bool) {
-	defined := map[string]bool{}
-	for _, name := range graphOf(c.before.root).provides {
-		defined[name] = true
+func (g *graph) userOf(node *format.Node) string {
+	if owner := g.owners[node]; owner != nil {
+		return owner.Provides[0]
 	}
-	dropped := map[format.Need]bool{}
-	inherited := map[use]bool{}
-	for _, ch := range c.changes {
-		for _, need := range graphOf(ch.old).needs {
-			dropped[target(need)] = true
-			if need.Range != "" && len(ch.old.Provides) > 0 {
-				inherited[use{ch.old.Provides[0], need}] = true
-			}
-		}
-	}
-	for _, ch := range c.changes {
-		added := graphOf(ch.new)
-		var writes []string
-		for _, name := range append(graphOf(ch.old).provides, added.provides...) {
-			ch.Reads, writes = append(ch.Reads, packageName(name)), append(writes, packageName(name))
-			if defined[name] {
-				ch.Reads = append(ch.Reads, usersOf(name))
-			}
-		}
-		for _, need := range added.needs {
-			delete(dropped, target(need))
-			if len(ch.new.Provides) == 0 || !inherited[use{ch.new.Provides[0], need}] {
-				ch.Reads, writes = append(ch.Reads, packageName(need.Package)), append(writes, usersOf(need.Package))
-			}
-		}
-		switch {
-		case unstated && ch.old == nil && !ch.new.Repeats:
-			ch.Reads, writes = append(ch.Reads, removals), append(writes, additions)
-		case unstated && ch.new == nil && !ch.old.Repeats:
-			ch.Reads, writes = append(ch.Reads, additions), append(writes, removals)
-		}
-		ch.Writes = append(ch.Writes, sortedSet(writes)...)
-	}
-	if len(dropped) > 0 {
-		c.readRemainingUsers(nil, c.after.root, dropped)
-	}
+	return ""
 }
 
-// readRemainingUsers makes the edit read, for each reference that it dropped, the first entry that still has it.
-func (c *comparison) readRemainingUsers(parents []string, group *format.Node, dropped map[format.Need]bool) {
-	for _, node := range group.Children {
-		path := append(slices.Clip(parents), node.Key)
-		for _, need := range node.Needs {
-			if dropped[target(need)] {
-				c.relied = append(append(c.relied, nameOf(path)), presences(parents)...)
-				delete(dropped, target(need))
+// contents returns what a node, which may be nil, and its parts define and refer to.
+func (g *graph) contents(node *format.Node) (provides []string, uses []use) {
+	if node != nil {
+		node.Walk(func(n *format.Node) {
+			provides = append(provides, n.Provides...)
+			for _, need := range n.Needs {
+				uses = append(uses, use{g.userOf(n), need})
+			}
+		})
+	}
+	return provides, uses
+}
+
+// closure returns these packages and all that they lead to, sorted.
+func (g *graph) closure(names []string) []string {
+	reached := map[string]bool{}
+	for queue := slices.Clone(names); len(queue) > 0; queue = queue[1:] {
+		if name := queue[0]; !reached[name] {
+			reached[name], queue = true, append(queue, g.needed[name]...)
+		}
+	}
+	return slices.Sorted(maps.Keys(reached))
+}
+
+func (c *comparison) addReferences(before, after *graph) {
+	inherited := map[use]bool{}
+	for _, ch := range c.changes {
+		_, uses := before.contents(ch.old)
+		for _, u := range uses {
+			inherited[u] = u.need.Range != "" && len(ch.old.Provides) > 0
+		}
+	}
+	for _, ch := range c.changes {
+		removed, oldUses := before.contents(ch.old)
+		added, newUses := after.contents(ch.new)
+		var writes, cut []string
+		for _, name := range append(removed, added...) {
+			ch.Reads, writes = append(ch.Reads, packageName(name), usersOf(name)), append(writes, packageName(name))
+		}
+		for _, u := range newUses {
+			if len(ch.new.Provides) == 0 || !inherited[u] {
+				ch.Reads, writes = append(ch.Reads, packageName(u.need.Package)), append(writes, usersOf(u.need.Package))
 			}
 		}
-		c.readRemainingUsers(path, node, dropped)
+		for _, u := range oldUses {
+			// One of the project's own packages may drop a need that another of them keeps.
+			if (u.user == "" || !after.edges[u.edge()]) && after.targets[target(u.need)] && !u.need.Weak &&
+				!slices.ContainsFunc(newUses, func(kept use) bool { return kept.edge() == u.edge() }) {
+				cut = append(cut, u.need.Package)
+			}
+		}
+		for _, name := range before.closure(cut) {
+			ch.Reads, writes = append(ch.Reads, pathsTo(name)), append(writes, pathsTo(name))
+		}
+		ch.Writes = append(ch.Writes, sortedSet(writes)...)
 	}
 }

@@ -68,7 +68,9 @@ func TestTheRealToolsAgree(t *testing.T) {
 					return content
 				}
 				for _, sides := range [][2]string{{"ours", "theirs"}, {"theirs", "ours"}} {
-					merged, err := merge.Files(policy.Suggest(file), read("base"), read(sides[0]), read(sides[1]))
+					rule := policy.Suggest(file)
+					rule.Checked = file == "go.mod" // which cannot tell by itself
+					merged, err := merge.Files(rule, read("base"), read(sides[0]), read(sides[1]))
 					if !bytes.Equal(merged, read("both")) {
 						t.Errorf("%s: %v\n%s", file, err, merge.Unified("the tool's", "merged", read("both"), merged))
 					}

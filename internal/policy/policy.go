@@ -23,6 +23,7 @@ type Declaration struct {
 	Rule    string `toml:"rule"`
 	Format  string `toml:"format,omitempty"`
 	Readers string `toml:"readers,omitempty"`
+	Check   string `toml:"check,omitempty"`
 }
 
 type document struct {
@@ -34,6 +35,8 @@ type Match struct {
 	Rule merge.Rule
 	// Tolerate lets a branch that only read the file commit after merged edits to it.
 	Tolerate bool
+	// Check is a shell command that must pass on what a change to the file would land.
+	Check string
 }
 
 // A Policy is immutable and safe for concurrent use. The nil Policy declares nothing.
@@ -71,7 +74,7 @@ func Parse(text string) (*Policy, error) {
 func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("policy: line %d: unknown key %q: a policy has [[merge]] tables with path, rule, format and readers",
+		return fmt.Errorf("policy: line %d: unknown key %q: a policy has [[merge]] tables with path, rule, format, readers and check",
 			line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
@@ -82,7 +85,7 @@ func explain(err error) error {
 }
 
 func (d Declaration) match() (Match, error) {
-	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format}, Tolerate: d.Readers == "tolerate"}
+	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format, Checked: d.Check != ""}, Tolerate: d.Readers == "tolerate", Check: d.Check}
 	switch match.Rule.Kind {
 	case merge.Append, merge.Lines, merge.Keys, merge.Changelog:
 	case "none":
@@ -95,6 +98,10 @@ func (d Declaration) match() (Match, error) {
 		return Match{}, errors.New(`only rule "keys" takes a format`)
 	case d.Format != "" && !slices.Contains(merge.Formats(), d.Format):
 		return Match{}, fmt.Errorf("format is %q, and must be one of %s", d.Format, strings.Join(merge.Formats(), ", "))
+	case d.Check != "" && (match.Rule.Kind == merge.None || match.Rule.Kind == merge.Append):
+		return Match{}, errors.New(`only the rules "lines", "keys" and "changelog" take a check`)
+	case d.Check != "" && (strings.TrimSpace(d.Check) == "" || strings.Contains(d.Check, "\x00")):
+		return Match{}, fmt.Errorf("check is %q, and must be a shell command", d.Check)
 	case d.Readers != "" && d.Readers != "tolerate" && d.Readers != "validate":
 		return Match{}, fmt.Errorf("readers is %q, and must be tolerate or validate", d.Readers)
 	}

@@ -22,7 +22,7 @@ func mustParse(t testing.TB, text string) *Policy {
 
 func TestTheLastMatchWins(t *testing.T) {
 	text := Render([]Declaration{
-		{Path: "go.sum", Rule: "keys", Readers: "tolerate"},
+		{Path: "go.sum", Rule: "keys", Readers: "tolerate", Check: "go build"},
 		{Path: "logs/**", Rule: "append"},
 		{Path: "*.md", Rule: "lines"},
 		{Path: "/logs/NEWS.md", Rule: "changelog"},
@@ -33,7 +33,7 @@ func TestTheLastMatchWins(t *testing.T) {
 	for _, text := range []string{text, "\ufeff" + strings.ReplaceAll(strings.TrimSpace(text), "\n", "\r\n")} {
 		p := mustParse(t, text)
 		for file, want := range map[string]Match{
-			"a/go.sum":        {merge.Rule{Kind: merge.Keys, Format: "go.sum"}, true},
+			"a/go.sum":        {Rule: merge.Rule{Kind: merge.Keys, Format: "go.sum", Checked: true}, Tolerate: true, Check: "go build"},
 			"logs/go.sum":     {Rule: merge.Rule{Kind: merge.Append}},
 			"logs/a.md":       {Rule: merge.Rule{Kind: merge.Lines}},
 			"logs/NEWS.md":    {Rule: merge.Rule{Kind: merge.Changelog}},

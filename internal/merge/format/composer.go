@@ -14,7 +14,7 @@ func parseComposerLock(text string, start int) (*Node, error) {
 	return root.group(func(section member) *Node {
 		node := section.leaf()
 		if section.key == "packages" || section.key == "packages-dev" {
-			node = section.group(composerPackage)
+			node = section.group(func(entry member) *Node { return composerPackage(entry, section.key) })
 			node.Order = nil
 		}
 		node.Fixed = true
@@ -22,7 +22,7 @@ func parseComposerLock(text string, start int) (*Node, error) {
 	}), nil
 }
 
-func composerPackage(entry member) *Node {
+func composerPackage(entry member, section string) *Node {
 	node := entry.leaf()
 	node.Key = strings.ToLower(unquoteJSON(entry.get("name").value))
 	node.Provides = []string{node.Key}
@@ -33,7 +33,7 @@ func composerPackage(entry member) *Node {
 				node.Provides = append(node.Provides, name)
 			case "require", "conflict":
 				if strings.Contains(name, "/") { // The rest are PHP and its extensions.
-					node.Needs = append(node.Needs, Need{Package: name})
+					node.Needs = append(node.Needs, Need{Package: name, Kind: section, Weak: field.key == "conflict"})
 				}
 			}
 		}

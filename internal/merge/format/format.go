@@ -17,10 +17,7 @@ type Format struct {
 	files func() *regexp.Regexp
 	// parse is given a text that is empty or ends in a line feed, and the offset after any byte order mark.
 	parse func(text string, start int) (*Node, error)
-	// Unstated says that what an entry depends on is not written in the file,
-	// so any new entry may rely on any old one.
-	Unstated bool
-	// Plain says that no node is ever Fixed.
+	// Plain says that no node is ever Fixed, or has to do with packages.
 	Plain bool
 	// Pairs is set if an entry is naturally a key with a one-line value.
 	Pairs *Pairs
@@ -50,6 +47,8 @@ type Node struct {
 	// Fixed marks a node that the rest of the file depends on. To add, remove or replace it
 	// conflicts with every other change. So does a change to the text around the root's children.
 	Fixed bool
+	// Options is the part of a node that, if it changes, makes the change count as one to a Fixed node.
+	Options string
 	// Count marks a value that two branches may each have advanced, so that even equal changes conflict.
 	Count bool
 	// Claims names things that only one of two concurrent edits may change by adding or removing such a node.
@@ -59,6 +58,17 @@ type Node struct {
 	Provides []string
 	// Needs lists what it refers to.
 	Needs []Need
+	// Own marks a package of the project itself.
+	Own bool
+
+	// Opaque marks a requirement whose own needs are not in the file, so that any two may disagree.
+	Opaque bool
+	// Unstated, on the root, says that the file leaves out some of what relies on its entries' Offers.
+	Unstated bool
+	// Offers lists what can be relied on in an entry.
+	Offers []string
+	// Features, on the root, says that a package's Needs depend on features which its users ask for unseen.
+	Features bool
 }
 
 // A Need is a reference to a package.
@@ -68,6 +78,10 @@ type Need struct {
 	Which string
 	// Range is the versions that would do, where the file records them.
 	Range string
+	// Kind is whatever else the tool derives the package's flags from: the sort of need, and the user's own flags.
+	Kind string
+	// Weak says that the package has to suit this need, but is not kept for its sake.
+	Weak bool
 }
 
 // ByteOrderMark may start any file.
@@ -84,6 +98,10 @@ func (f *Format) Parse(text string) (*Node, error) {
 		return nil, fmt.Errorf("not a valid %s: %w", f.Name, err)
 	}
 	return root, nil
+}
+
+func unknownVersion(version string) error {
+	return fmt.Errorf("version %q of the format is not known", version)
 }
 
 func (n *Node) checkKeys() error {
@@ -148,7 +166,7 @@ func (n *Node) Walk(visit func(*Node)) {
 
 var all = []*Format{
 	keyValue, goSum, goMod, packageJSON, packageLock, yarnLock, pnpmLock,
-	cargoManifest, cargoLock, pyproject, uvLock, poetryLock, requirements, gemfileLock, composerLock,
+	cargoManifest, cargoLock, pyproject, uvLock, poetryLock, requirements, gemfileLock, composerLock, requirementsIn,
 }
 
 // Names returns the name of every format.

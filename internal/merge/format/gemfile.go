@@ -21,10 +21,10 @@ func parseGemfileLock(text string, start int) (*Node, error) {
 			node = section.group(gemDependency)
 		case "CHECKSUMS":
 			node = section.group(gemSpec)
-		case "RUBY VERSION", "BUNDLED WITH":
+		case "BUNDLED WITH":
 			node.Key = title
-		case "PLATFORMS":
-			node.Fixed = true
+		case "PLATFORMS", "RUBY VERSION":
+			node.Key, node.Fixed = title, true
 		default:
 			return nil, section.head.unexpected("a section's title")
 		}

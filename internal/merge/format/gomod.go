@@ -11,7 +11,7 @@ import (
 )
 
 // Which lines of a go.sum a module needs is known only to the modules' own go.mod files.
-var goSum = &Format{Name: "go.sum", files: lazy.Regexp(`^go\.work\.sum$`), parse: parseGoSum, Unstated: true, Pairs: &Pairs{
+var goSum = &Format{Name: "go.sum", files: lazy.Regexp(`^go\.work\.sum$`), parse: parseGoSum, Pairs: &Pairs{
 	Path:  topLevel,
 	Value: lastField,
 	Entry: func(key, value, _ string) string { return key + " " + value + "\n" },
@@ -26,7 +26,7 @@ var goSum = &Format{Name: "go.sum", files: lazy.Regexp(`^go\.work\.sum$`), parse
 var goSumLine = lazy.Regexp(`^\S+ v\S+ \S+$`)
 
 func parseGoSum(text string, start int) (*Node, error) {
-	root := &Node{Order: func(key string) string {
+	root := &Node{Unstated: true, Order: func(key string) string {
 		module, version, _ := strings.Cut(key, " ")
 		version, file, _ := strings.Cut(version, "/")
 		return module + "\x00" + versionOrder(version) + version + "\x00" + file
@@ -36,7 +36,9 @@ func parseGoSum(text string, start int) (*Node, error) {
 		case 0:
 			root.Children = append(root.Children, l.remark())
 		case 3:
-			root.Children = append(root.Children, l.node(fields[0]+" "+fields[1]))
+			node := l.node(fields[0] + " " + fields[1])
+			node.Offers = []string{node.Key}
+			root.Children = append(root.Children, node)
 		default:
 			return nil, l.unexpected("a module, a version and a hash")
 		}
@@ -111,13 +113,16 @@ func parseGoMod(text string, start int) (*Node, error) {
 
 // goDirective makes a directive provide its subject, so that it cannot be added to two blocks at once,
 // and a module cannot be required by one edit while another replaces or excludes it.
+//
+// What a module or a tool needs of other modules is written in its own go.mod and its source, and so is which modules
+// the project imports. That makes every directive opaque that bears on the choice of versions.
 func goDirective(l line, prefix, verb string, arguments []string) *Node {
 	subject := strings.Trim(arguments[0], `"`)
 	key := strings.Join(arguments, " ")
 	switch verb {
 	case "module", "go", "toolchain":
 		node := l.node(verb)
-		node.Fixed = verb == "module"
+		node.Fixed, node.Opaque = verb == "module", true
 		return node
 	case "require":
 		key = subject
@@ -128,6 +133,6 @@ func goDirective(l line, prefix, verb string, arguments []string) *Node {
 		subject = key
 	}
 	node := l.node(prefix + key)
-	node.Provides = []string{subject}
+	node.Provides, node.Opaque = []string{subject}, verb != "godebug" && verb != "retract"
 	return node
 }

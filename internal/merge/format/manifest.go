@@ -85,6 +85,7 @@ func parseManifest(text string, start int) (*Node, error) {
 		if len(table) > 1 && strings.HasSuffix(table[len(table)-2], "dependencies") {
 			group.Provides = table[len(table)-1:]
 		}
+		group.Fixed = group.Fixed || resolverSetting().MatchString(strings.Join(table, "."))
 		root.Children = append(root.Children, group)
 	}
 	for ; next < len(lines); next++ {
@@ -126,8 +127,34 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 	case len(table) > 0 && strings.HasSuffix(table[len(table)-1], "dependencies"):
 		node.Provides = s.path[:1]
 	}
+	steer(node, path, lines)
 	node.Count, node.Claims = s.isNumber || field.key == "version", definitions(path, len(table)+1)
 	return node
+}
+
+var (
+	// resolverSetting matches the keys that change how every dependency is resolved.
+	resolverSetting = lazy.Regexp(`^(patch|replace|(package|workspace|workspace\.package)\.(resolver|edition|links)|project\.requires-python|` +
+		`tool\.uv\.((override|constraint)-dependencies|environments|conflicts|resolution|prerelease|exclude-newer))(\.|$)`)
+	featureKey     = lazy.Regexp(`dependencies\.[^.]+\.(default[-_])?features$`)
+	inlineFeatures = lazy.Regexp(`default[-_]features\s*=\s*\w+|\bfeatures\s*=\s*\[[^\]]*`)
+	foreignFeature = lazy.Regexp(`["'][\w-]+\??/[^"']+`)
+)
+
+// steer marks what changes the resolution of other entries. That includes the features asked of a dependency:
+// they may turn on what is locked only for another's sake, and Cargo.lock does not show them.
+func steer(node *Node, path []string, lines []line) {
+	name, text := strings.Join(path, "."), ""
+	for _, l := range lines {
+		text += l.text
+	}
+	node.Fixed = resolverSetting().MatchString(name) || featureKey().MatchString(name)
+	switch {
+	case path[0] == "features":
+		node.Fixed = foreignFeature().MatchString(text)
+	case len(node.Provides) > 0:
+		node.Options = strings.Join(inlineFeatures().FindAllString(text, -1), " ")
+	}
 }
 
 var soleString = lazy.Regexp(`^\s*"([A-Za-z0-9][\w./-]*)[^"]*",$`)

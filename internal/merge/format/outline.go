@@ -61,6 +61,16 @@ func (b block) key() string {
 	return key
 }
 
+// get returns the value of a field in the body, or "".
+func (b block) get(key string) string {
+	for _, inner := range blocksOf(b.body) {
+		if found, value := inner.field(); found == key {
+			return value
+		}
+	}
+	return ""
+}
+
 func (b block) leaf() *Node { return &Node{Key: b.key(), Start: b.start, End: b.end} }
 
 // group returns the block with a child for each block of its body.

@@ -1,13 +1,19 @@
 package format
 
 import (
+	"cmp"
 	"errors"
+	"path"
 	"slices"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // pnpmLock covers the subset of YAML that pnpm writes, for lockfile versions 5 to 9.
 var pnpmLock = &Format{Name: "pnpm-lock.yaml", parse: parsePnpmLock}
+
+var pnpmVersion = lazy.Regexp(`^[5-9](\.|$)`)
 
 var pnpmDependencyFields = []string{"dependencies", "optionalDependencies", "devDependencies"}
 
@@ -25,6 +31,9 @@ func parsePnpmLock(text string, start int) (*Node, error) {
 	root := &Node{Order: listedOrder("lockfileVersion", "settings", "catalogs", "overrides", "specifiers",
 		"dependencies", "optionalDependencies", "devDependencies", "importers", "packages", "snapshots")}
 	for _, section := range blocksOf(lines) {
+		if key, version := section.field(); key == "lockfileVersion" && !pnpmVersion().MatchString(version) {
+			return nil, unknownVersion(version)
+		}
 		root.Children = append(root.Children, pnpmSection(section))
 	}
 	if root.Child("lockfileVersion") == nil {
@@ -38,6 +47,14 @@ func pnpmSection(section block) *Node {
 	case key == "importers":
 		return section.group(func(importer block) *Node {
 			node := importer.group(pnpmField)
+			node.Provides = []string{importerName(node.Key)}
+			node.Walk(func(dependency *Node) {
+				for _, need := range dependency.Needs {
+					if folder, isLink := strings.CutPrefix(need.Which, "link:"); isLink {
+						dependency.Needs = append(dependency.Needs, Need{Package: importerName(path.Join(node.Key, folder)), Weak: true})
+					}
+				}
+			})
 			node.Order = listedOrder(append([]string{"specifiers"}, pnpmDependencyFields...)...)
 			return node
 		})
@@ -46,6 +63,9 @@ func pnpmSection(section block) *Node {
 			node := entry.group(pnpmField)
 			node.flatten()
 			node.Provides = []string{npmName(node.Key)}
+			for i := range node.Needs {
+				node.Needs[i].Kind += " " + entry.get("dev") + " " + entry.get("optional")
+			}
 			return node
 		})
 	case key == "catalogs":
@@ -78,7 +98,16 @@ func pnpmSection(section block) *Node {
 func pnpmField(field block) *Node {
 	switch key := field.key(); {
 	case slices.Contains(pnpmDependencyFields, key):
-		return field.group(pnpmDependency)
+		return field.group(func(dependency block) *Node { return pnpmDependency(dependency, key) })
+	case key == "peerDependencies" || key == "transitivePeerDependencies":
+		return field.group(func(peer block) *Node { // One that is missing now is used once anything brings it.
+			node := peer.leaf()
+			if name, isItem := strings.CutPrefix(strings.TrimSpace(peer.head.text), "- "); isItem {
+				node.Key = unquote(name)
+			}
+			node.Needs = []Need{{Package: node.Key, Range: peer.head.text, Weak: true}}
+			return node
+		})
 	case key == "specifiers":
 		return field.group(block.leaf)
 	default:
@@ -86,17 +115,15 @@ func pnpmField(field block) *Node {
 	}
 }
 
-func pnpmDependency(dependency block) *Node {
+func importerName(folder string) string { return "in the folder " + folder }
+
+func pnpmDependency(dependency block, kind string) *Node {
 	name, version := dependency.field()
-	for _, detail := range blocksOf(dependency.body) {
-		if key, value := detail.field(); key == "version" {
-			version = value
-		}
-	}
+	version = cmp.Or(dependency.get("version"), version)
 	node := dependency.leaf()
-	node.Needs = []Need{{Package: name, Which: version}}
+	node.Needs = []Need{{Package: name, Which: version, Kind: kind}}
 	if version != "" && (version[0] < '0' || version[0] > '9') && !strings.HasPrefix(version, "link:") {
-		node.Needs = append(node.Needs, Need{Package: npmName(version), Which: version}) // an alias of another package
+		node.Needs = append(node.Needs, Need{Package: npmName(version), Which: version, Kind: kind}) // an alias of another package
 	}
 	return node
 }

@@ -1,11 +1,15 @@
 package format
 
-import "github.com/branchyard/branchyard/internal/lazy"
+import (
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
+)
 
 var uvLock = &Format{Name: "uv.lock", parse: parseUVLock}
 
 func parseUVLock(text string, start int) (*Node, error) {
-	tables, err := parseTables(text, start)
+	tables, err := parseTables(text, start, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -21,6 +25,7 @@ func parseUVLock(text string, start int) (*Node, error) {
 		}
 		return node
 	})
+	root.Features = true // extras, and markers that are simplified by those of the users
 	for i, table := range tables {
 		if table.header == "[manifest]" {
 			root.Children[i].Children = table.group(uvManifestField).Children
@@ -55,7 +60,7 @@ var poetryLock = &Format{Name: "poetry.lock", parse: parsePoetryLock}
 // parsePoetryLock leaves [metadata] fixed. Its content-hash digests pyproject.toml, which alone says
 // what the project needs, so only updates that leave the manifest as it is can be merged.
 func parsePoetryLock(text string, start int) (*Node, error) {
-	tables, err := parseTables(text, start)
+	tables, err := parseTables(text, start, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -68,14 +73,33 @@ func parsePoetryLock(text string, start int) (*Node, error) {
 			node.Children = table.group(tomlField.leaf).Children
 		case packageHeader:
 			node.Provides = []string{pythonName(table.get("name"))}
+		case "[metadata]":
+			if version := table.get("lock-version"); version != "" && !strings.HasPrefix(version, "1.") && !strings.HasPrefix(version, "2.") {
+				return nil, unknownVersion(version)
+			}
 		}
 		for _, subtable := range table.subtables {
 			for _, field := range subtable.fields {
 				if subtable.header == "[package.dependencies]" {
-					node.Needs = append(node.Needs, Need{Package: pythonName(field.key)})
+					node.Needs = append(node.Needs, Need{Package: pythonName(field.key), Kind: poetryKind(table, field)})
+				}
+				if subtable.header == "[package.source]" && field.key == "url" && subtable.get("type") == "git" {
+					node.Claims = gitSource(unquote(field.value))
 				}
 			}
 		}
 	}
 	return root, nil
+}
+
+// poetryKind returns what a package's groups and markers are derived from. A plain range is not part of that.
+func poetryKind(user tomlTable, dependency tomlField) string {
+	kind := user.get("category") + user.get("groups") + user.get("optional") + user.get("markers")
+	if !strings.HasPrefix(dependency.value, `"`) {
+		kind += dependency.value
+		for _, l := range dependency.elements {
+			kind += l.text
+		}
+	}
+	return kind
 }

@@ -7,24 +7,27 @@ import (
 	"github.com/branchyard/branchyard/internal/lazy"
 )
 
-var requirements = &Format{
-	Name:  "requirements.txt",
-	files: lazy.Regexp(`^([\w.-]*[-_.])?(requirements|constraints)([-_.][\w.-]*)?\.(txt|in)$`),
-	parse: parseRequirements,
-	Pairs: &Pairs{
-		// A key is a project's name, and its value is what follows that on the line: "==2.1" or "[extra]>=3".
-		Path: func(_ *Node, name string) []string { return []string{pythonName(name)} },
-		Value: func(entry, _ string) (int, int) {
-			bounds := requirementValue().FindStringSubmatchIndex(entry)
-			return bounds[2], bounds[3]
-		},
-		Entry: func(name, value, _ string) string { return name + value + "\n" },
-		Check: func(name, value string) error {
-			if found := projectName().FindStringSubmatch(name + value); found == nil || found[1] != name || strings.ContainsAny(value, "\r\n\\#;") {
-				return fmt.Errorf("%q and %q are not a project and a version specifier such as ==1.0", name, value)
-			}
-			return nil
-		},
+const requirementsName = `^([\w.-]*[-_.])?(requirements|constraints)([-_.][\w.-]*)?`
+
+// A requirements.in is a manifest, whose agreement is shown by the requirements.txt that is compiled from it.
+var (
+	requirementsIn = &Format{Name: "requirements.in", files: lazy.Regexp(requirementsName + `\.in$`), parse: parseRequirements, Pairs: requirementPairs}
+	requirements   = &Format{Name: "requirements.txt", files: lazy.Regexp(requirementsName + `\.txt$`), parse: parsePins, Pairs: requirementPairs}
+)
+
+var requirementPairs = &Pairs{
+	// A key is a project's name, and its value is what follows that on the line: "==2.1" or "[extra]>=3".
+	Path: func(_ *Node, name string) []string { return []string{pythonName(name)} },
+	Value: func(entry, _ string) (int, int) {
+		bounds := requirementValue().FindStringSubmatchIndex(entry)
+		return bounds[2], bounds[3]
+	},
+	Entry: func(name, value, _ string) string { return name + value + "\n" },
+	Check: func(name, value string) error {
+		if found := projectName().FindStringSubmatch(name + value); found == nil || found[1] != name || strings.ContainsAny(value, "\r\n\\#;") {
+			return fmt.Errorf("%q and %q are not a project and a version specifier such as ==1.0", name, value)
+		}
+		return nil
 	},
 }
 
@@ -63,6 +66,33 @@ func parseRequirements(text string, start int) (*Node, error) {
 	}
 	if continued {
 		return nil, fmt.Errorf("%s ends in a backslash", entry.Key)
+	}
+	return root, nil
+}
+
+var viaUser = lazy.Regexp(`#(?: via|  ) +([A-Za-z0-9][\w.-]*(?:, [\w.-]+)*)`)
+
+// parsePins takes what each pin needs from the "# via" comments of a compiled file. Any other file cannot tell.
+func parsePins(text string, start int) (*Node, error) {
+	root, err := parseRequirements(text, start)
+	if err != nil {
+		return nil, err
+	}
+	needs := map[string][]Need{}
+	for _, entry := range root.Children {
+		entry.Opaque = !entry.Repeats && (len(entry.Provides) == 0 || !strings.Contains(text[entry.Start:entry.End], "# via"))
+		for _, found := range viaUser().FindAllStringSubmatch(text[entry.Start:entry.End], -1) {
+			for user := range strings.SplitSeq(found[1], ", ") {
+				for _, name := range entry.Provides {
+					needs[pythonName(user)] = append(needs[pythonName(user)], Need{Package: name})
+				}
+			}
+		}
+	}
+	for _, entry := range root.Children {
+		if len(entry.Provides) > 0 {
+			entry.Needs = needs[entry.Provides[0]]
+		}
 	}
 	return root, nil
 }

@@ -2,7 +2,10 @@ package format
 
 import (
 	"fmt"
+	"strconv"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/lazy"
 )
 
 // The TOML here is what lockfile writers print: a header or a key at the start of each line,
@@ -29,8 +32,9 @@ const packageHeader = "[[package]]"
 var packageFields = listedOrder("name", "version", "source", "checksum", "resolution-markers", "dependencies", "sdist", "wheels",
 	"[package.optional-dependencies]", "[package.dev-dependencies]", "[package.metadata]", "[package.metadata.requires-dev]")
 
-// parseTables returns the tables from the first package or [manifest] on. What precedes it applies to the whole file.
-func parseTables(text string, start int) ([]tomlTable, error) {
+// parseTables returns the tables from the first package or [manifest] on. What precedes it applies to the whole file,
+// and may give a version of the format, up to the newest that is known.
+func parseTables(text string, start, newest int) ([]tomlTable, error) {
 	var tables []tomlTable
 	var table *tomlTable
 	var array *tomlField
@@ -40,6 +44,9 @@ func parseTables(text string, start int) ([]tomlTable, error) {
 		case l.blank():
 			continue
 		case table == nil && l.text != packageHeader && l.text != "[manifest]":
+			if version, _ := strconv.Atoi(value); key == "version" && version > newest {
+				return nil, unknownVersion(value)
+			}
 		case array != nil && l.text == "]":
 			array.end, array = l.end, nil
 		case array != nil:
@@ -102,9 +109,12 @@ func (t tomlTable) pinned() *Node {
 // stays the same entry when its version changes.
 func (t tomlTable) entry(own bool, needsOf func(text string) []Need) *Node {
 	node := t.pinned()
-	node.Order = packageFields
+	node.Order, node.Own = packageFields, own
 	if own {
 		node.Key = t.get("name")
+	}
+	if found := gitURL().FindStringSubmatch(t.get("source")); found != nil {
+		node.Claims = gitSource(found[1])
 	}
 	for _, field := range t.fields {
 		child := field.leaf()
@@ -117,6 +127,13 @@ func (t tomlTable) entry(own bool, needsOf func(text string) []Need) *Node {
 		node.Children = append(node.Children, child)
 	}
 	return node
+}
+
+var gitURL = lazy.Regexp(`^(?:git\+|\{ git = ")([^?#"]*)`)
+
+// gitSource claims a repository, all of whose packages are locked at one commit.
+func gitSource(url string) []string {
+	return []string{"the git source " + strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(url), "/"), ".git")}
 }
 
 func (f tomlField) leaf() *Node { return &Node{Key: f.key, Start: f.start, End: f.end} }

@@ -1,14 +1,21 @@
 package format
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // yarnLock covers both Yarn 1's own syntax and the YAML of later versions.
 var yarnLock = &Format{Name: "yarn.lock", parse: parseYarnLock}
 
+var yarnVersions = strings.Fields("4 5 6 7 8 9 10")
+
 // parseYarnLock keys an entry by its whole header, a list of name@range patterns. When a header splits or joins,
 // one entry goes and others come, and they all provide the same name.
+//
+// Yarn 1 does not record what the project itself needs.
 func parseYarnLock(text string, start int) (*Node, error) {
-	root := &Node{Order: func(header string) string {
+	root := &Node{Unstated: true, Order: func(header string) string {
 		first, _, _ := strings.Cut(header, ", ")
 		return first
 	}}
@@ -20,7 +27,10 @@ func parseYarnLock(text string, start int) (*Node, error) {
 		node := b.group(yarnField)
 		node.Key, node.Fixed = strings.ReplaceAll(header, `"`, ""), header == "__metadata"
 		if node.Fixed {
-			node.Rank = "\x00"
+			node.Rank, root.Unstated = "\x00", false
+			if version := b.get("version"); !slices.Contains(yarnVersions, version) {
+				return nil, unknownVersion(version)
+			}
 		}
 		node.Order = listedOrder("version", "resolution", "dependencies", "peerDependencies", "dependenciesMeta",
 			"peerDependenciesMeta", "bin", "languageName", "linkType")
@@ -28,7 +38,7 @@ func parseYarnLock(text string, start int) (*Node, error) {
 			node.flatten()
 		}
 		for pattern := range strings.SplitSeq(node.Key, ", ") {
-			node.Provides = append(node.Provides, npmName(pattern))
+			node.Provides, node.Offers = append(node.Provides, npmName(pattern)), append(node.Offers, pattern)
 		}
 		root.Children = append(root.Children, node)
 	}
@@ -42,7 +52,7 @@ func yarnField(field block) *Node {
 	return field.group(func(dependency block) *Node {
 		name, versions := dependency.field()
 		node := dependency.leaf()
-		node.Needs = []Need{{name, versions, versions}}
+		node.Needs = []Need{{Package: name, Which: versions, Range: versions}}
 		return node
 	})
 }
