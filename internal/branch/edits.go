@@ -22,9 +22,7 @@ func (b *Branch) guess(path string) policy.Match {
 		settings = b.world.Settings()
 	}
 	match := settings.Policy.Lookup(path)
-	if !b.options.RunsChecks {
-		match.Check, match.Rule.Checked = "", false
-	}
+	match.Rule.Checked = b.options.RunsChecks && match.Check != ""
 	return match
 }
 

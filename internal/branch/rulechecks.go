@@ -30,7 +30,7 @@ func (b *Branch) RuleChecks() ([]string, error) {
 }
 
 func (b *Branch) hasRuleCheck(e *entry) bool {
-	return e.changed && e.file != nil && e.wasFile() && b.guess(e.path).Check != ""
+	return e.changed && e.file != nil && e.wasFile() && b.guess(e.path).Rule.Checked
 }
 
 // MergedUnder returns the rewritten files that have this check, and that others have changed since the agent began.

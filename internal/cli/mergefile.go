@@ -78,9 +78,7 @@ func (o *mergeFileOptions) rule() (merge.Rule, error) {
 	if err != nil {
 		return merge.Rule{}, fmt.Errorf("%s: %w", o.policyFile, err)
 	}
-	rule := parsed.Lookup(o.name).Rule
-	rule.Checked = false // One file is not enough to run a check on.
-	return rule, nil
+	return parsed.Lookup(o.name).Rule, nil
 }
 
 func readWithinLimit(path string, limit int64) ([]byte, error) {

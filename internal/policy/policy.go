@@ -36,6 +36,7 @@ type Match struct {
 	// Tolerate lets a branch that only read the file commit after merged edits to it.
 	Tolerate bool
 	// Check is a shell command that must pass on what a change to the file would land.
+	// Only a caller that runs it may set Rule.Checked.
 	Check string
 }
 
@@ -85,7 +86,7 @@ func explain(err error) error {
 }
 
 func (d Declaration) match() (Match, error) {
-	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format, Checked: d.Check != ""}, Tolerate: d.Readers == "tolerate", Check: d.Check}
+	match := Match{Rule: merge.Rule{Kind: merge.Kind(d.Rule), Format: d.Format}, Tolerate: d.Readers == "tolerate", Check: d.Check}
 	switch match.Rule.Kind {
 	case merge.Append, merge.Lines, merge.Keys, merge.Changelog:
 	case "none":

@@ -33,7 +33,7 @@ func TestTheLastMatchWins(t *testing.T) {
 	for _, text := range []string{text, "\ufeff" + strings.ReplaceAll(strings.TrimSpace(text), "\n", "\r\n")} {
 		p := mustParse(t, text)
 		for file, want := range map[string]Match{
-			"a/go.sum":        {Rule: merge.Rule{Kind: merge.Keys, Format: "go.sum", Checked: true}, Tolerate: true, Check: "go build"},
+			"a/go.sum":        {Rule: merge.Rule{Kind: merge.Keys, Format: "go.sum"}, Tolerate: true, Check: "go build"},
 			"logs/go.sum":     {Rule: merge.Rule{Kind: merge.Append}},
 			"logs/a.md":       {Rule: merge.Rule{Kind: merge.Lines}},
 			"logs/NEWS.md":    {Rule: merge.Rule{Kind: merge.Changelog}},
