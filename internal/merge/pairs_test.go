@@ -24,6 +24,7 @@ var (
 	projects   = flag.Int("projects", 1, "how many projects each of them gets")
 	firstSeed  = flag.Uint64("first-seed", 1, "the seed of the first project")
 	sideCount  = flag.Int("sides", 6, "how many changes are made to each project, and merged in pairs")
+	byFile     = flag.Bool("by-file", false, "merge each file by itself, and validate no reads")
 	withChecks = flag.Bool("checked", false, "merge as under a rule with a check, to see what the check has to catch")
 )
 
@@ -45,6 +46,8 @@ const (
 	pnpm        = "pnpm --lockfile-only "
 	yarn        = "yarn --no-progress --non-interactive --registry $REGISTRY "
 	berry       = "yarn-berry "
+	composer    = "composer --no-interaction --no-plugins "
+	gemAdds     = `echo "gem '$p', '$v'" >>Gemfile; sort -ro Gemfile Gemfile; bundle lock`
 	cargoLocks  = "; cargo metadata --format-version 1"
 	goImports   = `imports() { echo "package app; import _ \"example.com/$1\"" >$2.go; }; v=v$(echo $v | sed s/^2.0/1.2/); `
 	pyProject   = `printf '[project]\nname = "app"\nversion = "1.0"\nrequires-python = ">=3.9"\ndependencies = []\n' >pyproject.toml; `
@@ -128,6 +131,22 @@ var packageManagers = map[string]packageManager{
 		serve: universe.servePython, setUp: "touch requirements.txt", verify: "uv pip compile requirements.txt",
 		operations: []string{"echo $p==$v >>requirements.txt", "echo $p >>requirements.txt", "sed -i s/^$d.*/$d==$v/ requirements.txt"},
 	},
+	"composer": {
+		serve: universe.serveComposer, verify: "composer validate --no-check-publish --no-check-all; " + composer + "update --lock --no-install",
+		setUp: `echo '{"repositories":[{"type":"composer","url":"'$REGISTRY'"},{"packagist.org":false}]}' >composer.json`,
+		operations: []string{
+			composer + "require --no-update x/$p:'>=1'; " + composer + "update --no-install x/$p:$v",
+			composer + "require --dev --no-update x/$p:'>=1'; " + composer + "update --no-install x/$p:$v",
+			composer + "update --no-install x/$d:$v", composer + "update --no-install x/$d", composer + "update --no-install -w x/$d", composer + "update --no-install x/$p",
+		},
+	},
+	"bundler": {
+		serve: universe.serveGems, setUp: `echo "source '$REGISTRY'" >Gemfile`, verify: "bundle lock",
+		operations: []string{
+			gemAdds, gemAdds, "sed -i /$d/d Gemfile; bundle lock", "sed -i \"/$d/s/1.0.0/$v/\" Gemfile; bundle lock",
+			"sed -i \"/$d/s/,.*//\" Gemfile; bundle lock --update $d", "bundle lock --update $p",
+		},
+	},
 	"poetry": {
 		serve: universe.servePython, verify: "poetry check --lock; poetry lock",
 		setUp:      pyProject + "poetry source add own $UV_DEFAULT_INDEX; poetry lock",
@@ -183,7 +202,7 @@ func mergeTrees(base, ours, theirs tree) (tree, error) {
 		if text == base[name] {
 			continue
 		}
-		if shared = shared || rule.Kind == merge.Keys; rule.Kind == merge.Keys && ours[name] == base[name] {
+		if shared = shared || rule.Kind == merge.Keys; rule.Kind == merge.Keys && ours[name] == base[name] && !*byFile {
 			return nil, fmt.Errorf("the read of %s is stale", name)
 		}
 		content, err := merge.Files(rule, []byte(base[name]), []byte(ours[name]), []byte(text))
@@ -195,7 +214,7 @@ func mergeTrees(base, ours, theirs tree) (tree, error) {
 	switch {
 	case !shared:
 		return nil, errors.New("no manifest or lockfile is merged")
-	case further:
+	case further && !*byFile:
 		return nil, errors.New("a change reaches further than its file")
 	}
 	return merged, nil

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"crypto/sha512"
 	"encoding/base64"
@@ -216,4 +217,44 @@ func (u universe) servePython(t *testing.T, dir string) []string {
 		"UV_DEFAULT_INDEX=" + server.URL + "/simple", "UV_CACHE_DIR=" + dir + "/cache", "UV_PYTHON_DOWNLOADS=never",
 		"POETRY_CACHE_DIR=" + dir + "/poetry", "POETRY_VIRTUALENVS_CREATE=false", "POETRY_KEYRING_ENABLED=false",
 	}
+}
+
+// serveComposer makes a peer a conflict with the versions before it.
+func (u universe) serveComposer(t *testing.T, dir string) []string {
+	packages := map[string][]any{}
+	for _, r := range u {
+		required, conflicts := map[string]string{}, map[string]string{}
+		for _, need := range r.needs {
+			if need.peer {
+				conflicts["x/"+need.name] = "<" + need.version
+			} else {
+				required["x/"+need.name] = ">=" + need.version
+			}
+		}
+		packages["x/"+r.name] = append(packages["x/"+r.name], map[string]any{
+			"name": "x/" + r.name, "version": r.version, "type": "metapackage", "require": required, "conflict": conflicts,
+		})
+	}
+	text, _ := json.Marshal(map[string]any{"packages": packages})
+	writeTree(t, dir, map[string]string{"packages.json": string(text)})
+	return []string{"REGISTRY=file://" + dir, "COMPOSER_HOME=" + dir + "/home", "COMPOSER_ALLOW_SUPERUSER=1", "COMPOSER_NO_AUDIT=1"}
+}
+
+// serveGems serves the compact index.
+func (u universe) serveGems(t *testing.T, dir string) []string {
+	files := map[string]string{"versions": "---\n"}
+	for _, r := range u {
+		var needs []string
+		for _, need := range r.needs {
+			if !need.backward {
+				needs = append(needs, need.name+map[bool]string{true: ":~> ", false: ":>= "}[need.peer]+need.version)
+			}
+		}
+		files["info/"+r.name] = cmp.Or(files["info/"+r.name], "---\n") + r.version + " " + strings.Join(needs, ",") + "|\n"
+		files["versions"] += r.name + " " + r.version + " 0\n"
+	}
+	writeTree(t, dir, files)
+	server := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	t.Cleanup(server.Close)
+	return []string{"REGISTRY=" + server.URL, "BUNDLE_USER_HOME=" + dir + "/home", "BUNDLE_LOCKFILE_CHECKSUMS=false"}
 }
