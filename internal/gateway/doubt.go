@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,7 +48,7 @@ type doubts struct {
 }
 
 func (g *gateway) doubt(tenant, id string, refusal error) *doubt {
-	look := func(ids []string) ([]string, error) { return g.recall(tenant, ids) }
+	look := func(ids []string) ([]string, error) { return g.Recall(context.Background(), tenant, ids) }
 	return &doubt{tenant, id, refusal, g.quotas.of(tenant).doubts.add(id, look)}
 }
 
@@ -93,22 +92,6 @@ func (d *doubts) run(look func([]string) ([]string, error)) {
 	}
 }
 
-// recall returns the ids that may have been accepted.
-func (g *gateway) recall(tenant string, ids []string) ([]string, error) {
-	soon := g.contact.soon()
-	ended, absentAt, err := g.stores.Ended(soon, tenant, ids)
-	if err != nil {
-		return nil, unavailable("%s cannot reach the stores that hold receipts: %v", g.node.Name, err)
-	}
-	response, err := g.ask(context.Background(), &pb.Request{Tenant: tenant, Call: &pb.Request_Recall{Recall: &pb.Recall{Runs: ids, AbsentAtIndex: absentAt}}})
-	if err != nil {
-		return nil, err
-	} else if response.Status != pb.Response_OK {
-		return nil, unavailable("the leader answered %v", response.Status)
-	}
-	return slices.Concat(ended, response.Known), nil
-}
-
 // settle returns the refusal if it is true. Otherwise it returns the end of the run that was accepted,
 // or nil if that is live and the caller does not wait.
 func (g *gateway) settle(ctx context.Context, who *caller, d *doubt, wait bool) (*pb.End, error) {
@@ -122,16 +105,9 @@ func (g *gateway) settle(ctx context.Context, who *caller, d *doubt, wait bool) 
 		return nil, unavailable("%s has too many repeated requests of the tenant %q", g.node.Name, d.tenant)
 	}
 	defer resends.leave()
-	end, live, owner, err := g.anyRun(ctx, d.tenant, d.id)
-	switch {
-	case err != nil:
-		return nil, err
-	case owner == "":
-		return nil, d.refusal
-	case !who.owns(owner):
-		return nil, idTaken(d.id)
-	case live != nil && wait:
-		return g.awaitEnd(ctx, live)
+	end, accepted, err := g.Despite(ctx, d.tenant, d.id, who.owns, wait)
+	if err == nil && !accepted {
+		err = d.refusal
 	}
-	return end, nil
+	return end, err
 }

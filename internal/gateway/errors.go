@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/dispatch"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
@@ -60,12 +61,16 @@ func public(err error) *connect.Error {
 		return answer
 	}
 	code := connect.CodeInternal
-	switch {
+	switch _, taken := errors.AsType[dispatch.TakenError](err); {
+	case taken:
+		code = connect.CodeAlreadyExists
+	case errors.Is(err, dispatch.ErrNoReceipt):
+		code = connect.CodeNotFound
 	case errors.Is(err, limits.ErrExceeded), errors.Is(err, limits.ErrBadPath):
 		code = connect.CodeInvalidArgument
 	case errors.Is(err, snapshot.ErrCollected):
 		code = connect.CodeOutOfRange
-	case errors.Is(err, wire.ErrUnreachable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, dispatch.ErrUnsettled), errors.Is(err, wire.ErrUnreachable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		code = connect.CodeUnavailable
 	}
 	return failure(code, "%v", err)

@@ -6,10 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/dispatch"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/wire"
@@ -20,24 +19,16 @@ const (
 	// shortOutput is the most stored output that comes with a result.
 	shortOutput = 64 << 10
 	retryDelay  = 20 * time.Millisecond
-	// maxPlacements bounds how often one request is sent to a worker.
-	maxPlacements = 20
 )
 
 // An execution takes one request for a run to its answer.
-//
-// The gateway decides nothing here. It looks the id up in the stores, and hands the run to a worker with the
-// log index at which the id had no receipt. The sequencer accepts the run only if that is still so and no node
-// has it, which makes it safe to send again, from any gateway to any worker, whenever an answer goes missing.
 type execution struct {
 	gateway *gateway
 	caller  *caller
-	request pb.Execute
-	quotas  *tenantQuotas
+	dispatch.Run
+	quotas *tenantQuotas
 	// Set if the gateway refused the request itself.
 	doubt *doubt
-	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
-	uncertain bool
 	// The result has all of the run's output.
 	wholeOutput bool
 }
@@ -71,10 +62,10 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
-		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), request: pb.Execute{Spec: named, Detach: request.Detach}}, nil
+		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, quotas: quotas, request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}}, nil
+	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}}}, nil
 }
 
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
@@ -85,8 +76,8 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 
 	label := "detached"
 	switch _, isRefusal := errors.AsType[refused](err); {
-	case isRefusal && e.uncertain:
-		label, err = "error", unavailable("a worker fell silent after it was given run %s", e.request.Spec.Id)
+	case isRefusal && e.CheckRefusal() != nil:
+		label, err = "error", e.CheckRefusal()
 	case isRefusal:
 		label = "refused"
 	case err != nil:
@@ -97,12 +88,12 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 			metrics.commitSeconds.Observe(float64(result.CommitUs) / 1e6)
 		}
 	}
-	metrics.runs.WithLabelValues(e.request.Spec.Tenant, label).Inc()
+	metrics.runs.WithLabelValues(e.Request.Spec.Tenant, label).Inc()
 	return result, err
 }
 
 func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
-	spec := e.request.Spec
+	spec := e.Request.Spec
 	if e.doubt == nil {
 		result, err := e.resolve(ctx)
 		e.quotas.runs.leave()
@@ -111,7 +102,7 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 		}
 		e.doubt = e.gateway.doubt(spec.Tenant, spec.Id, err)
 	}
-	end, err := e.gateway.settle(ctx, e.caller, e.doubt, !e.request.Detach)
+	end, err := e.gateway.settle(ctx, e.caller, e.doubt, !e.Request.Detach)
 	switch {
 	case err != nil:
 		return nil, err
@@ -122,69 +113,43 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 }
 
 func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
-	g, spec := e.gateway, e.request.Spec
-	var index uint64
-	for range maxPlacements {
-		end, absentAt, err := g.storedEnd(spec.Tenant, spec.Id, index)
-		if err != nil {
-			return nil, err
+	e.Finder, e.Sender = e.gateway.Finder, e
+	answer, err := e.Resolve(ctx)
+	switch id, executed := e.Request.Spec.Id, answer.Executed; {
+	case err != nil:
+		return nil, err
+	case answer.End != nil:
+		return e.resultOfEnd(ctx, answer.End)
+	case executed == nil:
+		return &api.RunResult{Id: id}, nil
+	case executed.Status == pb.Response_INVALID:
+		return nil, invalid("%s", executed.Error)
+	case executed.Status == pb.Response_REFUSED:
+		refusal := refusalOf(executed.Refusal)
+		if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes {
+			e.quotas.runs.tighten(time.Now(), refusal.Refusal)
 		}
-		if end != nil {
-			return e.resultOfEnd(ctx, end)
-		}
-		e.request.AbsentAtIndex = absentAt
-		executed, err := e.send(ctx)
-		if err != nil {
-			return nil, err
-		}
-		switch executed.GetStatus() {
-		case pb.Response_OK:
-			return &api.RunResult{Id: spec.Id}, nil
-		case pb.Response_ENDED:
-			if executed.Receipt != nil && executed.Receipt.Tenant == spec.Tenant {
-				e.wholeOutput = executed.Output != nil
-				return &api.RunResult{Id: spec.Id, Receipt: executed.Receipt, CommitUs: executed.CommitUs, Output: publicFrames(executed.Output.GetFrames())}, nil
-			}
-		case pb.Response_REFUSED:
-			refusal := refusalOf(executed.Refusal)
-			if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes {
-				e.quotas.runs.tighten(time.Now(), refusal.Refusal)
-			}
-			return nil, refusal
-		case pb.Response_INVALID:
-			return nil, invalid("%s", executed.Error)
-		case pb.Response_FENCED:
-			e.uncertain = true
-		}
-		live, position, err := g.liveRun(ctx, spec.Tenant, spec.Id, false)
-		if err == nil && live != nil {
-			if !e.caller.owns(live.Tenant) {
-				return nil, idTaken(spec.Id)
-			}
-			if e.request.Detach {
-				return &api.RunResult{Id: spec.Id}, nil
-			}
-			_, position, err = g.liveRun(ctx, spec.Tenant, spec.Id, true)
-		}
-		if err != nil {
-			return nil, err
-		}
-		index = position
+		return nil, refusal
+	default:
+		e.wholeOutput = executed.Output != nil
+		return &api.RunResult{Id: id, Receipt: executed.Receipt, CommitUs: executed.CommitUs, Output: publicFrames(executed.Output.GetFrames())}, nil
 	}
-	return nil, unavailable("no worker took run %s", spec.Id)
 }
 
-// send gives the run to one worker. If that worker falls silent, the answer is FENCED.
-func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
-	g, tenant := e.gateway, e.request.Spec.Tenant
-	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.request.Operator}.NeedsSandbox(e.request.Spec)
+// Owns implements dispatch.Sender.
+func (e *execution) Owns(tenant string) bool { return e.caller.owns(tenant) }
+
+// Send implements dispatch.Sender.
+func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+	g, tenant := e.gateway, e.Request.Spec.Tenant
+	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
 	target := g.placer.place(time.Now(), tenant, sandbox)
 	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox) {
 		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
 	}
-	executed, err := workerapi.Execute.Call(ctx, target.client, &e.request)
+	executed, err := workerapi.Execute.Call(ctx, target.client, request)
 	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
 	if _, remote := errors.AsType[wire.RemoteError](err); remote || errors.Is(err, wire.ErrUnreachable) {
 		executed, err = &pb.Executed{Status: pb.Response_FENCED}, nil
@@ -193,15 +158,12 @@ func (e *execution) send(ctx context.Context) (*pb.Executed, error) {
 		g.placer.rest(time.Now(), target)
 	}
 	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && g.placer.restIfSpare(time.Now(), target) && ctx.Err() == nil {
-		return e.send(ctx)
+		return e.Send(ctx, request)
 	}
 	return executed, err
 }
 
 func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResult, error) {
-	if !e.caller.owns(end.Receipt.Tenant) {
-		return nil, idTaken(end.Receipt.Id)
-	}
 	result := &api.RunResult{Id: end.Receipt.Id, Receipt: end.Receipt}
 	if end.Output.GetSize() > shortOutput {
 		return result, nil
@@ -209,34 +171,6 @@ func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResul
 	frames, err := e.gateway.storedOutput(ctx, end)
 	result.Output, e.wholeOutput = frames, true
 	return result, err
-}
-
-func idTaken(id string) error {
-	return failure(connect.CodeAlreadyExists, "the id %q belongs to another tenant's run", id)
-}
-
-// storedEnd returns a run's end from a store that has applied index, or else an index at which it had none.
-func (g *gateway) storedEnd(tenant, id string, index uint64) (*pb.End, uint64, error) {
-	end, at, err := g.stores.Receipt(g.contact.soon(), tenant, id, index)
-	if err != nil {
-		return nil, 0, unavailable("%s cannot reach the stores that hold run %s: %v", g.node.Name, id, err)
-	}
-	return end, at, nil
-}
-
-// liveRun returns a run if it is live, or else an index at which the stores have its receipt, if it has one.
-func (g *gateway) liveRun(ctx context.Context, tenant, id string, waitForEnd bool) (*api.LiveRun, uint64, error) {
-	for {
-		response, err := g.ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: id, Wait: waitForEnd}}})
-		switch {
-		case err != nil:
-			return nil, 0, err
-		case response.Status == pb.Response_ENDED:
-			return nil, response.Index, nil
-		case !waitForEnd && len(response.Runs) > 0:
-			return response.Runs[0], 0, nil
-		}
-	}
 }
 
 func (g *gateway) Run(ctx context.Context, request *api.RunRequest) (*api.RunResult, error) {

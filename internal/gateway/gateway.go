@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/codec"
 	"github.com/branchyard/branchyard/internal/dashboard"
+	"github.com/branchyard/branchyard/internal/dispatch"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -26,6 +27,7 @@ const (
 
 // gateway implements apiconnect.BranchyardHandler.
 type gateway struct {
+	dispatch.Finder
 	node    *node.Node
 	link    *link.Link
 	stores  *snapshot.Client
@@ -41,6 +43,7 @@ type gateway struct {
 // Serve runs a gateway until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
 	g := &gateway{node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
+	g.Finder = dispatch.Finder{Cluster: ports{g}}
 	g.link = link.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
 	g.stores = snapshot.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {

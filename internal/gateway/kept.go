@@ -20,11 +20,11 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 	if !who.operator || spec.Tenant != "" || source == "" {
 		return spec.Tenant, nil
 	}
-	live, index, err := g.liveRun(g.contact.soon(), who.tenant, source, false)
+	live, index, err := g.LiveRun(g.contact.soon(), who.tenant, source, false)
 	if err != nil || live != nil {
 		return live.GetTenant(), err
 	}
-	end, _, err := g.storedEnd(who.tenant, source, index)
+	end, _, err := g.StoredEnd(who.tenant, source, index)
 	return end.GetReceipt().GetTenant(), err
 }
 

@@ -42,7 +42,7 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	if _, err := g.ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: live.Id}}}); err != nil {
 		return nil, err
 	}
-	end, err = g.awaitEnd(ctx, live)
+	end, err = g.AwaitEnd(ctx, live)
 	return &api.RunState{Receipt: end.GetReceipt()}, err
 }
 

@@ -64,7 +64,7 @@ func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *co
 		output.tail(quiet, live)
 		return nil
 	case live != nil:
-		output.followDuring(ctx, 0, func() { end, err = g.awaitEnd(ctx, live) })
+		output.followDuring(ctx, 0, func() { end, err = g.AwaitEnd(ctx, live) })
 		if err != nil {
 			return err
 		}
@@ -83,7 +83,7 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	go func() {
 		defer close(stopped)
 		for ; sleep.For(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
-			if live, _, _ := o.gateway.liveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Tenant) {
+			if live, _, _ := o.gateway.LiveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Tenant) {
 				o.tail(ctx, live)
 			}
 		}

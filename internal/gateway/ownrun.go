@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/dispatch"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -109,12 +110,12 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	}
 	for index := uint64(0); ; {
-		end, absentAt, err := g.storedEnd(tenant, id, index)
+		end, absentAt, err := g.StoredEnd(tenant, id, index)
 		switch {
 		case err != nil:
 			return nil, nil, err
 		case end != nil && !who.owns(end.Receipt.Tenant):
-			return nil, nil, idTaken(id)
+			return nil, nil, dispatch.TakenError(id)
 		case end != nil:
 			return nil, end.Receipt, nil
 		}
@@ -135,10 +136,10 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 			return nil, nil, unavailable("%s has lost its lease", g.node.Name)
 		case pb.Response_DUPLICATE:
 			if len(response.Runs) > 0 && !who.owns(response.Runs[0].Tenant) {
-				return nil, nil, idTaken(id)
+				return nil, nil, dispatch.TakenError(id)
 			}
 		}
-		if _, index, err = g.liveRun(lease, tenant, id, true); err != nil {
+		if _, index, err = g.LiveRun(lease, tenant, id, true); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -164,7 +165,7 @@ func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
 			if response.Receipt != nil {
 				return nil, ended{response.Receipt}
 			}
-			end, err := r.gateway.awaitEnd(r.lease, &api.LiveRun{Id: r.attempt.Run, Tenant: r.tenant})
+			end, err := r.gateway.AwaitEnd(r.lease, &api.LiveRun{Id: r.attempt.Run, Tenant: r.tenant})
 			if err != nil {
 				return nil, err
 			}

@@ -89,7 +89,7 @@ func (s *runStream) start(ctx context.Context, first streamedRun) {
 			result, err := run.execution.run(ctx)
 			s.running.Add(-1)
 			if err != nil {
-				result = resultOfError(run.tag, run.execution.request.Spec.Id, err)
+				result = resultOfError(run.tag, run.execution.Request.Spec.Id, err)
 			}
 			result.Tag = run.tag
 			s.results <- result

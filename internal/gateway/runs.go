@@ -19,38 +19,17 @@ func (g *gateway) findRun(ctx context.Context, who *caller, id string) (end *pb.
 	if err := checkRunID(id); err != nil {
 		return nil, nil, err
 	}
-	end, live, owner, err := g.anyRun(ctx, who.tenant, id)
+	end, live, owner, err := g.AnyRun(ctx, who.tenant, id)
 	if err == nil && (owner == "" || !who.owns(owner)) {
 		return nil, nil, notFound("there is no run %q", id)
 	}
 	return end, live, err
 }
 
-// anyRun is findRun for a run of any tenant. The owner is empty if there is none.
-func (g *gateway) anyRun(ctx context.Context, charged, id string) (end *pb.End, live *api.LiveRun, owner string, err error) {
-	live, index, err := g.liveRun(ctx, charged, id, false)
-	if err == nil && live == nil {
-		end, _, err = g.storedEnd(charged, id, index)
-	}
-	return end, live, cmp.Or(live.GetTenant(), end.GetReceipt().GetTenant()), err
-}
-
-func (g *gateway) awaitEnd(ctx context.Context, live *api.LiveRun) (*pb.End, error) {
-	_, index, err := g.liveRun(ctx, live.Tenant, live.Id, true)
-	if err != nil {
-		return nil, err
-	}
-	end, _, err := g.storedEnd(live.Tenant, live.Id, index)
-	if err == nil && end == nil {
-		err = notFound("the receipt of run %q is no longer kept", live.Id)
-	}
-	return end, err
-}
-
 func (g *gateway) GetRun(ctx context.Context, request *api.GetRunRequest) (*api.RunState, error) {
 	end, live, err := g.findRun(ctx, callerOf(ctx), request.Id)
 	if live != nil && request.Wait {
-		end, err = g.awaitEnd(ctx, live)
+		end, err = g.AwaitEnd(ctx, live)
 		live = nil
 	}
 	return &api.RunState{Receipt: end.GetReceipt(), Live: live}, err

@@ -86,11 +86,11 @@ func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link 
 
 // Call sends a request to the leader, again if need be, until it is answered or ctx ends.
 func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	for request = withChallenge(request, 1); ; {
+	for request = WithChallenge(request, 1); ; {
 		target := l.target.Load()
 		response, err := target.method().Call(ctx, target.Client, request)
 		if err == nil && response.Challenge != 0 {
-			request = withChallenge(request, response.Challenge)
+			request = WithChallenge(request, response.Challenge)
 			continue
 		}
 		if err == nil && response.Status != pb.Response_NOT_LEADER {
@@ -109,8 +109,8 @@ func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, err
 	}
 }
 
-// withChallenge returns a copy of a request to accept a run, and any other as it is.
-func withChallenge(request *pb.Request, challenge uint64) *pb.Request {
+// WithChallenge returns a copy of a request to accept a run, and any other as it is.
+func WithChallenge(request *pb.Request, challenge uint64) *pb.Request {
 	if request.GetAccept() != nil {
 		request = request.CloneVT()
 		request.GetAccept().Challenge = challenge

@@ -27,6 +27,8 @@ const (
 	UnfencedWorker Bug = "an unfenced worker"
 	// VoteAfterRestore has a restarted sequencer vote at once.
 	VoteAfterRestore Bug = "voting straight after a restore"
+	// UnfencedOrders has gateways leave the fence off an operator's calls.
+	UnfencedOrders Bug = "applying an operator's call late"
 )
 
 func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {
@@ -34,6 +36,13 @@ func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {
 		return lateFS{fs}
 	}
 	return fs
+}
+
+func (b Bug) unfence(request *pb.Request) *pb.Request {
+	if b == UnfencedOrders {
+		request.Fence = nil
+	}
+	return request
 }
 
 type lateFS struct{ vfs.FS }

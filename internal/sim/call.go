@@ -43,9 +43,25 @@ func send[Request message[Request], Reply message[Reply]](from, to *world.Machin
 
 // call makes a call from a task, and waits for its first reply.
 func call[Request message[Request], Reply message[Reply]](l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) (Reply, error) {
+	return callFor(callTimeout, l, to, request, handle)
+}
+
+// callOnce is for a call that nothing on its way repeats. It may still arrive after its caller has given up.
+// It lasts as long as a run does, or until its connection breaks.
+func callOnce[Request message[Request], Reply message[Reply]](l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) (Reply, error) {
+	arrived := false
+	return callFor(l.sim.Between(callTimeout, 5*time.Second), l, to, request, func(request Request, reply func(Reply, error)) {
+		if !arrived {
+			arrived = true
+			handle(request, reply)
+		}
+	})
+}
+
+func callFor[Request message[Request], Reply message[Reply]](timeout time.Duration, l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) (Reply, error) {
 	var reply Reply
 	err, answered := errUnreachable, false
-	l.sim.Await(callTimeout, func(wake func()) {
+	l.sim.Await(timeout, func(wake func()) {
 		send(l.machine, to, request, handle, func(r Reply, e error) {
 			if !answered {
 				reply, err, answered = r, e, true

@@ -21,8 +21,8 @@ import (
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
-// The client is also its own gateway. It never fails, since it keeps the history, but its messages may be lost.
-// It gives up on a call as readily as it would on a dead gateway, and then sends the run again under the same id.
+// The client never fails, since it keeps the history, but its messages may be lost. It gives up on a gateway readily, and
+// then sends the run again under the same id. For its reads and imports it is a gateway itself.
 
 // forever is the context of the client's calls. They end only by being answered, so they cannot fail.
 var forever = context.Background()
@@ -37,16 +37,12 @@ func (s *simulation) sequence(request *pb.Request) *pb.Response {
 	return response
 }
 
-func (s *simulation) configure(change *pb.Configure) {
-	s.sequence(&pb.Request{Call: &pb.Request_Configure{Configure: change}})
-}
-
 // setUp sets the configuration and the merge policy, makes the first files, and starts reading snapshots.
 func (s *simulation) setUp() {
 	s.await("the nodes to register", time.Minute, func() bool { return s.link.serves() && s.workersServe() })
 	s.do("setting the policy", func() error {
-		s.configure(&pb.Configure{SetTenant: &api.Tenant{Name: otherTenant, Weight: 1}})
-		s.configure(&pb.Configure{KeepVersions: &s.shape.keptVersions})
+		s.setPaused(otherTenant, false)
+		s.retain(s.shape.keptVersions)
 		accept := &pb.Accept{Run: "policy", Node: s.client.Name, Incarnation: s.link.incarnation, Nonce: 1}
 		start := s.sequence(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}).Start
 		response := s.sequence(&pb.Request{
@@ -78,9 +74,10 @@ func (s *simulation) offer(run *trace.Run) *checker.Record {
 	agent := &script.Script{Seed: s.workload.header.Seed, RunID: run.ID, Steps: run.Steps, Repair: s.Chance(0.25), RepairPerMillion: 100_000}
 	spec := &api.RunSpec{Id: run.ID, Tenant: run.Tenant, InlineScript: agent.Encode(), TimeoutMs: timeoutMs}
 	s.client.Spawn(func() {
-		receipt := s.land(spec)
-		s.record(record, receipt)
-		if receipt.Outcome == api.Committed || receipt.Reason == api.ReasonExit {
+		result := s.land(spec)
+		if receipt := result.Receipt; receipt == nil {
+			s.recordRefusal(record, result.Refusal)
+		} else if s.record(record, receipt); receipt.Outcome == api.Committed || receipt.Reason == api.ReasonExit {
 			s.fetchWitness(record)
 		}
 		s.pending--
@@ -88,32 +85,32 @@ func (s *simulation) offer(run *trace.Run) *checker.Record {
 	if run.Label == "mixed" && s.Chance(0.05) {
 		s.client.Spawn(func() {
 			s.Sleep(s.Between(0, time.Second))
-			s.sequence(&pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: run.ID}}})
+			s.killRuns(&pb.Kill{Run: run.ID})
 		})
 	}
 	return record
 }
 
-// land does a gateway's part: it sends the run to workers until it has a receipt.
-func (s *simulation) land(spec *api.RunSpec) *api.Receipt {
-	for index := uint64(0); ; s.Sleep(retryDelay) {
-		stored, _ := s.link.at(0).receipt(forever, spec.Id, index)
-		if stored.End != nil {
-			return stored.End.Receipt
+// land sends a run to gateways until it has a receipt. If the client gives up after a refusal, it returns that instead.
+func (s *simulation) land(spec *api.RunSpec) *api.RunResult {
+	for uncertain := false; ; s.Sleep(s.Between(retryDelay, 10*retryDelay)) {
+		gateway := world.Pick(s.World, s.gateways...)
+		result, err := callOnce(s.link, gateway.Machine, &api.RunRequest{Spec: spec}, gateway.run)
+		if uncertain = uncertain || err != nil; err != nil {
+			continue
 		}
-		worker := world.Pick(s.World, s.workers...)
-		executed, _ := call(s.link, worker.Machine, &pb.Execute{Spec: spec, AbsentAtIndex: stored.Index}, worker.execute)
-		if executed.GetStatus() == pb.Response_INVALID {
-			s.failf("%s is invalid: %s", spec.Id, executed.Error)
+		if result.Receipt != nil || !uncertain && s.Chance(0.3) {
+			return result
 		}
-		response := &pb.Response{Receipt: executed.GetReceipt()}
-		for response.Receipt == nil && response.Status != pb.Response_ENDED {
-			response = s.sequence(&pb.Request{Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: spec.Id, Wait: true}}})
-		}
-		if index = response.Index; response.Receipt != nil {
-			return response.Receipt
-		}
+		s.Sleep(s.Between(0, time.Second))
 	}
+}
+
+func (s *simulation) recordRefusal(record *checker.Record, refusal *api.Refusal) {
+	s.Note("%s is refused", record.ID)
+	s.Events[Refused]++
+	record.EndedUs, record.Outcome, record.Reason = s.Elapsed().Microseconds(), checker.Refused, refusal.Quota
+	record.RetryAfterUs = 1000 * int64(refusal.RetryAfterMs)
 }
 
 func (s *simulation) record(record *checker.Record, r *api.Receipt) {

@@ -41,6 +41,7 @@ type faults struct {
 	images    [][]world.Image
 	lost      []string // machines that never come back
 	trap      Step
+	meddling  int // tasks of the operator's that have not ended
 }
 
 type fault struct {
@@ -70,6 +71,7 @@ var faultKinds = []fault{
 	{"old disk that holds the only other copy", (*simulation).restoreWitness},
 	{"damaged file", func(s *simulation) { s.forget(s.damage) }},
 	{wideCrash, (*simulation).setTrap},
+	{"an operator's order", (*simulation).changeOnesMind},
 	{"store replaced", (*simulation).replaceStore},
 	{"sequencer replaced", (*simulation).replaceSequencer},
 }
@@ -312,7 +314,7 @@ func (s *simulation) replaceStore() {
 	}
 	drained := world.Pick(s.World, s.stores...)
 	s.addStore().Start()
-	s.client.Spawn(func() { s.configure(&pb.Configure{DrainNode: drained.Name}) })
+	s.meddle(func() { s.drain(drained.Name) })
 }
 
 // replaceSequencer adds a voter, and then removes another and turns it off.

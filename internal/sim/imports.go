@@ -57,6 +57,10 @@ func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Respo
 		}
 		accept.Incarnation, accept.AbsentAtIndex = s.link.incarnation, stored.Index
 		response = s.sequence(&pb.Request{Tenant: record.Tenant, Call: &pb.Request_Accept{Accept: accept}})
+		if response.Status == pb.Response_REFUSED { // which is final for this nonce
+			accept.Nonce++
+			s.Sleep(time.Second)
+		}
 	}
 	fork, attempt := response.Head, &pb.Attempt{Run: record.ID, Serial: response.Start.Serial, Number: 1, Incarnation: accept.Incarnation}
 	speak := func(request *pb.Request, before func()) {

@@ -64,6 +64,7 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	a.hashes[index], a.index, a.head = hash, max(a.index, index), max(a.head, batch.Head)
 	s.Note("entry %d is committed at %s: %016x", index, n.Name, hash)
 	for _, record := range batch.Records {
+		s.operator.noteEffect(index, record)
 		if end := record.GetEnd(); end != nil {
 			if a.ended[end.Receipt.Id] {
 				s.failf("%s got a second receipt", end.Receipt.Id)

@@ -83,8 +83,10 @@ func (l *link) try(request *pb.Request) *pb.Response {
 
 // call asks until the leader answers or ctx ends.
 func (l *link) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	for ; ctx.Err() == nil; l.sim.Sleep(2 * retryDelay) {
-		if response := l.try(request); response != nil {
+	for request = reallink.WithChallenge(request, 1); ctx.Err() == nil; l.sim.Sleep(2 * retryDelay) {
+		if response := l.try(request); response.GetChallenge() != 0 {
+			request = reallink.WithChallenge(request, response.Challenge)
+		} else if response != nil {
 			return response, nil
 		}
 	}

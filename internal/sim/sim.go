@@ -1,6 +1,6 @@
 // Package sim runs a whole cluster in one thread, on a make-believe network, disks and clocks, and breaks it.
 //
-// The sequencer, log, ledger, store replica, run lifecycle, branch and scripted agent are the real code. This package
+// The sequencer, log, ledger, store replica, gateway's dispatch, run lifecycle, branch and scripted agent are the real code. This package
 // supplies what their processes would: timers, calls and retries. One seed decides the cluster's shape, the work and
 // the faults. After the faults everything is healed; every run must then end, and package checker judges the history.
 package sim
@@ -33,6 +33,7 @@ type Event string
 // The events, besides each fault by its name.
 const (
 	Committed     Event = "run committed"
+	Refused       Event = "run refused"
 	Merged        Event = "edit merged"
 	Conflicted    Event = "attempt conflicted"
 	Reserved      Event = "new path reserved"
@@ -55,7 +56,7 @@ const (
 // Events returns all that a simulation can count.
 func Events() []Event {
 	events := []Event{
-		Committed, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, WideCommitted,
+		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 	}
 	for _, kind := range faultKinds {
@@ -105,12 +106,14 @@ type simulation struct {
 	sequencers []*sequencerNode
 	stores     []*storeNode
 	workers    []*workerNode
+	gateways   []*gatewayNode
 	client     *world.Machine
 	link       *link // the client's
 
 	workload workload
 	faults   faults
 	auditor  auditor
+	operator operator
 	history  checker.History
 	pending  int // runs without a receipt
 	failure  error
@@ -152,6 +155,8 @@ func (s *simulation) build() {
 	for range s.shape.workers {
 		s.addWorker()
 	}
+	s.addGateway()
+	s.addGateway()
 	s.client = w.NewMachine("client", s.bootClient)
 	s.workload.header = newHeader(s.Seed)
 	for _, machine := range s.machines {
@@ -204,7 +209,7 @@ func (s *simulation) offerRunsAndFaults() {
 // heal ends the faults, and checks progress: every run ends, a new one commits, and every replica catches up.
 func (s *simulation) heal() {
 	s.endFaults()
-	s.await("every run to end", 5*time.Minute, func() bool { return s.pending == 0 })
+	s.await("every run to end", 5*time.Minute, func() bool { return s.pending == 0 && s.faults.meddling == 0 })
 	s.await("the workers to register", time.Minute, s.workersServe)
 	last := s.offer(s.hotRun())
 	s.await("a new run to end", time.Minute, func() bool { return s.pending == 0 })
@@ -218,6 +223,7 @@ func (s *simulation) heal() {
 
 // judge has the checker replay the history, and compare the result with each replica in turn.
 func (s *simulation) judge() {
+	s.judgeOrders()
 	for rank := range 3 {
 		s.do("checking the history", func() error {
 			verdict, err := checker.Check(&s.workload, &s.history, finalState{s, rank})

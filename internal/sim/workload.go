@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"iter"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/merge"
@@ -88,6 +89,15 @@ func (s *simulation) some(format string, count int) string { return fmt.Sprintf(
 
 func (s *simulation) hotRun() *trace.Run {
 	return s.newRun("hot", steps{{Op: script.Add, Path: s.some("hot/%d", 2), Number: 1}, s.think(100)})
+}
+
+// parkingRun is the other tenant's. It thinks until that is paused, and writes more than any shape sends inline.
+func (s *simulation) parkingRun() *trace.Run {
+	run := s.newRun("parking", steps{
+		{Op: script.Think, Number: 2000}, {Op: script.Write, Path: fmt.Sprint("parked/", len(s.workload.runs), "/file"), Text: strings.Repeat("parked\n", 700)},
+	})
+	run.Tenant = otherTenant
+	return run
 }
 
 // wanderingRun is slow, and what it reads decides which paths it touches, so each attempt touches new ones.

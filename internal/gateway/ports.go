@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// ports is the gateway as a dispatch.Cluster.
+type ports struct{ g *gateway }
+
+func (p ports) Ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return p.g.ask(ctx, request)
+}
+
+func (p ports) StoredEnd(tenant, id string, index uint64) (*pb.End, uint64, error) {
+	end, at, err := p.g.stores.Receipt(p.g.contact.soon(), tenant, id, index)
+	if err != nil {
+		return nil, 0, unavailable("%s cannot reach the stores that hold run %s: %v", p.g.node.Name, id, err)
+	}
+	return end, at, nil
+}
+
+func (p ports) StoredEnds(tenant string, ids []string) ([]string, uint64, error) {
+	ended, absentAt, err := p.g.stores.Ended(p.g.contact.soon(), tenant, ids)
+	if err != nil {
+		return nil, 0, unavailable("%s cannot reach the stores that hold receipts: %v", p.g.node.Name, err)
+	}
+	return ended, absentAt, nil
+}
