@@ -2,7 +2,7 @@
 //
 // A benchmark has three phases. Load makes the workspace the trace's initial one. Offer sends the
 // runs and records what comes back. Judge checks the record and sums it up.
-// When several machines share a trace, each of them offers a part and one does the rest.
+// When several machines share a trace, each loads and offers a part, and helps the first to read the final state.
 package bench
 
 import (
@@ -22,7 +22,7 @@ type Settings struct {
 	// Name is the scenario's or the trace file's, and Scenario is nil for a file.
 	Name     string         `json:"name"`
 	Scenario *trace.Options `json:"scenario,omitempty"`
-	// Agents is Process or Inline.
+	// Agents is Process, Mount or Inline.
 	Agents string `json:"agents"`
 	// SocketOnly gives process agents no mount.
 	SocketOnly bool `json:"socket_only,omitempty"`
@@ -36,6 +36,7 @@ type Settings struct {
 // The kinds of agent.
 const (
 	Process = "process"
+	Mount   = "mount"
 	Inline  = "inline"
 )
 
@@ -44,12 +45,16 @@ type Bench struct {
 	Settings
 	// Client has the operator's token, and does not retry refusals.
 	Client *client.Client
+	// Dial, unless nil, returns another client for an import or an export. It should wait when it is refused.
+	Dial   func() (*client.Client, error)
 	Source trace.Source
 	// Progress gets a line now and then.
 	Progress io.Writer
 
 	// Part, counted from 0, is this machine's among Parts. Zero Parts means one.
 	Part, Parts int
+	// Team is set by Meet. Without one, a part only offers, and one process loads and judges.
+	Team *Team
 	// StartAt is the trace's time 0. The zero time means at once.
 	StartAt time.Time
 	// Enough, unless nil, is closed to end the arrivals before the trace does.
@@ -67,18 +72,24 @@ type Bench struct {
 // Judge checks a recording of the whole trace against the cluster, which must have done nothing since.
 func (b *Bench) Judge(ctx context.Context, recording *Recording) (*Report, error) {
 	b.say("checking %d runs", len(recording.Records))
+	started := time.Now()
 	var err error
 	if recording.Head, err = b.Client.Head(ctx); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cluster := b.readFinalState(ctx, &recording.History)
 	if err := b.sampleHistory(ctx, &recording.History); err != nil {
 		return nil, fmt.Errorf("read past snapshots: %w", err)
 	}
-	verdict, err := checker.Check(b.Source, &recording.History, snapshots{ctx, b.Client})
+	verdict, err := checker.Check(b.Source, &recording.History, cluster)
 	if err != nil {
 		return nil, err
 	}
-	return newReport(recording, verdict, b.PlainP99), nil
+	report := newReport(recording, verdict, b.PlainP99)
+	b.say("checked in %.1f s", time.Since(started).Seconds())
+	return report, nil
 }
 
 func (b *Bench) say(format string, args ...any) { fmt.Fprintf(b.Progress, format+"\n", args...) }

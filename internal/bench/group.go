@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/checker"
@@ -50,6 +51,8 @@ type Group struct {
 	Aborted   int `json:"aborted"`
 	Killed    int `json:"killed"`
 	Unknown   int `json:"unknown"`
+	// Restarted counts the runs that started again after losing their worker.
+	Restarted int `json:"restarted"`
 	// OughtToCommit leaves out the runs whose scripts crash, hang or outlast their time limit.
 	OughtToCommit int `json:"ought_to_commit"`
 	// CommitsPerS counts the commits acknowledged in the trace's duration, each moved earlier by its
@@ -75,10 +78,11 @@ type Group struct {
 func summarize(records []*checker.Record, durationUs int64) Group {
 	g := Group{Offered: len(records)}
 	var inTime, attempts, conflicts, parked, levelled int
-	var latencies, waits []Milliseconds
+	latencies, waits := make([]Milliseconds, 0, len(records)), make([]Milliseconds, 0, len(records))
 	outcomes := map[string]*int{api.Committed: &g.Committed, api.Aborted: &g.Aborted, api.Killed: &g.Killed, checker.Refused: &g.Refused}
 	for _, r := range records {
 		*cmp.Or(outcomes[r.Outcome], &g.Unknown)++
+		g.Restarted += r.Restarts()
 		g.MaxConflictAborts = max(g.MaxConflictAborts, r.ConflictAborts)
 		if r.Doomed {
 			continue
@@ -108,7 +112,10 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 	g.CommitsPerS = 1e6 * ratio(inTime, int(durationUs))
 	g.AttemptsPerCommit, g.ConflictShare, g.ParkedShare = ratio(attempts, g.Committed), ratio(conflicts, attempts), ratio(parked, g.Committed)
 	g.LevelledShare = ratio(levelled, g.Committed)
-	g.CommitLatency, g.AddedWait = QuantilesOf(latencies), QuantilesOf(waits)
+	var sorting sync.WaitGroup
+	sorting.Go(func() { g.CommitLatency = QuantilesOf(latencies) })
+	g.AddedWait = QuantilesOf(waits)
+	sorting.Wait()
 	return g
 }
 

@@ -1,11 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -16,17 +18,49 @@ import (
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
-// deletionsPerRun is how many context keys one commit of a load removes.
-const deletionsPerRun = 5000
+const (
+	// deletionsPerRun is how many context keys one commit of a load removes.
+	deletionsPerRun = 5000
+	// filesPerImport is the size of the pieces in which trees are loaded.
+	filesPerImport = 20_000
+)
 
-// Load gives the cluster the trace's tenants, rules and files, and an empty context store.
+// Load gives the cluster the trace's tenants, rules and files, and an empty context store. All parts of a team call it.
 // It fails with ErrForeignData rather than touch anything that an earlier benchmark did not leave.
 func (b *Bench) Load(ctx context.Context) error {
-	started, header := time.Now(), b.Source.Header()
-	last, err := lastSession(ctx, b.Client)
-	if err != nil {
-		return err
+	started := time.Now()
+	var last session
+	for _, step := range []struct {
+		everyPart bool
+		do        func() error
+	}{
+		{false, func() (err error) {
+			if last, err = lastSession(ctx, b.Client); err != nil {
+				return err
+			}
+			return b.prepare(ctx, last)
+		}},
+		{true, func() error { return b.importTrees(ctx) }},
+		{false, func() error {
+			return b.importFiles(ctx, b.Client, loadID(last.number+1), slices.Values(b.Source.Header().Files))
+		}},
+	} {
+		if step.everyPart || b.Leads() {
+			if err := step.do(); err != nil {
+				return err
+			}
+		}
+		if err := b.assemble(ctx); err != nil {
+			return err
+		}
 	}
+	b.say("loaded %d files in %.1f s", b.Source.Header().FileCount(), time.Since(started).Seconds())
+	return nil
+}
+
+// prepare does all of a load but write its files.
+func (b *Bench) prepare(ctx context.Context, last session) error {
+	header := b.Source.Header()
 	if err := checkOwnership(ctx, b.Client, last.base); err != nil {
 		return err
 	}
@@ -41,16 +75,10 @@ func (b *Bench) Load(ctx context.Context) error {
 	if err := b.clearContext(ctx); err != nil {
 		return fmt.Errorf("clear the context store: %w", err)
 	}
-	present, err := b.presentFiles(ctx)
-	if err != nil {
-		return fmt.Errorf("list the workspace: %w", err)
+	if err := b.deleteStrays(ctx); err != nil {
+		return fmt.Errorf("delete earlier files: %w", err)
 	}
 	b.say("loading %d files", header.FileCount())
-	result, err := b.Client.Import(ctx, &api.ImportHeader{Id: loadID(last.number + 1), Message: commitMessage}, changes(header, present))
-	if err := landed(result.GetReceipt(), err); err != nil {
-		return fmt.Errorf("import the initial files: %w", err)
-	}
-	b.say("loaded in %.1f s: %d files written, %d deleted", time.Since(started).Seconds(), result.Written, result.Deleted)
 	return nil
 }
 
@@ -91,40 +119,70 @@ func (b *Bench) clearContext(ctx context.Context) error {
 	return nil
 }
 
-// presentFiles returns the SHA-256 of each file that an earlier benchmark left.
-func (b *Bench) presentFiles(ctx context.Context) (map[string]string, error) {
-	present := map[string]string{}
-	_, err := b.Client.Walk(ctx, &api.ExportRequest{EntriesOnly: true}, func(path string, file *api.File) error {
-		present[path] = string(file.Entry.Sha256)
-		return nil
+// deleteStrays deletes the files that an earlier benchmark left, and that this one does not begin with.
+func (b *Bench) deleteStrays(ctx context.Context) error {
+	header, listed := b.Source.Header(), map[string]bool{}
+	for _, file := range header.Files {
+		listed[file.Path] = true
+	}
+	head, err := b.Client.Head(ctx)
+	if err != nil {
+		return err
+	}
+	roots, err := b.subtrees(ctx, head)
+	if err != nil {
+		return err
+	}
+	var mutex sync.Mutex
+	var strays []string
+	if err := b.transfer(ctx, len(roots), 0, 1, func(ctx context.Context, c *client.Client, i int) error {
+		_, err := c.Walk(ctx, &api.ExportRequest{Path: roots[i], At: &head, EntriesOnly: true}, func(path string, _ *api.File) error {
+			if !listed[path] && !slices.ContainsFunc(header.Trees, func(tree trace.Tree) bool { return tree.Holds(path) }) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				strays = append(strays, strings.Clone(path))
+			}
+			return nil
+		})
+		return err
+	}); err != nil || len(strays) == 0 {
+		return err
+	}
+	result, err := b.Client.Import(ctx, &api.ImportHeader{Message: commitMessage}, func(yield func(client.File, error) bool) {
+		for i := 0; i < len(strays) && yield(client.File{Path: strays[i], Delete: true}, nil); i++ {
+		}
 	})
-	return present, err
+	return landed(result.GetReceipt(), err)
 }
 
-// changes yields what turns the present files into a header's.
-func changes(header *trace.Header, present map[string]string) iter.Seq2[client.File, error] {
-	wanted := make(map[string]bool, len(present))
-	for file := range header.InitialFiles() {
-		if _, ok := present[file.Path]; ok {
-			wanted[file.Path] = true
-		}
-	}
-	return func(yield func(client.File, error) bool) {
-		for path := range present {
-			if !wanted[path] && !yield(client.File{Path: path, Delete: true}, nil) {
-				return
-			}
-		}
-		for file := range header.InitialFiles() {
-			content := script.AppendFiller([]byte(file.Text), header.Seed, file.Path, file.Pad)
-			if hash, ok := present[file.Path]; ok {
-				if sum := sha256.Sum256(content); hash == string(sum[:]) {
-					continue
+// importTrees imports this part's share of the generated files. A piece is whole directories, unless they are very large.
+func (b *Bench) importTrees(ctx context.Context) error {
+	var pieces []iter.Seq[trace.File]
+	for _, tree := range b.Source.Header().Trees {
+		size := cmp.Or(filesPerImport/tree.PerDir*tree.PerDir, filesPerImport)
+		for first := int64(0); first < tree.Count; first += size {
+			pieces = append(pieces, func(yield func(trace.File) bool) {
+				for i := first; i < min(first+size, tree.Count) && yield(tree.File(i)); i++ {
 				}
-			}
-			if !yield(client.File{Path: file.Path, Data: content}, nil) {
+			})
+		}
+	}
+	part, parts := b.share()
+	return b.transfer(ctx, len(pieces), part, parts, func(ctx context.Context, c *client.Client, i int) error {
+		return b.importFiles(ctx, c, "", pieces[i])
+	})
+}
+
+func (b *Bench) importFiles(ctx context.Context, c *client.Client, id string, files iter.Seq[trace.File]) error {
+	result, err := c.Import(ctx, &api.ImportHeader{Id: id, Message: commitMessage}, func(yield func(client.File, error) bool) {
+		for file := range files {
+			if !yield(client.File{Path: file.Path, Data: script.AppendFiller([]byte(file.Text), b.Source.Header().Seed, file.Path, file.Pad)}, nil) {
 				return
 			}
 		}
+	})
+	if err := landed(result.GetReceipt(), err); err != nil {
+		return fmt.Errorf("import the initial files: %w", err)
 	}
+	return nil
 }

@@ -54,11 +54,14 @@ type offering struct {
 
 // Offer sends this machine's part of the runs to a loaded cluster, and returns when all have ended.
 func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
-	o := &offering{Bench: b}
-	recording, err := o.open(ctx)
+	o, recording, err := b.open(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return recording, o.run(ctx, recording)
+}
+
+func (o *offering) run(ctx context.Context, recording *Recording) error {
 	defer o.pipeline.Close()
 	var watchers sync.WaitGroup
 	watchers.Go(func() { recording.Samples = o.sampleLive() })
@@ -66,18 +69,18 @@ func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
 	watchers.Go(o.watch)
 	watchers.Go(func() {
 		select {
-		case <-b.Enough:
+		case <-o.Enough:
 			o.endArrivals()
 		case <-o.arriving.Done():
 		}
 	})
 
-	if generator, ok := b.Source.(*trace.Generator); ok && generator.ClosedLoop() {
+	if generator, ok := o.Source.(*trace.Generator); ok && generator.ClosedLoop() {
 		recording.Records = o.closedLoop()
 	} else {
 		recording.Records = o.openLoop()
 	}
-	o.sleepUntil(o.arriving, b.Source.Header().Duration())
+	o.sleepUntil(o.arriving, o.Source.Header().Duration())
 	o.endArrivals()
 	recording.DurationUs = min(recording.DurationUs, max(o.nowUs(), 0))
 	o.outstanding.Wait()
@@ -86,27 +89,33 @@ func (b *Bench) Offer(ctx context.Context) (*Recording, error) {
 	watchers.Wait()
 	if cause != nil && !errors.Is(cause, errGaveUp) {
 		o.killRest()
-		return nil, cause
+		return cause
 	}
-	return recording, b.fetchOutputs(ctx, recording.Records)
+	return o.fetchOutputs(ctx, recording.Records)
 }
 
-func (o *offering) open(ctx context.Context) (recording *Recording, err error) {
+// open connects, waits for the rest of the team if there is one, and sets the start.
+func (b *Bench) open(ctx context.Context) (_ *offering, _ *Recording, err error) {
+	o := &offering{Bench: b}
 	if o.session, err = lastSession(ctx, o.Client); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if o.session.base == 0 {
-		return nil, errors.New("the cluster is not loaded; run the same command with --load-only first")
+		return nil, nil, errors.New("the cluster is not loaded; run the same command with --load-only first")
 	}
 	tenants, err := o.Client.Tenants(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	recording = &Recording{Format: recordingFormat, Settings: o.Settings, Part: o.Part, Parts: max(o.Parts, 1)}
+	recording := &Recording{Format: recordingFormat, Settings: o.Settings, Part: o.Part, Parts: max(o.Parts, 1)}
 	recording.Base, recording.DurationUs = o.session.base, o.Source.Header().Duration().Microseconds()
-	recording.PlainRetry, recording.Capacity, recording.LiveQuota = o.PlainRetry, o.Capacity, map[string]int{}
+	recording.PlainRetry, recording.Capacity, recording.LiveQuota, recording.ReadQuota = o.PlainRetry, o.Capacity, map[string]int{}, map[string]int{}
 	for _, tenant := range tenants {
 		recording.LiveQuota[tenant.Name] = int(cmp.Or(tenant.MaxLiveRuns, limits.DefaultLiveRuns))
+		recording.ReadQuota[tenant.Name] = int(cmp.Or(tenant.MaxReads, limits.DefaultReads))
+	}
+	if err := b.assemble(ctx); err != nil {
+		return nil, nil, err
 	}
 	o.start = time.Now().Add(leadTime)
 	if o.Concurrency > 0 {
@@ -114,15 +123,16 @@ func (o *offering) open(ctx context.Context) (recording *Recording, err error) {
 	}
 	if !o.StartAt.IsZero() {
 		if o.StartAt.Before(o.start) {
-			return nil, fmt.Errorf("the start, %s, has passed or is too near", o.StartAt.Format(time.RFC3339))
+			return nil, nil, fmt.Errorf("the start, %s, has passed or is too near", o.StartAt.Format(time.RFC3339))
 		}
 		o.start = time.Now().Add(time.Until(o.StartAt))
 	}
 	recording.Start = o.start
+	b.say("runs arrive from the Unix time %.3f", float64(o.start.UnixMilli())/1000)
 	o.ctx, o.stop = context.WithCancelCause(ctx)
 	o.arriving, o.endArrivals = context.WithCancel(o.ctx)
 	o.pipeline, err = o.Client.NewPipeline(o.ctx)
-	return recording, err
+	return o, recording, err
 }
 
 func (o *offering) nowUs() int64 { return time.Since(o.start).Microseconds() }
@@ -147,19 +157,15 @@ func (o *offering) openLoop() (records []*checker.Record) {
 	ready := make(chan prepared, prepareAhead)
 	go func() {
 		defer close(ready)
-		number := 0
-		for run, err := range o.Source.Runs() {
+		for run, err := range trace.Part(o.Source, o.Part, max(o.Parts, 1)) {
 			if err != nil {
 				o.stop(err)
 			}
 			if o.arriving.Err() != nil {
 				return
 			}
-			if number%max(o.Parts, 1) == o.Part {
-				spec, record := o.request(o.session, run)
-				ready <- prepared{spec, record}
-			}
-			number++
+			spec, record := o.request(o.session, run)
+			ready <- prepared{spec, record}
 		}
 	}()
 	for next := range ready {

@@ -71,6 +71,9 @@ func (r *Report) Print(out io.Writer) {
 		failure := r.NotLanded[why]
 		fmt.Fprintf(out, "Not landed: %d %s, such as %s %s\n", failure.Runs, why, failure.Example, printable(strings.TrimSpace(failure.Detail)))
 	}
+	if r.Restarted > 0 {
+		fmt.Fprintf(out, "Started again after losing a worker: %d\n", r.Restarted)
+	}
 	var roles []string
 	for _, role := range slices.Sorted(maps.Keys(r.CPUUsPerCommit)) {
 		roles = append(roles, fmt.Sprintf("%s %.0f", role, r.CPUUsPerCommit[role]))
@@ -91,11 +94,11 @@ func (r *Report) Print(out io.Writer) {
 
 func (r *Report) printGroups(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\toffered\trefused\tcommitted\taborted\tkilled\tattempts\tworst\tparked\tlevelled\tcommit latency, ms\tadded wait, ms")
-	fmt.Fprintln(table, "\t\t\t\t\t\ta commit\taborts\t\t\tp50 / p99 / p99.9 / max\tp50 / p99 / p99.9 / max")
+	fmt.Fprintln(table, "\toffered\trefused\tcommitted\taborted\tkilled\tattempts\tworst\tparked\tlevelled\tcommit latency, ms\tadded wait, ms\tbacklog, runs")
+	fmt.Fprintln(table, "\t\t\t\t\t\ta commit\taborts\t\t\tp50 / p99 / p99.9 / max\tp50 / p99 / p99.9 / max\tby quarter")
 	row := func(name string, g Group) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%d\t%.2f%%\t%.2f%%\t%v\t%v\n", name, g.Offered, g.Refused, g.Committed, g.Aborted, g.Killed,
-			g.AttemptsPerCommit, g.MaxConflictAborts, 100*g.ParkedShare, 100*g.LevelledShare, g.CommitLatency, g.AddedWait)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%d\t%.2f%%\t%.2f%%\t%v\t%v\t%.0f\n", name, g.Offered, g.Refused, g.Committed, g.Aborted, g.Killed,
+			g.AttemptsPerCommit, g.MaxConflictAborts, 100*g.ParkedShare, 100*g.LevelledShare, g.CommitLatency, g.AddedWait, g.Backlog)
 	}
 	rows := func(kind string, groups map[string]Group) {
 		for _, name := range slices.Sorted(maps.Keys(groups)) {

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"unique"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +32,9 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 	agent := script.Script{Seed: header.Seed, RunID: run.ID, Steps: run.Steps}
 	if b.Repair != nil {
 		agent.Repair, agent.RepairPerMillion = true, int64(math.Round(*b.Repair*1e6))
+	}
+	if b.Agents == Mount {
+		agent.Mount, agent.Merged = true, mayMeet(header.Merge, run.Steps)
 	}
 	if b.Agents == Inline {
 		spec.InlineScript = agent.Encode()
@@ -59,6 +64,24 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 	return spec, record
 }
 
+// mayMeet returns the declared paths that steps may name, or find in a scan.
+func mayMeet(merges []trace.Merge, steps []script.Step) (paths []string) {
+	for _, m := range merges {
+		if slices.ContainsFunc(steps, func(step script.Step) bool {
+			return step.Op == script.Scan || step.Op == script.Rename || strings.Contains(step.Path, "{") || strings.HasPrefix(step.Path, m.Path)
+		}) {
+			paths = append(paths, m.Path)
+		}
+	}
+	return paths
+}
+
+// withSharedWords is for a record that was decoded.
+func withSharedWords(r *checker.Record) *checker.Record {
+	r.Tenant, r.Label, r.Outcome, r.Reason = shared(r.Tenant), shared(r.Label), shared(r.Outcome), shared(r.Reason)
+	return r
+}
+
 // shared keeps one copy of a word that millions of records hold.
 func shared(word string) string { return unique.Make(word).Value() }
 
@@ -78,6 +101,13 @@ func complete(record *checker.Record, result *api.RunResult) {
 		if i := conflict.Attempt - 1; i < receipt.ConflictAborts {
 			record.LostTo[i] = max(record.LostTo[i], conflict.Version)
 		}
+	}
+	for _, quoted := range receipt.Excused {
+		path, err := api.UnquotePath(quoted)
+		if err != nil {
+			path = quoted
+		}
+		record.Excused = append(record.Excused, shared(path))
 	}
 	record.Detail = ""
 	if receipt.Outcome != api.Committed && !record.Doomed {

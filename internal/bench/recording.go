@@ -2,11 +2,14 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"reflect"
+	"runtime"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/checker"
@@ -37,43 +40,71 @@ type counted struct {
 	Entries int `json:"entries"`
 }
 
+// linesAtOnce are encoded or decoded on all cores, in pieces of linesPerPiece.
+const linesAtOnce, linesPerPiece = 1 << 16, 1 << 10
+
 // Write writes the file that ReadRecording reads.
 func (r *Recording) Write(out io.Writer) error {
-	buffered := bufio.NewWriter(out)
-	encoder := json.NewEncoder(buffered)
-	if err := encoder.Encode(counted{r, len(r.Records) + len(r.Samples)}); err != nil {
+	entries := len(r.Records) + len(r.Samples)
+	if err := json.NewEncoder(out).Encode(counted{r, entries}); err != nil {
 		return err
 	}
-	for _, record := range r.Records {
-		if err := encoder.Encode(entry{Run: record}); err != nil {
+	pieces := make([]bytes.Buffer, linesAtOnce/linesPerPiece)
+	for first := 0; first < entries; first += linesAtOnce {
+		if err := forEach(context.Background(), len(pieces), runtime.GOMAXPROCS(0), func(_ context.Context, piece int) (err error) {
+			encoder, from := json.NewEncoder(&pieces[piece]), first+piece*linesPerPiece
+			for i := from; i < min(from+linesPerPiece, entries) && err == nil; i++ {
+				if i < len(r.Records) {
+					err = encoder.Encode(entry{Run: r.Records[i]})
+				} else {
+					err = encoder.Encode(entry{Sample: r.Samples[i-len(r.Records)]})
+				}
+			}
+			return err
+		}); err != nil {
 			return err
 		}
-	}
-	for _, sample := range r.Samples {
-		if err := encoder.Encode(entry{Sample: sample}); err != nil {
-			return err
+		for i := range pieces {
+			if _, err := pieces[i].WriteTo(out); err != nil {
+				return err
+			}
 		}
 	}
-	return buffered.Flush()
+	return nil
 }
 
 // ReadRecording reads one machine's recording.
 func ReadRecording(in io.Reader) (*Recording, error) {
-	decoder := json.NewDecoder(in)
+	reader := bufio.NewReaderSize(in, 1<<20)
 	r := counted{Recording: &Recording{}}
-	if err := decoder.Decode(&r); err != nil || r.Format != recordingFormat || r.Part < 0 || r.Part >= r.Parts {
+	if first, _ := reader.ReadBytes('\n'); json.Unmarshal(first, &r) != nil || r.Format != recordingFormat || r.Part < 0 || r.Part >= r.Parts {
 		return nil, fmt.Errorf("it is not a history in the format %s", recordingFormat)
 	}
-	for line := 2; line < 2+r.Entries; line++ {
-		var e entry
-		if err := decoder.Decode(&e); err != nil {
-			return nil, fmt.Errorf("line %d of %d: %w", line, 1+r.Entries, err)
+	for done := 0; done < r.Entries; done += linesAtOnce {
+		lines := make([][]byte, min(linesAtOnce, r.Entries-done))
+		for i := range lines {
+			var err error
+			if lines[i], err = reader.ReadBytes('\n'); err != nil && len(lines[i]) == 0 {
+				return nil, fmt.Errorf("line %d of %d: %w", 2+done+i, 1+r.Entries, err)
+			}
 		}
-		if e.Run != nil {
-			e.Run.Tenant, e.Run.Label, e.Run.Outcome = shared(e.Run.Tenant), shared(e.Run.Label), shared(e.Run.Outcome)
-			r.Records = append(r.Records, e.Run)
-		} else if e.Sample != nil {
-			r.Samples = append(r.Samples, e.Sample)
+		entries := make([]entry, len(lines))
+		if err := forEach(context.Background(), linesAtOnce/linesPerPiece, runtime.GOMAXPROCS(0), func(_ context.Context, piece int) error {
+			for i := piece * linesPerPiece; i < min((piece+1)*linesPerPiece, len(lines)); i++ {
+				if err := json.Unmarshal(lines[i], &entries[i]); err != nil {
+					return fmt.Errorf("line %d of %d: %w", 2+done+i, 1+r.Entries, err)
+				}
+			}
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if e.Run != nil {
+				r.Records = append(r.Records, withSharedWords(e.Run))
+			} else if e.Sample != nil {
+				r.Samples = append(r.Samples, e.Sample)
+			}
 		}
 	}
 	return r.Recording, nil

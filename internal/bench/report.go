@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -39,11 +40,14 @@ type Failure struct {
 func newReport(recording *Recording, verdict *checker.Verdict, plainP99 time.Duration) *Report {
 	report := &Report{
 		Settings: recording.Settings, DurationS: float64(recording.DurationUs) / 1e6, Verdict: verdict,
-		Group:     summarize(recording.Records, recording.DurationUs),
-		Tenants:   summarizeBy(recording, func(r *checker.Record) string { return r.Tenant }),
-		Labels:    summarizeBy(recording, func(r *checker.Record) string { return cmp.Or(r.Label, "unlabelled") }),
 		NotLanded: map[string]Failure{}, CPUUsPerCommit: map[string]float64{},
 	}
+	var groups sync.WaitGroup
+	groups.Go(func() { report.Group = summarize(recording.Records, recording.DurationUs) })
+	groups.Go(func() { report.Tenants = summarizeBy(recording, func(r *checker.Record) string { return r.Tenant }) })
+	groups.Go(func() {
+		report.Labels = summarizeBy(recording, func(r *checker.Record) string { return cmp.Or(r.Label, "unlabelled") })
+	})
 	var agentsUs int
 	lags := make([]Milliseconds, len(recording.Records))
 	for i, r := range recording.Records {
@@ -56,10 +60,11 @@ func newReport(recording *Recording, verdict *checker.Verdict, plainP99 time.Dur
 		}
 	}
 	report.SendLag = QuantilesOf(lags)
+	groups.Wait()
 	for role, us := range recording.CPU.RoleUs {
 		report.CPUUsPerCommit[role] = ratio(int(us), int(recording.CPU.Commits))
 	}
-	if report.Agents == Process {
+	if report.Agents != Inline {
 		report.CPUUsPerCommit[agentsRole] = ratio(agentsUs, report.Committed)
 	}
 	report.Headline = report.conditions(plainP99)

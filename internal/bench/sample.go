@@ -52,7 +52,7 @@ func (o *offering) sampleLive() (samples []*checker.Sample) {
 // sampleHistory adds reads of the snapshots just before and after random commits.
 func (b *Bench) sampleHistory(ctx context.Context, history *checker.History) error {
 	samples := make([]*checker.Sample, 2*min(pastCommits, len(history.Records)))
-	err := forEach(ctx, len(samples)/2, func(ctx context.Context, i int) error {
+	err := forEach(ctx, len(samples)/2, parallelCalls, func(ctx context.Context, i int) error {
 		record := history.Records[rand.IntN(len(history.Records))]
 		if record.Outcome != api.Committed || record.Version <= history.Base || record.Version > history.Head {
 			return nil

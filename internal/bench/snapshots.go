@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,12 +17,12 @@ import (
 )
 
 // parallelCalls is how many look-ups are in flight at once.
-const parallelCalls = 32
+const parallelCalls = 128
 
 // forEach calls visit for each index below count, several at a time, until one fails.
-func forEach(ctx context.Context, count int, visit func(ctx context.Context, i int) error) error {
+func forEach(ctx context.Context, count, atOnce int, visit func(ctx context.Context, i int) error) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group.SetLimit(atOnce)
 	for i := 0; i < count && groupContext.Err() == nil; i++ {
 		group.Go(func() error { return visit(groupContext, i) })
 	}
@@ -35,7 +37,7 @@ func (b *Bench) fetchOutputs(ctx context.Context, records []*checker.Record) err
 			lacking = append(lacking, record)
 		}
 	}
-	return forEach(ctx, len(lacking), func(ctx context.Context, i int) error {
+	return forEach(ctx, len(lacking), parallelCalls, func(ctx context.Context, i int) error {
 		var frames []*api.OutputFrame
 		_, err := b.Client.Logs(ctx, lacking[i].ID, false, func(frame *api.OutputFrame) { frames = append(frames, frame) })
 		readOutput(lacking[i], frames)
@@ -50,21 +52,79 @@ func unlessNotFound(err error) error {
 	return err
 }
 
-// snapshots is a real cluster, as the checker sees it.
+// snapshots is a real cluster, as the checker sees it. Its final state is read while the checker replays the history.
 type snapshots struct {
 	ctx    context.Context
 	client *client.Client
+	// Each of these waits for a read that is under way.
+	files    func() ([][]checker.FileHash, error)
+	context  func() (map[string]string, error)
+	counters map[uint64]func() (map[string]*big.Int, error)
+	messages map[mailboxAt]func() ([]string, error)
+	asked    chan struct{}
 }
 
-func (s snapshots) Files(version uint64, visit func(string, []byte)) error {
-	_, err := s.client.Walk(s.ctx, &api.ExportRequest{At: &version}, func(path string, file *api.File) error {
-		visit(path, file.Data)
-		return nil
+type mailboxAt struct {
+	name    string
+	version uint64
+}
+
+// inBackground starts a read, and returns what waits for it.
+func inBackground[T any](reads *errgroup.Group, read func() (T, error)) func() (T, error) {
+	result := sync.OnceValues(read)
+	reads.Go(func() error {
+		_, err := result()
+		return err
 	})
-	return err
+	return result
 }
 
-func (s snapshots) Context(version uint64) (map[string]string, error) {
+func (b *Bench) readFinalState(ctx context.Context, history *checker.History) *snapshots {
+	started, reads := time.Now(), new(errgroup.Group)
+	s := &snapshots{
+		ctx: ctx, client: b.Client, asked: make(chan struct{}),
+		counters: map[uint64]func() (map[string]*big.Int, error){}, messages: map[mailboxAt]func() ([]string, error){},
+	}
+	s.files = inBackground(reads, func() ([][]checker.FileHash, error) { return b.gatherFiles(ctx, history.Head) })
+	s.context = inBackground(reads, func() (map[string]string, error) { return s.readContext(history.Head) })
+	for _, version := range []uint64{history.Base, history.Head} {
+		s.counters[version] = inBackground(reads, func() (map[string]*big.Int, error) { return s.readCounters(version) })
+		for _, tenant := range b.Source.Header().Tenants {
+			s.messages[mailboxAt{tenant.ID, version}] = inBackground(reads, func() ([]string, error) { return s.readMessages(version, tenant.ID) })
+		}
+	}
+	go func() {
+		select {
+		case <-s.asked:
+			if reads.Wait() == nil && ctx.Err() == nil {
+				b.say("read the final state in %.1f s", time.Since(started).Seconds())
+			}
+		case <-ctx.Done():
+		}
+	}()
+	return s
+}
+
+func (s *snapshots) Files(uint64) ([][]checker.FileHash, error) { return s.files() }
+
+func (s *snapshots) Context(uint64) (map[string]string, error) { return s.context() }
+
+func (s *snapshots) Counters(version uint64) (map[string]*big.Int, error) {
+	return s.counters[version]()
+}
+
+func (s *snapshots) Messages(version uint64, mailbox string) ([]string, error) {
+	if read := s.messages[mailboxAt{mailbox, version}]; read != nil {
+		return read()
+	}
+	return s.readMessages(version, mailbox)
+}
+
+func (s *snapshots) File(version uint64, path string) ([]byte, error) {
+	return s.client.ReadFile(s.ctx, path, &version)
+}
+
+func (s *snapshots) readContext(version uint64) (map[string]string, error) {
 	entries, err := s.client.ListContext(s.ctx, "", &version)
 	values := make(map[string]string, len(entries))
 	for _, entry := range entries {
@@ -73,7 +133,7 @@ func (s snapshots) Context(version uint64) (map[string]string, error) {
 	return values, err
 }
 
-func (s snapshots) Counters(version uint64) (map[string]*big.Int, error) {
+func (s *snapshots) readCounters(version uint64) (map[string]*big.Int, error) {
 	counters, err := s.client.Counters(s.ctx, "", &version)
 	values := make(map[string]*big.Int, len(counters))
 	for _, counter := range counters {
@@ -86,7 +146,7 @@ func (s snapshots) Counters(version uint64) (map[string]*big.Int, error) {
 	return values, err
 }
 
-func (s snapshots) Messages(version uint64, mailbox string) ([]string, error) {
+func (s *snapshots) readMessages(version uint64, mailbox string) ([]string, error) {
 	messages, err := s.client.Messages(s.ctx, mailbox, &version)
 	texts := make([]string, len(messages))
 	for i, message := range messages {
@@ -95,9 +155,10 @@ func (s snapshots) Messages(version uint64, mailbox string) ([]string, error) {
 	return texts, err
 }
 
-func (s snapshots) Receipts(ids []string) ([]uint64, error) {
+func (s *snapshots) Receipts(ids []string) ([]uint64, error) {
 	hashes := make([]uint64, len(ids))
-	return hashes, forEach(s.ctx, len(ids), func(ctx context.Context, i int) error {
+	defer close(s.asked)
+	return hashes, forEach(s.ctx, len(ids), parallelCalls, func(ctx context.Context, i int) error {
 		state, err := s.client.GetRun(ctx, ids[i], false)
 		if err == nil {
 			hashes[i] = receiptHash(state.Receipt)

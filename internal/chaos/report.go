@@ -83,6 +83,9 @@ func (f *Fault) measure(records []*checker.Record) {
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
 		lost := record.Reason == api.ReasonWorkerLost
+		if record.Restarts() > 0 && !slices.ContainsFunc(r.Faults, func(f *Fault) bool { return f.mayLoseRuns() && f.during(record) }) {
+			r.Add(kindLostRun, record.ID, "it started again before %.1f s, which no lost worker explains", float64(record.EndedUs)/1e6)
+		}
 		if record.Outcome != api.Aborted && record.Outcome != api.Killed || record.Doomed && !lost {
 			continue
 		}

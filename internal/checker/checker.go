@@ -12,18 +12,29 @@ import (
 	"fmt"
 	"math/big"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
 // Cluster is the system being judged. Reads are of the snapshot at a version.
 type Cluster interface {
-	Files(version uint64, visit func(path string, content []byte)) error
+	// Files reads every file in full, and returns their hashes in any number of lists.
+	Files(version uint64) ([][]FileHash, error)
+	// File is asked only to explain a difference.
+	File(version uint64, path string) ([]byte, error)
 	Context(version uint64) (map[string]string, error)
 	Counters(version uint64) (map[string]*big.Int, error)
 	Messages(version uint64, mailbox string) ([]string, error)
 	// Receipts asks for the runs again, and returns for each a Record's ReceiptHash, or 0 if it is unknown.
 	Receipts(ids []string) ([]uint64, error)
+}
+
+// FileHash is the xxHash64 of a file's content.
+type FileHash struct {
+	Path string
+	Hash uint64
 }
 
 // The kinds of violation.
@@ -35,6 +46,7 @@ const (
 	KindReceipt  = "receipt"  // a receipt is missing, changed or untrue
 	KindAborts   = "aborts"   // a run lost to conflicts too often
 	KindRefusal  = "refusal"  // a refusal was unfounded, unexplained or untrue
+	KindQuota    = "quota"    // a run read past its quota, or was aborted for that wrongly
 	KindFairness = "fairness" // a tenant got under 80% of its share
 )
 
@@ -73,28 +85,66 @@ func (v *Verdict) Add(kind, run, format string, args ...any) {
 	}
 }
 
+// absorb adds another verdict's violations.
+func (v *Verdict) absorb(other *Verdict) {
+	for _, violation := range other.Violations {
+		v.Add(violation.Kind, violation.Run, "%s", violation.Detail)
+		other.Counts[violation.Kind]--
+	}
+	for kind, count := range other.Counts {
+		v.Counts[kind] += count
+	}
+}
+
+func newVerdict() *Verdict { return &Verdict{Violations: []Violation{}, Counts: map[string]int{}} }
+
 // Check judges the history of a trace, all of whose runs have ended. An error means that it could not.
+// It uses every core, but calls the cluster only from the caller's goroutine.
 //
 // For each run that it replays, Check corrects OwnUs to the steps that the run really reached.
 func Check(source trace.Source, history *History, cluster Cluster) (*Verdict, error) {
-	verdict := &Verdict{Violations: []Violation{}, Counts: map[string]int{}}
+	verdict, ofReplay, ofShares := newVerdict(), newVerdict(), newVerdict()
+	var state *model
+	var replaying, judging errgroup.Group
+	replaying.Go(func() (err error) {
+		state, err = replay(source, history, ofReplay)
+		return err
+	})
 	checkReceipts(history, verdict)
 	checkRealTime(history, verdict)
-	state, err := replay(source, history, verdict)
-	if err != nil {
+	askErr := askAgain(history, cluster, verdict)
+	if err := replaying.Wait(); err != nil {
 		return nil, err
 	}
-	if err := compare(state, history, cluster, verdict); err != nil {
-		return nil, fmt.Errorf("read the final state: %w", err)
+	if askErr != nil {
+		return nil, fmt.Errorf("ask for receipts again: %w", askErr)
 	}
-	if err := askAgain(history, cluster, verdict); err != nil {
-		return nil, fmt.Errorf("ask for receipts again: %w", err)
+	verdict.absorb(ofReplay)
+	ofReplay.Checked.ReceiptsAgain = verdict.Checked.ReceiptsAgain
+	verdict.Checked = ofReplay.Checked
+
+	judging.Go(func() error { return checkShares(source, history, ofShares) })
+	compareErr := compare(state, history, cluster, verdict)
+	if err := judging.Wait(); err != nil {
+		return nil, err
 	}
-	if history.DurationUs >= fairness.Window.Microseconds() {
-		if err := markContended(source, history.Records); err != nil {
-			return nil, err
-		}
+	if compareErr != nil {
+		return nil, fmt.Errorf("read the final state: %w", compareErr)
 	}
-	CheckFairness(source.Header().Tenants, history, verdict)
+	verdict.absorb(ofShares)
+	verdict.Fairness = ofShares.Fairness
 	return verdict, nil
+}
+
+// checkShares looks for contended files only if some window is saturated without their allowance, since that reads the whole trace again.
+func checkShares(source trace.Source, history *History, verdict *Verdict) error {
+	if CheckFairness(source.Header().Tenants, history, verdict); verdict.Fairness.SaturatedWindows == 0 {
+		return nil
+	}
+	if err := markContended(source, history.Records); err != nil {
+		return err
+	}
+	*verdict = *newVerdict()
+	CheckFairness(source.Header().Tenants, history, verdict)
+	return nil
 }

@@ -127,11 +127,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		"no witness":              {func(s *serial) { s.record("rows").Witnessed = false }, "receipt"},
 		"a sixth abort":           {func(s *serial) { r := s.record("pins"); r.Attempts, r.ConflictAborts = 7, 6 }, "aborts"},
 		"giving up":               {func(s *serial) { r := s.record("stuck"); r.Outcome, r.Reason = api.Aborted, api.ReasonConflict }, "aborts"},
-		"a stale fork":            {func(s *serial) { s.record("rows").Fork-- }, "order"},
-		"a version used twice":    {func(s *serial) { r := s.record("rows"); r.Version, r.Fork = 3, 2 }, "order"},
-		"a stale head":            {func(s *serial) { s.history.Samples = []*Sample{sample(s, 2, 2)}; s.history.Samples[0].AtLeast = 3 }, "order"},
-		"a commit with no run":    {func(s *serial) { s.versions = append(s.versions, s.last()); s.history.Head++ }, "order"},
-		"a lost last commit":      {func(s *serial) { s.history.Head-- }, "order"},
+		"one restart":             {func(s *serial) { s.record("pins").Attempts = 2 }, ""},
+		"two restarts":            {func(s *serial) { s.record("pins").Attempts = 3 }, "receipt"},
+		"an excuse under a rule":  {func(s *serial) { s.record("pins").Excused = []string{"pins"} }, ""},
+		"an excuse with no edit":  {func(s *serial) { s.record("look").Excused = []string{"pins"} }, "read"},
+		"reads past the quota":    {func(s *serial) { s.history.ReadQuota = map[string]int{s.record("look").Tenant: 2} }, "quota"},
+		"a false read quota": {func(s *serial) {
+			r := s.record("stuck")
+			r.Outcome, r.Reason, s.history.ReadQuota = api.Aborted, api.ReasonReadQuota, map[string]int{r.Tenant: 1000}
+		}, "quota"},
+		"a stale fork":         {func(s *serial) { s.record("rows").Fork-- }, "order"},
+		"a version used twice": {func(s *serial) { r := s.record("rows"); r.Version, r.Fork = 3, 2 }, "order"},
+		"a stale head":         {func(s *serial) { s.history.Samples = []*Sample{sample(s, 2, 2)}; s.history.Samples[0].AtLeast = 3 }, "order"},
+		"a commit with no run": {func(s *serial) { s.versions = append(s.versions, s.last()); s.history.Head++ }, "order"},
+		"a lost last commit":   {func(s *serial) { s.history.Head-- }, "order"},
 		"a refused run that ran": {func(s *serial) {
 			r := s.record("stuck")
 			r.Outcome, r.RetryAfterUs, r.ReceiptHash = Refused, 1, 0

@@ -2,9 +2,12 @@ package checker
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -19,10 +22,12 @@ func compare(state *model, history *History, cluster Cluster, verdict *Verdict) 
 	if err != nil {
 		return err
 	}
-	for _, key := range keysOf(context, state.context) {
-		got, inCluster := context[key]
-		if want, inModel := state.context[key]; got != want || inCluster != inModel {
-			verdict.Add(KindState, "", "context key %q is %.80q (set: %t), and the replay gives %.80q (set: %t)", key, got, inCluster, want, inModel)
+	if !maps.Equal(context, state.context) {
+		for _, key := range keysOf(context, state.context) {
+			got, inCluster := context[key]
+			if want, inModel := state.context[key]; got != want || inCluster != inModel {
+				verdict.Add(KindState, "", "context key %q is %.80q (set: %t), and the replay gives %.80q (set: %t)", key, got, inCluster, want, inModel)
+			}
 		}
 	}
 	if err := compareCounters(state, history, cluster, verdict); err != nil {
@@ -41,30 +46,56 @@ func keysOf[V any](all ...map[string]V) []string {
 	return slices.Compact(keys)
 }
 
-// compareFiles empties the model of files.
 func compareFiles(state *model, head uint64, cluster Cluster, verdict *Verdict) error {
-	err := cluster.Files(head, func(path string, content []byte) {
-		verdict.Checked.Files++
-		f := state.get(path)
-		if f == nil {
-			verdict.Add(KindState, "", "%q is in the cluster and not in the replay", path)
-			return
-		}
-		if hash, _ := state.summary(f); hash != xxhash.Sum64(content) {
-			line, got, want := firstDifference(content, state.content(f))
-			verdict.Add(KindState, "", "line %d of %q is %.100q, and the replay gives %.100q", line, path, got, want)
-		}
-		state.put(path, nil)
-	})
+	lists, err := cluster.Files(head)
 	if err != nil {
 		return err
 	}
-	missing := state.under(nil, "")
+	files, wrong := slices.Concat(lists...), []FileHash{}
+	found := make([]*file, len(files))
+	var mutex sync.Mutex
+	inParallel(len(files), func(i int, scratch *[]byte) {
+		found[i] = state.find(files[i].Path)
+		if hash, _ := found[i].summary(state.seed, scratch); found[i] == nil || hash != files[i].Hash {
+			mutex.Lock()
+			defer mutex.Unlock()
+			wrong = append(wrong, files[i])
+		}
+	})
+	slices.SortFunc(wrong, func(a, b FileHash) int { return strings.Compare(a.Path, b.Path) })
+	for i, got := range wrong {
+		f, detail := state.find(got.Path), "is not the replay's"
+		if f == nil {
+			detail = "is in the cluster and not in the replay"
+		} else if i < examplesPerKind {
+			if content, err := cluster.File(head, got.Path); err == nil && xxhash.Sum64(content) == got.Hash {
+				line, has, want := firstDifference(content, state.content(f))
+				detail = fmt.Sprintf("has %.100q on line %d, and the replay gives %.100q", has, line, want)
+			}
+		}
+		verdict.Add(KindState, "", "%q %s", got.Path, detail)
+	}
+	verdict.Checked.Files = len(files)
+	reportMissing(state, found, verdict)
+	return nil
+}
+
+// reportMissing names the model's files that are not among those found.
+func reportMissing(state *model, found []*file, verdict *Verdict) {
+	lacking := state.files
+	for _, f := range found {
+		if f != nil && !f.compared {
+			f.compared, lacking = true, lacking-1
+		}
+	}
+	if lacking == 0 {
+		return
+	}
+	missing := slices.DeleteFunc(state.under(nil, ""), func(path string) bool { return state.find(path).compared })
 	slices.Sort(missing)
 	for _, path := range missing {
 		verdict.Add(KindState, "", "%q is in the replay and not in the cluster", path)
 	}
-	return nil
 }
 
 // firstDifference returns the first line, counted from 1, on which two unequal texts differ.

@@ -59,7 +59,3 @@ func rewritten(header *trace.Header, steps []script.Step) (files []uint64) {
 	slices.Sort(files)
 	return slices.Compact(files)
 }
-
-func isTypedEdit(op script.Op) bool {
-	return op == script.Append || op == script.EditLine || op == script.SetKey
-}

@@ -29,21 +29,29 @@ type execution struct {
 	ownMs    int64
 	exitCode int64
 	hung     bool
+	// edited has the paths of its typed edits.
+	edited    []string
+	footprint *footprint
 }
 
-func (m *model) execute(run *trace.Run) *execution {
-	e := &execution{model: m, run: run}
-	for _, step := range run.Steps {
-		for _, field := range [...]string{step.Path, step.Name, step.Text} {
-			e.usesDigest = e.usesDigest || strings.Contains(field, "{digest}")
-		}
+func (m *model) execute(p *prepared) *execution {
+	e := &execution{model: m, run: p.run, usesDigest: p.usesDigest}
+	if p.mayPassQuota {
+		e.footprint = &footprint{map[string]bool{}, map[string]bool{}}
 	}
-	for _, step := range run.Steps {
-		step.Path, step.Name, step.Text = e.fill(step.Path), e.fill(step.Name), e.fill(step.Text)
+	for i, step := range p.run.Steps {
+		m.likely, m.likelyPath = p.found[i], step.Path
+		if p.usesDigest || p.usesSum {
+			step.Path, step.Name, step.Text = e.fill(step.Path), e.fill(step.Name), e.fill(step.Text)
+		}
+		if e.footprint.touch(step.Path, false); isTypedEdit(step.Op) {
+			e.edited = append(e.edited, step.Path)
+		}
 		if !e.step(step) {
 			break
 		}
 	}
+	m.likely = nil
 	return e
 }
 
@@ -61,9 +69,7 @@ func (e *execution) step(s script.Step) bool {
 	case script.Read:
 		e.read(s.Path)
 	case script.List:
-		names := e.names(asDirectory(s.Path))
-		e.observe(strings.Join(names, "\n"))
-		e.sum += int64(len(names))
+		e.list(e.dirs[asDirectory(s.Path)])
 	case script.Scan:
 		paths := e.under(nil, asDirectory(s.Path))
 		slices.Sort(paths)
@@ -87,7 +93,7 @@ func (e *execution) step(s script.Step) bool {
 		if !e.test(e.exists(s.Path)) || s.Op == script.Rename && e.test(e.exists(s.Name)) {
 			return false
 		}
-		moved := e.get(s.Path)
+		moved := duplicate(e.get(s.Path))
 		if e.put(s.Path, nil); s.Op == script.Rename {
 			e.put(s.Name, moved)
 		}
@@ -99,8 +105,8 @@ func (e *execution) step(s script.Step) bool {
 		f := e.edit(s.Path, true)
 		f.head = append(append(f.head, s.Text...), '\n')
 	case script.Incr:
-		if !e.trial {
-			e.counters[s.Name] = new(big.Int).Add(orZero(e.counters[s.Name]), big.NewInt(s.Number))
+		if counter := orZero(e.counters[s.Name]); !e.trial {
+			e.counters[s.Name] = counter.Add(counter, big.NewInt(s.Number))
 		}
 	case script.Get:
 		e.observe(e.context[s.Name])
@@ -166,7 +172,17 @@ func (e *execution) observe(seen string) {
 	}
 }
 
+func (e *execution) list(d *directory) {
+	hash, names := d.summary()
+	if e.sum += names; e.usesDigest {
+		e.observe(d.listing())
+	} else {
+		e.note(hash)
+	}
+}
+
 func (e *execution) read(path string) int64 {
+	e.footprint.touch(path, true)
 	f := e.get(path)
 	hash, number := e.summary(f)
 	if e.usesDigest {

@@ -65,7 +65,7 @@ func (d *describer) describe(r *Record, tenant int, run *fairness.Run) {
 	}
 	switch {
 	case r.Outcome == api.Committed:
-		run.Unowed = r.restarted()
+		run.Unowed = r.Restarts() > 0
 	case r.Outcome == Refused:
 		run.Outcome, run.Unowed, run.Needs = fairness.Refused, r.Doomed, microseconds(r.BurnUs)
 	case r.Doomed || r.Reason == api.ReasonExit || r.Reason == api.ReasonWorkerLost:
@@ -102,6 +102,3 @@ func (d *describer) describeWork(r *Record, run *fairness.Run) {
 	}
 	run.Work = append(run.Work, fairness.Work{From: exited - length, To: exited, CPU: kept})
 }
-
-// restarted reports whether a run had an attempt that neither lost to a conflict nor was its last.
-func (r *Record) restarted() bool { return r.Attempts > r.ConflictAborts+1 }

@@ -23,6 +23,8 @@ type History struct {
 	Capacity fairness.Capacity `json:"capacity,omitzero"`
 	// LiveQuota is each tenant's quota of live runs.
 	LiveQuota map[string]int `json:"live_quota"`
+	// ReadQuota is how much one run of each tenant may read. Reads are not counted for a tenant that is left out.
+	ReadQuota map[string]int `json:"read_quota,omitempty"`
 
 	Records []*Record `json:"-"`
 	Samples []*Sample `json:"-"`
@@ -62,6 +64,8 @@ type Record struct {
 	Version        uint64 `json:"version,omitempty"`
 	// LostTo has, for each attempt that was aborted, the latest version that it conflicted with, or 0.
 	LostTo []uint64 `json:"lost_to,omitempty"`
+	// Excused has the paths whose reads its receipt excuses.
+	Excused []string `json:"excused,omitempty"`
 	// CommitUs is 0 if the receipt had to be looked up.
 	CommitUs int64 `json:"commit_us,omitempty"`
 	ParkedUs int64 `json:"parked_us,omitempty"`
@@ -89,3 +93,6 @@ type Sample struct {
 	Found   bool   `json:"found"`
 	Hash    uint64 `json:"xxhash"`
 }
+
+// Restarts counts the attempts that neither lost to a conflict nor were the run's last. Only a lost worker explains one.
+func (r *Record) Restarts() int { return max(int(r.Attempts)-int(r.ConflictAborts)-1, 0) }

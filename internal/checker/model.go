@@ -1,37 +1,24 @@
 package checker
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"maps"
 	"math/big"
 	"slices"
 	"strconv"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
-// file is some literal bytes followed by filler. The filler is computed when it is needed,
-// which lets millions of files fit in a few hundred megabytes.
-type file struct {
-	head []byte
-	tag  string
-	pad  int32
-	// hash and number describe the whole content, if summarized.
-	summarized bool
-	hash       uint64
-	number     int64
-}
-
 // model is the workspace that a serial execution gives.
 type model struct {
+	header  *trace.Header
 	seed    int64
 	tenants map[string]bool
-	// dirs holds the children of each directory that exists. A nil child is a directory. The root is "".
-	dirs    map[string]map[string]*file
+	// dirs holds each directory that exists. The root is "".
+	dirs  map[string]*directory
+	files int
+	// trees holds the generated files by root and number, which finds one with few misses of the processor's cache.
+	trees   map[string][]file
 	context map[string]string
 	// counters and messages hold what the trace has added.
 	counters map[string]*big.Int
@@ -41,17 +28,29 @@ type model struct {
 	trial   bool
 	undo    []func()
 	scratch []byte
+	// likely is a file that was at likelyPath a moment ago, or nil. It saves a look-up.
+	likely     *file
+	likelyPath string
 }
 
 func newModel(header *trace.Header) *model {
 	m := &model{
-		seed: header.Seed, tenants: map[string]bool{"default": true}, dirs: map[string]map[string]*file{},
+		header: header, seed: header.Seed, tenants: map[string]bool{"default": true}, dirs: map[string]*directory{}, trees: map[string][]file{},
 		context: map[string]string{}, counters: map[string]*big.Int{}, messages: map[string][]string{},
 	}
 	for _, tenant := range header.Tenants {
 		m.tenants[tenant.ID], m.messages[tenant.ID] = true, nil
 	}
-	for initial := range header.InitialFiles() {
+	for _, tree := range header.Trees {
+		files, head := make([]file, tree.Count), []byte(tree.Text)
+		for i := range files {
+			initial, f := tree.File(int64(i)), &files[i]
+			f.head, f.shared, f.tag, f.pad = head, true, initial.Path, int32(initial.Pad)
+			m.put(f.tag, f)
+		}
+		m.trees[tree.Root] = files
+	}
+	for _, initial := range header.Files {
 		m.put(initial.Path, &file{head: []byte(initial.Text), tag: initial.Path, pad: int32(initial.Pad)})
 	}
 	return m
@@ -69,10 +68,29 @@ func join(dir, name string) string {
 	return dir + "/" + name
 }
 
-// get returns nil unless a file is at path.
-func (m *model) get(path string) *file {
+// find returns nil unless a file is at path. Several may call it at once.
+func (m *model) find(path string) *file {
 	dir, name := split(path)
-	return m.dirs[dir][name]
+	group, _ := split(dir)
+	root, _ := split(group)
+	if files := m.trees[root]; files != nil {
+		i, err := strconv.ParseUint(strings.TrimSuffix(name, ".txt"), 10, 63)
+		if err == nil && i < uint64(len(files)) && !files[i].gone && files[i].tag == path {
+			return &files[i]
+		}
+	}
+	if d := m.dirs[dir]; d != nil {
+		return d.children[name]
+	}
+	return nil
+}
+
+// get is find for the run that is executing.
+func (m *model) get(path string) *file {
+	if m.likely != nil && !m.likely.gone && m.likelyPath == path {
+		return m.likely
+	}
+	return m.find(path)
 }
 
 func (m *model) exists(path string) bool { return m.get(path) != nil || m.dirs[path] != nil }
@@ -83,7 +101,11 @@ func (m *model) put(path string, f *file) {
 	if m.trial {
 		m.undo = append(m.undo, func() { m.put(path, old) })
 	}
+	if old != nil {
+		old.gone, m.files = true, m.files-1
+	}
 	if f != nil {
+		f.gone, m.files = false, m.files+1
 		m.link(path, f)
 	} else if old != nil {
 		m.unlink(path)
@@ -92,37 +114,55 @@ func (m *model) put(path string, f *file) {
 
 func (m *model) link(path string, child *file) {
 	dir, name := split(path)
-	if m.dirs[dir] == nil {
-		if m.dirs[dir] = map[string]*file{}; dir != "" {
+	d := m.dirs[dir]
+	if d == nil {
+		d = &directory{children: map[string]*file{}}
+		if m.dirs[dir] = d; dir != "" {
 			m.link(dir, nil)
 		}
 	}
-	m.dirs[dir][name] = child
+	names := len(d.children)
+	if d.children[name] = child; len(d.children) != names {
+		d.forget()
+	}
 }
 
 func (m *model) unlink(path string) {
 	dir, name := split(path)
-	if delete(m.dirs[dir], name); len(m.dirs[dir]) == 0 && dir != "" {
+	d := m.dirs[dir]
+	d.forget()
+	if delete(d.children, name); len(d.children) == 0 && dir != "" {
 		delete(m.dirs, dir)
 		m.unlink(dir)
 	}
+}
+
+// duplicate returns a file with the same content, for another path or for a trial.
+func duplicate(f *file) *file {
+	if f == nil {
+		return nil
+	}
+	return &file{head: slices.Clone(f.head), tag: f.tag, pad: f.pad}
 }
 
 // edit returns the file at path, created if need be, for its head to be changed in place.
 // If whole is set, its head is all its content.
 func (m *model) edit(path string, whole bool) *file {
 	f := m.get(path)
-	if f == nil {
+	switch {
+	case f == nil:
 		f = &file{}
 		m.put(path, f)
-	} else if m.trial {
-		f = &file{head: slices.Clone(f.head), tag: f.tag, pad: f.pad}
+	case m.trial:
+		f = duplicate(f)
 		m.put(path, f)
+	case f.shared:
+		f.head, f.shared = slices.Clone(f.head), false
 	}
 	if whole && f.pad > 0 {
 		f.head, f.pad = slices.Clone(m.content(f)), 0
 	}
-	f.summarized = false
+	f.forget()
 	return f
 }
 
@@ -146,40 +186,17 @@ func (m *model) try(execute func()) {
 	m.undo = nil
 }
 
-// content is valid until the next call. A missing file has none.
-func (m *model) content(f *file) []byte {
-	if f == nil {
-		return nil
-	}
-	if f.pad == 0 {
-		return f.head
-	}
-	m.scratch = append(m.scratch[:0], f.head...)
-	input := append(make([]byte, 0, 128), strconv.FormatInt(m.seed, 10)+":"+f.tag+":"...)
-	for j := range int64(f.pad) {
-		line := sha256.Sum256(strconv.AppendInt(input, j, 10))
-		m.scratch = append(hex.AppendEncode(m.scratch, line[:]), '\n')
-	}
-	return m.scratch
-}
+// content is valid until the next call.
+func (m *model) content(f *file) []byte { return f.content(m.seed, &m.scratch) }
 
-// summary returns the hash of a file's content and the number that it starts with.
-func (m *model) summary(f *file) (uint64, int64) {
-	if f == nil {
-		return xxhash.Sum64(nil), 0
-	}
-	if !f.summarized {
-		content := m.content(f)
-		f.hash, f.number, f.summarized = xxhash.Sum64(content), leadingNumber(string(content[:min(len(content), 24)])), true
-	}
-	return f.hash, f.number
-}
-
-func (m *model) names(dir string) []string { return slices.Sorted(maps.Keys(m.dirs[dir])) }
+func (m *model) summary(f *file) (uint64, int64) { return f.summary(m.seed, &m.scratch) }
 
 // under appends the path of every file under dir, in no order.
 func (m *model) under(paths []string, dir string) []string {
-	for name, child := range m.dirs[dir] {
+	if m.dirs[dir] == nil {
+		return paths
+	}
+	for name, child := range m.dirs[dir].children {
 		if child == nil {
 			paths = m.under(paths, join(dir, name))
 		} else {

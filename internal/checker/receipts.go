@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/branchyard/branchyard/api"
 )
@@ -36,6 +37,9 @@ func checkReceipts(history *History, verdict *Verdict) {
 		default:
 			verdict.Add(KindReceipt, r.ID, "it got no receipt: %s", r.Detail)
 		}
+		if r.Restarts() > 1 {
+			verdict.Add(KindReceipt, r.ID, "it started again more than once: of its %d attempts, %d conflicted", r.Attempts, r.ConflictAborts)
+		}
 		if !history.PlainRetry && (r.ConflictAborts > maxConflictAborts || r.Reason == api.ReasonConflict) {
 			verdict.Add(KindAborts, r.ID, "it was %s after %d aborts for conflicts", r.Outcome, r.ConflictAborts)
 		}
@@ -44,24 +48,32 @@ func checkReceipts(history *History, verdict *Verdict) {
 
 // checkRealTime checks that each run saw every commit that was acknowledged before it was sent.
 func checkRealTime(history *History, verdict *Verdict) {
-	byClock := map[int][]*Record{}
+	type acknowledgement struct {
+		atUs   int64
+		newest uint64
+	}
+	byClock := map[int][]acknowledgement{}
 	for _, r := range history.Records {
-		if r.Outcome == api.Committed || r.Reason == api.ReasonExit {
-			byClock[r.Clock] = append(byClock[r.Clock], r)
+		if r.Outcome == api.Committed {
+			byClock[r.Clock] = append(byClock[r.Clock], acknowledgement{r.EndedUs, r.Version})
 		}
 	}
-	for _, sent := range byClock {
-		ended := slices.Clone(sent)
-		slices.SortFunc(sent, func(a, b *Record) int { return cmp.Compare(a.SentUs, b.SentUs) })
-		slices.SortFunc(ended, func(a, b *Record) int { return cmp.Compare(a.EndedUs, b.EndedUs) })
-		newest := history.Base
-		for _, r := range sent {
-			for ; len(ended) > 0 && ended[0].EndedUs < r.SentUs; ended = ended[1:] {
-				newest = max(newest, ended[0].Version)
-			}
-			if r.Fork < newest {
-				verdict.Add(KindOrder, r.ID, "it forked at version %d, though version %d was acknowledged before it was sent", r.Fork, newest)
-			}
+	for _, all := range byClock {
+		slices.SortFunc(all, func(a, b acknowledgement) int { return cmp.Compare(a.atUs, b.atUs) })
+		for i := 1; i < len(all); i++ {
+			all[i].newest = max(all[i].newest, all[i-1].newest)
+		}
+	}
+	for _, r := range history.Records {
+		if r.Outcome != api.Committed && r.Reason != api.ReasonExit {
+			continue
+		}
+		all, newest := byClock[r.Clock], history.Base
+		if before := sort.Search(len(all), func(i int) bool { return all[i].atUs >= r.SentUs }); before > 0 {
+			newest = max(newest, all[before-1].newest)
+		}
+		if r.Fork < newest {
+			verdict.Add(KindOrder, r.ID, "it forked at version %d, though version %d was acknowledged before it was sent", r.Fork, newest)
 		}
 	}
 }

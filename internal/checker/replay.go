@@ -3,76 +3,94 @@ package checker
 import (
 	"cmp"
 	"slices"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/trace"
 )
 
-// fetchAhead is how many runs are fetched from the trace before the model needs them.
-const fetchAhead = 256
-
-// place puts a committed run at its version, and one that exited non-zero just after its fork.
-func place(record *Record) uint64 {
-	if record.Outcome == api.Committed {
-		return 2 * record.Version
+// inOrder puts each committed run at its version, and each that ended by its own steps just after its fork.
+func inOrder(records []*Record) []*Record {
+	type place struct{ at, index uint64 }
+	places := make([]place, 0, len(records))
+	for i, r := range records {
+		if r.Outcome == api.Committed {
+			places = append(places, place{2 * r.Version, uint64(i)})
+		} else if r.Reason == api.ReasonExit || r.Reason == api.ReasonReadQuota {
+			places = append(places, place{2*r.Fork + 1, uint64(i)})
+		}
 	}
-	return 2*record.Fork + 1
+	slices.SortFunc(places, func(a, b place) int { return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.index, b.index)) })
+	ordered := make([]*Record, len(places))
+	for i, p := range places {
+		ordered[i] = records[p.index]
+	}
+	return ordered
+}
+
+// replayer executes a history.
+type replayer struct {
+	*model
+	history *History
+	verdict *Verdict
+	version uint64
+	// samples are those of this version and later ones, in order.
+	samples []*Sample
 }
 
 // replay executes the history in version order, and returns the final state.
-func replay(source trace.Source, history *History, verdict *Verdict) (*model, error) {
-	var ordered []*Record
-	for _, record := range history.Records {
-		if record.Outcome == api.Committed || record.Reason == api.ReasonExit {
-			ordered = append(ordered, record)
-		}
-	}
-	slices.SortStableFunc(ordered, func(a, b *Record) int { return cmp.Compare(place(a), place(b)) })
-	samples := slices.SortedFunc(slices.Values(history.Samples), func(a, b *Sample) int { return cmp.Compare(a.Version, b.Version) })
-
-	var fetchErr error
-	runs := make(chan *trace.Run, fetchAhead)
-	go func() {
-		defer close(runs)
-		for _, record := range ordered {
-			var run *trace.Run
-			if run, fetchErr = source.Fetch(record.Ref); fetchErr != nil {
-				return
-			}
-			runs <- run
-		}
-	}()
-
-	state, version := newModel(source.Header()), history.Base
-	for _, record := range ordered {
-		run, ok := <-runs
-		if !ok {
-			return nil, fetchErr
-		}
-		if record.Outcome != api.Committed {
-			state.try(func() { judgeFailure(record, state.execute(run), verdict) })
+func replay(source trace.Source, history *History, verdict *Verdict) (_ *model, err error) {
+	initial := make(chan *model, 1)
+	go func() { initial <- newModel(source.Header()) }()
+	batches := fetchBatches(source, history, inOrder(history.Records))
+	r := &replayer{model: <-initial, history: history, verdict: verdict, version: history.Base}
+	r.samples = slices.SortedFunc(slices.Values(history.Samples), func(a, b *Sample) int { return cmp.Compare(a.Version, b.Version) })
+	for b := range batches {
+		<-b.fetched
+		if err = cmp.Or(err, b.err); err != nil {
 			continue
 		}
-		for ; len(samples) > 0 && samples[0].Version < record.Version; samples = samples[1:] {
-			judgeSample(samples[0], state, verdict)
+		r.warm(b.runs)
+		for few := range slices.Chunk(b.runs, touchedAtOnce) {
+			touch(few)
+			for i := range few {
+				r.replay(&few[i])
+			}
 		}
-		if record.Version <= version {
-			verdict.Add(KindOrder, record.ID, "it committed at version %d, which is already taken", record.Version)
-		}
-		unexplained(version, record.Version-1, verdict)
-		version = record.Version
-		judgeCommit(record, state.execute(run), verdict)
 	}
-	for _, sample := range samples {
-		judgeSample(sample, state, verdict)
+	for _, sample := range r.samples {
+		judgeSample(sample, r.model, verdict)
 	}
-	if unexplained(version, history.Head, verdict); history.Head < version {
-		verdict.Add(KindOrder, "", "version %d was acknowledged, but the head is %d", version, history.Head)
+	if unexplained(r.version, history.Head, verdict); history.Head < r.version {
+		verdict.Add(KindOrder, "", "version %d was acknowledged, but the head is %d", r.version, history.Head)
 	}
-	return state, nil
+	return r.model, err
+}
+
+func (r *replayer) replay(p *prepared) {
+	record := p.record
+	var e *execution
+	if record.Outcome == api.Committed {
+		r.advance(record)
+		e = r.execute(p)
+		judgeCommit(record, e, r.verdict)
+	} else if r.try(func() { e = r.execute(p) }); record.Reason == api.ReasonExit {
+		judgeFailure(record, e, r.verdict)
+	}
+	if p.mayPassQuota {
+		judgeQuota(record, e, r.history.ReadQuota[record.Tenant], r.verdict)
+	}
+}
+
+// advance judges all that comes before a commit.
+func (r *replayer) advance(record *Record) {
+	for ; len(r.samples) > 0 && r.samples[0].Version < record.Version; r.samples = r.samples[1:] {
+		judgeSample(r.samples[0], r.model, r.verdict)
+	}
+	if record.Version <= r.version {
+		r.verdict.Add(KindOrder, record.ID, "it committed at version %d, which is already taken", record.Version)
+	}
+	unexplained(r.version, record.Version-1, r.verdict)
+	r.version = record.Version
 }
 
 func unexplained(after, through uint64, verdict *Verdict) {
@@ -87,6 +105,7 @@ func judgeCommit(record *Record, e *execution, verdict *Verdict) {
 	if e.hung || e.exitCode != 0 {
 		verdict.Add(KindReceipt, record.ID, "it committed at version %d, but there its script crashes or hangs", record.Version)
 	}
+	judgeExcuses(record, e, verdict)
 	judgeWitness(record, e, "commit point", record.Version-1, verdict)
 }
 
@@ -121,8 +140,9 @@ func judgeSample(sample *Sample, state *model, verdict *Verdict) {
 	var found bool
 	var hash uint64
 	if sample.Listing {
-		names := state.names(sample.Path)
-		found, hash = len(names) > 0, xxhash.Sum64String(strings.Join(names, "\n"))
+		var names int64
+		hash, names = state.dirs[sample.Path].summary()
+		found = names > 0
 	} else {
 		f := state.get(sample.Path)
 		found = f != nil

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/script"
@@ -197,11 +199,15 @@ func (s *serial) check(t *testing.T) *Verdict {
 	return verdict
 }
 
-func (s *serial) Files(version uint64, visit func(string, []byte)) error {
+func (s *serial) Files(version uint64) (lists [][]FileHash, _ error) {
 	for path, content := range s.versions[version].files {
-		visit(path, []byte(content))
+		lists = append(lists, []FileHash{{path, xxhash.Sum64String(content)}})
 	}
-	return nil
+	return lists, nil
+}
+
+func (s *serial) File(version uint64, path string) ([]byte, error) {
+	return []byte(s.versions[version].files[path]), nil
 }
 
 func (s *serial) Context(version uint64) (map[string]string, error) {

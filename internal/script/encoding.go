@@ -9,7 +9,7 @@ import (
 
 // An encoded script is a format byte, the seed, the run id, the repair share (-1 for none) and
 // the number of steps, followed by each step's op, three strings and two numbers. Numbers are
-// varints, and a string follows its length.
+// varints, and a string follows its length. A script for the mount ends with the number of its merged paths, and those.
 const (
 	encodingFormat = 1
 	leastStepBytes = 6
@@ -37,6 +37,12 @@ func (s *Script) Encode() []byte {
 		out = append(out, byte(step.Op))
 		out = appendString(appendString(appendString(out, step.Path), step.Name), step.Text)
 		out = binary.AppendVarint(binary.AppendVarint(out, step.Number), step.Max)
+	}
+	if s.Mount {
+		out = binary.AppendVarint(out, int64(len(s.Merged)))
+		for _, path := range s.Merged {
+			out = appendString(out, path)
+		}
 	}
 	return out
 }
@@ -67,8 +73,13 @@ func Parse(data []byte) (*Script, error) {
 		}
 		s.Steps[i] = step
 	}
-	if in.at != len(data) {
-		return nil, fmt.Errorf("%w: bytes follow the last step", ErrMalformed)
+	if s.Mount = in.at < len(data); s.Mount {
+		for count = in.number(); count > 0 && !in.failed; count-- {
+			s.Merged = append(s.Merged, in.string())
+		}
+	}
+	if in.failed || in.at != len(data) {
+		return nil, fmt.Errorf("%w: what follows the last step is damaged", ErrMalformed)
 	}
 	return s, nil
 }

@@ -42,5 +42,8 @@ func runProcess() (int, error) {
 		return 0, err
 	}
 	defer branch.Close()
+	if script.Mount {
+		return script.Run(mounted{branch, branch, script.Merged}, processClock{}, os.Stdout)
+	}
 	return script.Run(branch, processClock{}, os.Stdout)
 }

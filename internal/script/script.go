@@ -83,4 +83,7 @@ type Script struct {
 	Repair           bool
 	RepairPerMillion int64
 	Steps            []Step
+	// Mount makes a process agent use its mount for files. Merged has the trace's declarations that its steps may meet.
+	Mount  bool
+	Merged []string
 }

@@ -137,7 +137,24 @@ func (f finalState) at(version uint64) reader {
 	return reader{link: f.sim.link, version: version, rank: f.rank}
 }
 
-func (f finalState) Files(version uint64, visit func(path string, content []byte)) error {
+func (f finalState) Files(version uint64) ([][]checker.FileHash, error) {
+	var hashes []checker.FileHash
+	err := f.walk(version, func(path string, content []byte) {
+		hashes = append(hashes, checker.FileHash{Path: path, Hash: xxhash.Sum64(content)})
+	})
+	return [][]checker.FileHash{hashes}, err
+}
+
+func (f finalState) File(version uint64, wanted string) (found []byte, err error) {
+	err = f.walk(version, func(path string, content []byte) {
+		if path == wanted {
+			found = content
+		}
+	})
+	return found, err
+}
+
+func (f finalState) walk(version uint64, visit func(path string, content []byte)) error {
 	for dirs := []string{""}; len(dirs) > 0; dirs = dirs[1:] {
 		entries, err := f.at(version).List(forever, dirs[0], true)
 		if err != nil {

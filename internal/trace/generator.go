@@ -3,6 +3,7 @@ package trace
 import (
 	"iter"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -34,7 +35,25 @@ func (g *Generator) Header() *Header { return &g.header }
 func (g *Generator) ClosedLoop() bool { return g.rate == nil }
 
 // Runs implements Source with Poisson arrivals.
-func (g *Generator) Runs() iter.Seq2[*Run, error] {
+func (g *Generator) Runs() iter.Seq2[*Run, error] { return g.part(0, 1) }
+
+// Part yields every run of a trace whose number, from 0, leaves this remainder. A generator does not build the others.
+func Part(source Source, part, parts int) iter.Seq2[*Run, error] {
+	if g, ok := source.(*Generator); ok {
+		return g.part(int64(part), int64(parts))
+	}
+	return func(yield func(*Run, error) bool) {
+		number := 0
+		for run, err := range source.Runs() {
+			if (err != nil || number%parts == part) && !yield(run, err) {
+				return
+			}
+			number++
+		}
+	}
+}
+
+func (g *Generator) part(part, parts int64) iter.Seq2[*Run, error] {
 	return func(yield func(*Run, error) bool) {
 		if g.ClosedLoop() {
 			return
@@ -43,7 +62,7 @@ func (g *Generator) Runs() iter.Seq2[*Run, error] {
 		atMs := 0.0
 		for number := int64(0); number < 1<<numberBits; number++ {
 			atMs += 1000 * random.ExpFloat64() / g.rate(int64(atMs))
-			if atMs >= float64(g.header.DurationMs) || !yield(g.Fetch(int64(atMs)<<numberBits|number)) {
+			if atMs >= float64(g.header.DurationMs) || number%parts == part && !yield(g.Fetch(int64(atMs)<<numberBits|number)) {
 				return
 			}
 		}
@@ -101,16 +120,21 @@ func newZipf(ranking *rand.Rand, files int64, exponent float64) *zipf {
 		total += math.Pow(float64(rank+1), -exponent)
 		z.cumulative[rank] = total
 	}
-	z.firstRanks = make([]int32, zipfParts+1)
+	// The number of parts is a power of two, so that a share's part is found with no rounding.
+	parts, rank := 1<<bits.Len64(uint64(files/4)), 0
+	z.firstRanks = make([]int32, parts+1)
 	for part := range z.firstRanks {
-		z.firstRanks[part] = int32(z.rankAt(float64(part)/zipfParts, 0, int(files)-1))
+		for rank < int(files)-1 && z.cumulative[rank] < float64(part)/float64(parts)*total {
+			rank++
+		}
+		z.firstRanks[part] = int32(rank)
 	}
 	return z
 }
 
 func (z *zipf) draw(random *rand.Rand) int64 {
 	share := random.Float64()
-	part := int(share * zipfParts)
+	part := int(share * float64(len(z.firstRanks)-1))
 	return int64(z.byRank[z.rankAt(share, int(z.firstRanks[part]), int(z.firstRanks[part+1]))])
 }
 
@@ -118,9 +142,6 @@ func (z *zipf) draw(random *rand.Rand) int64 {
 func (z *zipf) rankAt(share float64, low, high int) int {
 	return low + sort.SearchFloat64s(z.cumulative[low:high], share*z.cumulative[len(z.cumulative)-1])
 }
-
-// zipfParts is a power of two, so that a share's part is found with no rounding.
-const zipfParts = 1 << 14
 
 func uniform(files int64) func(*rand.Rand) int64 {
 	return func(random *rand.Rand) int64 { return random.Int64N(files) }
@@ -155,7 +176,15 @@ func totalWeight(tenants []Tenant) (total int64) {
 	return total
 }
 
-func (r *Run) do(steps ...script.Step) { r.Steps = append(r.Steps, steps...) }
+// usualSteps is room for all but the longest runs of a scenario.
+const usualSteps = 16
+
+func (r *Run) do(steps ...script.Step) {
+	if r.Steps == nil {
+		r.Steps = make([]script.Step, 0, usualSteps)
+	}
+	r.Steps = append(r.Steps, steps...)
+}
 
 func (r *Run) readAll(tree *Tree, files []int64) {
 	for _, file := range files {

@@ -84,7 +84,7 @@ func (h *Header) InitialFiles() iter.Seq[File] {
 	return func(yield func(File) bool) {
 		for _, tree := range h.Trees {
 			for i := range tree.Count {
-				if !yield(File{Path: tree.Path(i), Text: tree.Text, Pad: tree.Pads[i%int64(len(tree.Pads))]}) {
+				if !yield(tree.File(i)) {
 					return
 				}
 			}
@@ -98,13 +98,29 @@ func (h *Header) InitialFiles() iter.Seq[File] {
 }
 
 // Dir is the directory of the tree's file i.
-func (t *Tree) Dir(i int64) string {
+func (t *Tree) Dir(i int64) string { return string(t.appendDir(make([]byte, 0, 64), i)) }
+
+func (t *Tree) appendDir(text []byte, i int64) []byte {
 	d := i / t.PerDir
-	return t.Root + "/" + strconv.FormatInt(d/100, 10) + "/" + strconv.FormatInt(d, 10)
+	text = strconv.AppendInt(append(append(text, t.Root...), '/'), d/100, 10)
+	return strconv.AppendInt(append(text, '/'), d, 10)
 }
 
 // Path is the path of the tree's file i.
-func (t *Tree) Path(i int64) string { return t.Dir(i) + "/" + strconv.FormatInt(i, 10) + ".txt" }
+func (t *Tree) Path(i int64) string {
+	return string(append(strconv.AppendInt(append(t.appendDir(make([]byte, 0, 64), i), '/'), i, 10), ".txt"...))
+}
+
+// File is the tree's file i.
+func (t *Tree) File(i int64) File {
+	return File{Path: t.Path(i), Text: t.Text, Pad: t.Pads[i%int64(len(t.Pads))]}
+}
+
+// Holds reports whether a path is that of one of the tree's files.
+func (t *Tree) Holds(path string) bool {
+	i, err := strconv.ParseInt(strings.TrimSuffix(path[strings.LastIndexByte(path, '/')+1:], ".txt"), 10, 64)
+	return err == nil && i >= 0 && i < t.Count && t.Path(i) == path
+}
 
 // FileCount is the number of initial files.
 func (h *Header) FileCount() int64 {

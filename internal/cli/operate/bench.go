@@ -13,25 +13,30 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/trace"
 	"github.com/branchyard/branchyard/internal/tune"
 )
 
-const defaultConcurrency = 1024
+const (
+	defaultConcurrency = 1024
+	// transferPatience is how long an import or an export waits for stores that are behind.
+	transferPatience = 5 * time.Minute
+)
 
 // benchFlags holds the flags that need more than storing.
 type benchFlags struct {
 	bench    bench.Bench
 	scenario trace.Options
 
-	traceFile, writeTrace, history, part, faults string
-	check                                []string
-	loadOnly                             bool
-	think                                time.Duration
-	repair                               float64
-	startAt                              int64
+	traceFile, writeTrace, history, part, faults, meet string
+	check                                              []string
+	loadOnly                                           bool
+	think                                              time.Duration
+	repair                                             float64
+	startAt                                            int64
 }
 
 func newBench() *cobra.Command {
@@ -62,7 +67,7 @@ Scenarios, with their default scale and duration:
 	flags.IntVar(&f.bench.Concurrency, "concurrency", defaultConcurrency, "commit-path: the number of agents")
 	flags.IntVar(&f.scenario.Tenants, "tenants", 0, "commit-path: the number of tenants that share the runs (default 1)")
 	flags.StringVar(&f.writeTrace, "write-trace", "", "save the scenario's trace to this `file`, and run nothing")
-	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default), or inline (commit-path's default), which needs a cluster started with --allow-inline")
+	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default); mount, which uses system calls for files; or inline (commit-path's default), which needs a cluster started with --allow-inline")
 	flags.BoolVar(&f.bench.SocketOnly, "socket-only", false, "process agents get no mount, for machines without /dev/fuse")
 	flags.Float64Var(&f.repair, "repair", 0, "agents repair instead of running again, in this `fraction` of their think time")
 	flags.BoolVar(&f.bench.PlainRetry, "plain-retry", false, "six optimistic tries and nothing else: the yardstick for added wait")
@@ -72,14 +77,16 @@ Scenarios, with their default scale and duration:
 	flags.StringVar(&f.faults, "faults", "", "a `file` that lists the faults injected meanwhile, such as \"leader 1790000000.5\"; it is read once the runs have ended")
 	flags.Float64Var(&f.bench.Capacity.Cores, "cores", 0, "with --commit-capacity: the cores that agents can use, so that shares are judged by the resource that is full")
 	flags.Float64Var(&f.bench.Capacity.Commits, "commit-capacity", 0, "with --cores: the most commits a second that the cluster can land")
-	flags.BoolVar(&f.loadOnly, "load-only", false, "several machines, first: load the workspace and stop")
-	flags.StringVar(&f.part, "part", "", "several machines, second: offer only this part of the runs, such as 2/5, and save its --history")
-	flags.Int64Var(&f.startAt, "start-at", 0, "with --part: when the trace starts, in Unix `seconds`")
-	flags.StringSliceVar(&f.check, "check", nil, "several machines, last: check and report the histories in these `files`, separated by commas")
-	command.MarkFlagsMutuallyExclusive("write-trace", "load-only", "part", "check")
+	flags.StringVar(&f.part, "part", "", "several machines: this one's part, such as 2/5")
+	flags.StringVar(&f.meet, "meet", "", "with --part: the `address` at which part 1 listens, and reports for all")
+	flags.BoolVar(&f.loadOnly, "load-only", false, "load the workspace and stop")
+	flags.Int64Var(&f.startAt, "start-at", 0, "with --part: when the trace starts, in Unix `seconds`. Without --meet, the part only offers its runs and saves its --history")
+	flags.StringSliceVar(&f.check, "check", nil, "check and report the histories in these `files`, separated by commas")
+	command.MarkFlagsMutuallyExclusive("write-trace", "load-only", "check")
+	command.MarkFlagsMutuallyExclusive("write-trace", "part", "check")
+	command.MarkFlagsMutuallyExclusive("load-only", "start-at")
 	command.MarkFlagsRequiredTogether("cores", "commit-capacity")
 	command.MarkFlagsMutuallyExclusive("repair", "plain-retry")
-	command.MarkFlagsRequiredTogether("part", "start-at")
 	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "tenants", "write-trace"} {
 		command.MarkFlagsMutuallyExclusive("trace", shaping)
 	}
@@ -100,6 +107,7 @@ func scenarioHelp() string {
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
 	tune.Memory()
+	tune.FitMachine()
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
 	if len(args) == 1 {
@@ -153,16 +161,25 @@ func (f *benchFlags) settle(command *cobra.Command) error {
 		b.Repair = &f.repair
 	}
 	if given("part") {
-		if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &b.Part, &b.Parts); err != nil || b.Part < 1 || b.Part > b.Parts || f.history == "" {
-			return errors.New("--part takes a part and the number of parts, such as 2/5, and needs --history")
+		if _, err := fmt.Sscanf(f.part+"\n", "%d/%d\n", &b.Part, &b.Parts); err != nil || b.Part < 1 || b.Part > b.Parts {
+			return errors.New("--part takes a part and the number of parts, such as 2/5")
 		}
-		b.Part, b.StartAt = b.Part-1, time.Unix(f.startAt, 0)
+		b.Part--
+	}
+	if given("start-at") {
+		b.StartAt = time.Unix(f.startAt, 0)
 	}
 	switch {
+	case given("part") && f.meet == "" && (f.history == "" || !given("start-at")):
+		return errors.New("--part needs --meet, or else --start-at and --history")
+	case !given("part") && (given("meet") || given("start-at")):
+		return errors.New("--meet and --start-at need --part")
+	case b.Agents == bench.Mount && b.SocketOnly:
+		return errors.New("--agents mount needs a mount, and --socket-only gives none")
 	case f.scenario.Scenario != "" && f.traceFile != "", b.Name == "" && f.check == nil:
 		return errors.New("name a scenario, or give --trace FILE")
-	case b.Agents != bench.Process && b.Agents != bench.Inline:
-		return fmt.Errorf("--agents is %q, and must be process or inline", b.Agents)
+	case b.Agents != bench.Process && b.Agents != bench.Mount && b.Agents != bench.Inline:
+		return fmt.Errorf("--agents is %q, and must be process, mount or inline", b.Agents)
 	case given("scale") && f.scenario.Scale == 0, given("duration") && f.scenario.Duration == 0, given("rate") && f.scenario.Rate == 0:
 		return errors.New("a scale, a duration and a rate must be above 0")
 	case !(f.repair >= 0 && f.repair <= 1):
@@ -204,8 +221,23 @@ func (f *benchFlags) readHistories() (*bench.Recording, error) {
 // measure runs the phases that were asked for. A recording means that only the check is left.
 func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error) {
 	b := &f.bench
-	b.Client = c.Cluster
-	if recording == nil && b.Parts == 0 {
+	options, err := client.FromEnvironment()
+	if err != nil {
+		return err
+	}
+	options.Patience = transferPatience
+	b.Client, b.Dial = c.Cluster, func() (*client.Client, error) { return client.New(options) }
+	offer, offersOnly := b.Offer, b.Parts > 0 && f.meet == ""
+	if f.meet != "" {
+		defer func() { b.Team.Close() }()
+		if err := b.Meet(c.Context(), f.meet, options.Token); err != nil {
+			return err
+		}
+		if offer = b.OfferTogether; !b.Leads() {
+			f.history = ""
+		}
+	}
+	if recording == nil && !offersOnly {
 		if err := b.Load(c.Context()); errors.Is(err, bench.ErrForeignData) {
 			return fmt.Errorf("%w; start a cluster for it, with another BRANCHYARD_DIR", err)
 		} else if err != nil || f.loadOnly {
@@ -218,12 +250,12 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 			offering, offered := context.WithCancel(c.Context())
 			defer offered()
 			go tune.FitThreads(offering, 1)
-			if recording, err = b.Offer(c.Context()); err != nil || f.history == "" {
+			if recording, err = offer(c.Context()); err != nil || f.history == "" {
 				return err
 			}
 			return recording.Write(out)
 		})
-		if err != nil || b.Parts > 0 {
+		if err != nil || offersOnly || !b.Leads() {
 			return err
 		}
 	}

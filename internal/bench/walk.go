@@ -1,0 +1,73 @@
+package bench
+
+import (
+	"context"
+	"runtime"
+	"slices"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+const (
+	// The workspace is divided into subtrees until there are this many, but no directory with more than fewFiles is divided.
+	enoughSubtrees, fewFiles = 256, 16
+	// mostTransfers is how many imports or exports one process has under way, if it has as many cores.
+	mostTransfers = 8
+)
+
+// transfer calls visit for each index below count that is this part's, several at a time.
+// Each gets a client of its own if it can, so that the transfers are spread over gateways and connections.
+func (b *Bench) transfer(ctx context.Context, count, part, parts int, visit func(ctx context.Context, c *client.Client, i int) error) error {
+	return forEach(ctx, (count-part+parts-1)/parts, min(runtime.GOMAXPROCS(0), mostTransfers), func(ctx context.Context, n int) error {
+		if b.Dial == nil {
+			return visit(ctx, b.Client, part+n*parts)
+		}
+		c, err := b.Dial()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return visit(ctx, c, part+n*parts)
+	})
+}
+
+// subtrees returns paths that hold every file of a snapshot once, in the text form of api.QuotePath.
+// Every part gets the same list.
+func (b *Bench) subtrees(ctx context.Context, version uint64) ([]string, error) {
+	var whole []string
+	level := []string{""}
+	for len(level) > 0 && len(whole)+len(level) < enoughSubtrees {
+		listings := make([][]*api.Entry, len(level))
+		if err := forEach(ctx, len(level), parallelCalls, func(ctx context.Context, i int) error {
+			dir, err := api.UnquotePath(level[i])
+			if err != nil {
+				return err
+			}
+			listing, err := b.Client.List(ctx, dir, &version)
+			listings[i] = listing.GetEntries()
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		var next []string
+		for i, entries := range listings {
+			var files, dirs []string
+			for _, entry := range entries {
+				if entry.Mode&agent.ModeType == agent.ModeDir {
+					dirs = append(dirs, entry.Path)
+				} else {
+					files = append(files, entry.Path)
+				}
+			}
+			if len(dirs) == 0 || len(files) > fewFiles {
+				whole = append(whole, level[i])
+			} else {
+				whole, next = append(whole, files...), append(next, dirs...)
+			}
+		}
+		level = next
+	}
+	return slices.Concat(whole, level), nil
+}

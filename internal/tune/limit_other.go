@@ -1,0 +1,6 @@
+//go:build !linux
+
+package tune
+
+// FitMachine does nothing here.
+func FitMachine() {}
