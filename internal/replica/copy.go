@@ -29,7 +29,9 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 		}
 		if key[tablePrefix-1] == tablePieces {
 			// So a page stands for at most 4,096 pieces or 32 MiB of them, and the next is asked for soon.
-			reply.Pieces, size = append(reply.Pieces, parsePieceKey(key).piece(nil)), size+256+int(parseLocation(value).length/32)
+			id := parsePieceKey(key)
+			holder, _ := r.segments.holder(id, parseLocation(value)) // Fetch finds any damage
+			reply.Pieces, size = append(reply.Pieces, id.piece(nil)), size+256+int(holder.length/32)
 		} else {
 			reply.Keys, reply.Values = append(reply.Keys, bytes.Clone(key)), append(reply.Values, bytes.Clone(value))
 			size += len(key) + len(value)

@@ -27,7 +27,8 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-const format = 1
+// Format 1 is format 2 without links, so it opens as it is.
+const oldestFormat, format = 1, 2
 
 var (
 	// ErrBehind means that the replica has not reached the version or index yet.
@@ -162,8 +163,8 @@ func (r *Replica) load() error {
 	if _, err := r.getMessage(stateKey, state); err != nil {
 		return err
 	}
-	if state.Format != format {
-		return fmt.Errorf("the store's data has format %d, and this program reads format %d", state.Format, format)
+	if state.Format < oldestFormat || state.Format > format {
+		return fmt.Errorf("the store's data has format %d, and this program reads formats %d to %d", state.Format, oldestFormat, format)
 	}
 	if int(state.ShardCount) != len(r.shards) {
 		return fmt.Errorf("the store's data is split into %d shards, and the cluster has %d", state.ShardCount, len(r.shards))

@@ -18,13 +18,16 @@ import (
 // some segments are less than half live, a second walk moves their pieces to the end, and then they are
 // deleted. Only finished segments take part: those whose every wanted piece had a row before the pass.
 // A new row can point into one only by taking over from a staged row, so the walks go over those first.
+// The segment in use is finished early if it is mostly garbage, or a quiet store would never give it back.
 type Scrub struct {
 	replica  *Replica
 	check    bool
-	findings uint64           // of damage, before the pass
-	live     map[uint32]int64 // bytes, in each finished segment
-	moving   bool             // the second walk: live holds the segments to empty
-	ranges   [][2][]byte      // what is left of the walk
+	findings uint64            // of damage, before the pass
+	live     map[uint32]int64  // bytes, in each finished segment
+	indexed  location          // every wanted piece before it had a row before the pass
+	shared   map[location]bool // the records that live has counted for a link
+	moving   bool              // the second walk: live holds the segments to empty
+	ranges   [][2][]byte       // what is left of the walk
 	scratch  []byte
 }
 
@@ -32,10 +35,10 @@ type Scrub struct {
 func (r *Replica) NewScrub(check bool) *Scrub {
 	s := &Scrub{replica: r, check: check, findings: r.Condition().Findings, live: map[uint32]int64{}, scratch: make([]byte, headerSize+storeapi.PieceSize)}
 	r.writing.Lock()
-	finished := r.indexed.segment
+	s.indexed, s.shared = r.indexed, map[location]bool{}
 	r.writing.Unlock()
 	for _, number := range r.segments.numbers() {
-		if number < finished {
+		if number <= s.indexed.segment {
 			s.live[number] = 0
 		}
 	}
@@ -66,6 +69,9 @@ func (s *Scrub) Step() (done bool, err error) {
 	if s.check {
 		s.replica.noteSearched(s.findings)
 	}
+	if !s.finishLast() {
+		delete(s.live, s.indexed.segment)
+	}
 	for _, number := range slices.Sorted(maps.Keys(s.live)) {
 		size, err := s.replica.segments.size(number)
 		if err != nil {
@@ -74,10 +80,46 @@ func (s *Scrub) Step() (done bool, err error) {
 			delete(s.live, number)
 		}
 	}
+	s.replica.segments.sharing.startEmptying(s.live, s.indexed)
 	if s.moving = len(s.live) > 0; s.moving {
 		s.plan()
 	}
 	return !s.moving, nil
+}
+
+// finishLast closes the segment in which the indexed pieces end, if it is worth emptying, and reports whether it ends there too.
+func (s *Scrub) finishLast() bool {
+	const smallestPart = 16 // of a full segment
+	segments := s.replica.segments
+	if s.indexed.offset < segments.limit/smallestPart || s.live[s.indexed.segment]*2 >= int64(s.indexed.offset) {
+		return false
+	}
+	s.replica.appending.Lock()
+	defer s.replica.appending.Unlock()
+	if segments.tail.segment == s.indexed.segment {
+		segments.active = nil
+	}
+	size, err := segments.size(s.indexed.segment)
+	return err == nil && size == int64(s.indexed.offset)
+}
+
+// mark counts a piece as live, and reports whether it needs a segment that takes part.
+func (s *Scrub) mark(id pieceID, at location) (candidate bool) {
+	holder, sound := s.replica.segments.holder(id, at)
+	if !sound {
+		clear(s.live) // It may be a link, to any of them.
+		return false
+	}
+	if _, candidate = s.live[at.segment]; candidate {
+		s.live[at.segment] += headerSize + int64(at.length)
+	}
+	if _, shares := s.live[holder.segment]; shares && holder != at {
+		if candidate = true; !s.shared[holder] {
+			s.shared[holder] = true
+			s.live[holder.segment] += headerSize + int64(holder.length)
+		}
+	}
+	return candidate
 }
 
 func (s *Scrub) walk() error {
@@ -99,19 +141,22 @@ func (s *Scrub) walk() error {
 			return true, nil
 		}
 		id, at := parsePieceKey(key), parseLocation(value)
-		_, candidate := s.live[at.segment]
-		if candidate {
-			s.live[at.segment] += headerSize + int64(at.length)
-		}
-		if s.moving && !candidate || !s.moving && !s.check {
+		if candidate := s.mark(id, at); s.moving && !candidate || !s.moving && !s.check {
 			return true, nil
 		}
-		work += int(at.length)
-		data, sound := r.segments.read(id, at, s.scratch)
+		data, holder, sound := r.segments.follow(id, at, s.scratch)
+		work += int(holder.length)
 		if !sound {
 			r.noteDamaged(id, at)
-			delete(s.live, at.segment) // The read may succeed another time, and this may be the last copy.
-		} else if s.moving {
+			// The read may succeed another time, and this may be the last copy.
+			delete(s.live, at.segment)
+			delete(s.live, holder.segment)
+			if at.length == linkSize && holder == at {
+				clear(s.live)
+			}
+			return true, nil
+		}
+		if r.segments.sharing.remember(data, holder); s.moving {
 			moved = append(moved, id.piece(bytes.Clone(data)))
 		}
 		return true, nil

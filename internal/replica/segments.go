@@ -61,14 +61,16 @@ type segments struct {
 	files   map[uint32]vfs.File
 	resized map[uint32]uint32 // synced sizes that no row records yet; 0 for a segment that is going
 
+	sharing *sharing
+
 	// Only one append runs at a time, and only it uses these.
-	active vfs.File
-	tail   location
-	buffer []byte
+	active           vfs.File
+	tail             location
+	buffer, compared []byte
 }
 
 func openSegments(fs vfs.FS, dir string, limit uint32) (*segments, error) {
-	s := &segments{fs: fs, dir: dir, limit: limit, files: map[uint32]vfs.File{}, resized: map[uint32]uint32{}}
+	s := &segments{fs: fs, dir: dir, limit: limit, sharing: newSharing(), files: map[uint32]vfs.File{}, resized: map[uint32]uint32{}}
 	names, err := fs.List(dir)
 	if err != nil {
 		return nil, err
@@ -115,6 +117,10 @@ func (s *segments) append(pieces []*pb.Piece) ([]location, error) {
 	s.buffer = s.buffer[:0]
 	for i, piece := range pieces {
 		locations[i] = location{s.tail.segment, s.tail.offset + uint32(len(s.buffer)), uint32(len(piece.Data))}
+		if link := s.linkTo(piece.Data, locations[i]); link != nil {
+			piece, locations[i].length = idOf(piece).piece(link), linkSize
+			piece.Shard |= linkFlag
+		}
 		s.buffer = appendRecord(s.buffer, piece)
 	}
 	_, err := s.active.Write(s.buffer)
@@ -128,6 +134,11 @@ func (s *segments) append(pieces []*pb.Piece) ([]location, error) {
 	}
 	s.tail.offset += uint32(len(s.buffer))
 	s.resize(s.tail.segment, s.tail.offset)
+	for i, piece := range pieces {
+		if int(locations[i].length) == len(piece.Data) {
+			s.sharing.remember(piece.Data, locations[i])
+		}
+	}
 	return locations, nil
 }
 
@@ -176,24 +187,30 @@ func appendRecord(buffer []byte, piece *pb.Piece) []byte {
 // parseRecord returns the id in a whole record, and whether its checksum is right.
 func parseRecord(record []byte) (pieceID, bool) {
 	order := binary.LittleEndian
-	id := pieceID{order.Uint64(record[8:]), order.Uint32(record[4:]), order.Uint32(record[16:]), order.Uint32(record[20:])}
+	id := pieceID{order.Uint64(record[8:]), order.Uint32(record[4:]) &^ linkFlag, order.Uint32(record[16:]), order.Uint32(record[20:])}
 	return id, order.Uint32(record) == crc32.Checksum(record[4:], castagnoli)
 }
 
 // read returns a piece's data, or false if what is at the location is not exactly that piece.
 // It uses scratch if that is large enough.
 func (s *segments) read(id pieceID, at location, scratch []byte) ([]byte, bool) {
+	data, _, sound := s.follow(id, at, scratch)
+	return data, sound
+}
+
+// record returns a whole record with its header, its piece's id, and whether it is sound.
+func (s *segments) record(at location, scratch []byte) ([]byte, pieceID, bool) {
 	file := s.file(at.segment)
 	if file == nil {
-		return nil, false
+		return nil, pieceID{}, false
 	}
 	size := headerSize + int(at.length)
 	record := slices.Grow(scratch[:0], size)[:size]
 	if n, _ := file.ReadAt(record, int64(at.offset)); n < size {
-		return nil, false
+		return nil, pieceID{}, false
 	}
-	found, sound := parseRecord(record)
-	return record[headerSize:], sound && found == id
+	id, sound := parseRecord(record)
+	return record, id, sound
 }
 
 // recover syncs and yields the records from a place onwards. It leaves a segment at its first bad record.
@@ -220,6 +237,9 @@ func (s *segments) recover(from location, yield func(pieceID, location)) error {
 			id, sound := parseRecord(record[:headerSize+at.length])
 			if err != nil || !sound {
 				break
+			}
+			if target, isLink := linkOf(record[:headerSize+at.length]); isLink {
+				s.sharing.lastLink[target.segment] = at
 			}
 			yield(id, at)
 			at = at.end()
