@@ -106,3 +106,10 @@ func TestAWaitNeverShowsWhatNoVersionHeld(t *testing.T) {
 	c.prints("hello\n", "cat", "got")
 	c.ok("verify")
 }
+
+func TestWhatACheckPrintsIsNoPartOfAMessage(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "red", "--required-check", "echo checked")
+	c.ok("message", "send", "red/inbox", "hello")
+	c.prints("hello\n", "message", "receive", "inbox", "--tenant", "red", "--wait", "5m")
+}

@@ -209,6 +209,9 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	} else if s.spec.SocketOnly {
 		command.Mount = nil
 	}
+	if len(s.spec.Effects) > 0 {
+		command.Stdout = command.Stderr // standard output is for the messages received
+	}
 	ctx, stopAgent := context.WithCancel(s.ctx)
 	defer stopAgent()
 	s.stopAgent = stopAgent
