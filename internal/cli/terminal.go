@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"unicode"
 	"unicode/utf8"
@@ -42,7 +43,7 @@ func (s *screen) flush() { _ = s.show(nil, false) } // there is nowhere left to 
 func (s *screen) show(p []byte, more bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	text := append(s.held, p...)
+	text := slices.Concat(s.held, p)
 	shown := make([]byte, 0, len(text))
 	for len(text) > 0 && (!more || utf8.FullRune(text) && string(text) != "\r") {
 		r, size := utf8.DecodeRune(text)

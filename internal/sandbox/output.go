@@ -38,6 +38,7 @@ func (o *output) drain() {
 		return err != syscall.EAGAIN //nolint:errorlint // it comes straight from the system call
 	}
 	for o.pipe.Read(read) == nil && count > 0 {
+		continue
 	}
 }
 
