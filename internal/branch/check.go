@@ -24,6 +24,9 @@ func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branc
 	if err == nil {
 		err = c.catchUp()
 	}
+	if err == nil {
+		err = c.dropEmptiedDirs()
+	}
 	c.checking = true
 	c.leave()
 	if err != nil {
@@ -43,6 +46,7 @@ func (b *Branch) inherit(from *Branch) error {
 	b.moveTo(from.version)
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
+	b.data.awaited = maps.Clone(from.data.awaited)
 	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
 	for _, old := range from.entries {
 		e := b.entryAt(old.path)
@@ -113,6 +117,33 @@ func (b *Branch) catchUp() error {
 	// What merged is served again, and did not cause the conflict.
 	served := b.keyNames(0)
 	return &Conflict{slices.DeleteFunc(r.changed, func(s *pb.Stale) bool { return served[s.Key] != "" })}
+}
+
+// dropEmptiedDirs removes the directories whose last file the branch removed, as a commit would. It records the
+// names of those alone, so that a check does not depend on everything beside a file that was removed.
+func (b *Branch) dropEmptiedDirs() error {
+	defer b.liftQuota()()
+	dirs := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return e.path == "" || e.changed || len(e.children) == 0 })
+	slices.SortStableFunc(dirs, func(x, y *entry) int { return len(y.path) - len(x.path) })
+	for _, dir := range dirs {
+		listing, err := b.snapshot.List(b.ctx, dir.path, false)
+		if err != nil {
+			return b.fail(err)
+		}
+		if slices.ContainsFunc(listing, func(e *pb.Entry) bool { return dir.children[e.Name] == nil || !dir.children[e.Name].changed }) {
+			continue
+		}
+		names, err := b.names(dir.path)
+		if err == nil && len(names) == 0 {
+			if dir, err = b.resolve(dir.path, strict); err == nil {
+				b.set(dir, nil, false)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // lent stands in for the snapshot of an origin whose bytes are those of another branch's file.

@@ -61,6 +61,27 @@ func TestACheckSeesWhatWouldLand(t *testing.T) {
 	}
 }
 
+func TestACheckSeesNoScratchAndNoEmptyDirectory(t *testing.T) {
+	w := workspace(t)
+	land(t, w, all(write("a/b/c/last", ""), write("a/stays", "")))
+	b := w.Branch(branch.Options{})
+	_, err := branch.FS{Branch: b}.Mkdir("empty")
+	must(t, errors.Join(err, all(remove("a/b/c/last"), write("build/out", ""), write("main.o", ""))(b)))
+	_, err = b.Seal()
+	must(t, err)
+	c, err := forCheck(t, w, b)
+	must(t, err)
+	for path, exists := range map[string]bool{"a": true, "a/b": false, "empty": false, "build": false, "main.o": false} {
+		if _, err := (branch.FS{Branch: c}).Stat(path); (err == nil) != exists {
+			t.Errorf("%s: %v", path, err)
+		}
+	}
+	land(t, w, write("a/rival", ""))
+	if lost := w.Commit(c); lost != nil {
+		t.Errorf("lost %q", lost)
+	}
+}
+
 func TestNoRuleExcusesACheck(t *testing.T) {
 	for path, rival := range map[string]doing{
 		"NEWS": add("NEWS", "y"), "text": sed("text", "e", "E"), "easy.lock": setEntry("easy.lock", "b", "2"),
