@@ -9,10 +9,10 @@ import (
 	"github.com/branchyard/branchyard/api"
 )
 
-// printed counts a line in the output of all of a run's attempts.
-func (c *cluster) printed(id, line string) int {
+// agentRuns counts how often a run's agent started, if it begins by printing "agent".
+func (c *cluster) agentRuns(id string) int {
 	c.t.Helper()
-	return strings.Count("\n"+c.ok("logs", id), "\n"+line+"\n")
+	return strings.Count("\n"+c.ok("logs", id), "\nagent\n")
 }
 
 func TestACheckPassesOnWhatLands(t *testing.T) {
@@ -32,7 +32,7 @@ func TestACheckPassesOnWhatLands(t *testing.T) {
 	}
 	wantRuns := func(receipt *api.Receipt, attempts uint32, agents, repairs int) {
 		t.Helper()
-		if ran := c.printed(receipt.Id, "agent"); receipt.Outcome != api.Committed || receipt.Attempts != attempts || ran != agents || int(receipt.Repairs) != repairs {
+		if ran := c.agentRuns(receipt.Id); receipt.Outcome != api.Committed || receipt.Attempts != attempts || ran != agents || int(receipt.Repairs) != repairs {
 			t.Fatalf("the agent ran %d times, and the run ended with %v", ran, receipt)
 		}
 	}
@@ -78,7 +78,7 @@ func TestACheckThatKeepsLosingLandsWithOneRunOfTheAgent(t *testing.T) {
 		c.ok("append", "NEWS", fmt.Sprint(i))
 	}
 	receipt := c.receipt("slow")
-	if ended(t, receipt, api.Committed, ""); c.printed("slow", "agent") != 1 {
+	if ended(t, receipt, api.Committed, ""); c.agentRuns("slow") != 1 {
 		t.Fatalf("the agent ran again: %v", receipt)
 	}
 	c.prints(c.ok("cat", "NEWS", "--at", fmt.Sprint(receipt.Version)), "cat", "seen")
