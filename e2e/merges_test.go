@@ -29,8 +29,8 @@ func TestRequirementsMergeOnlyUnderACheckThatPasses(t *testing.T) {
 	}
 	want := func(receipt *api.Receipt, attempts uint32, agents int) {
 		t.Helper()
-		if ended(t, receipt, api.Committed, ""); receipt.Attempts != attempts || c.printed(receipt.Id, "agent") != agents {
-			t.Fatalf("the agent ran %d times: %v", c.printed(receipt.Id, "agent"), receipt)
+		if ended(t, receipt, api.Committed, ""); receipt.Attempts != attempts || c.agentRuns(receipt.Id) != agents {
+			t.Fatalf("the agent ran %d times: %v", c.agentRuns(receipt.Id), receipt)
 		}
 	}
 	c.setPolicy(rule)
