@@ -145,7 +145,7 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	if checks, err := s.checksToRun(); len(checks) > 0 || err != nil {
 		// An agent that was still running could change the branch behind the check's back.
 		s.stopAgent()
-		return false, nil
+		return false, err
 	}
 	s.willRepair.Store(true)
 	for err == nil && !repairing {
