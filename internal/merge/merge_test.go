@@ -283,3 +283,24 @@ func TestUnknownVersionsOfAFormatAreNotUnderstood(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkLockfile changes one entry of a 1 MB lockfile whose packages have two dependencies each.
+func BenchmarkLockfile(b *testing.B) {
+	for name, entry := range map[string]string{
+		"go.sum":     "example.com/p%05d v1.0.0 h1:%043[2]d%[3]d=\n",
+		"Cargo.lock": "\n[[package]]\nname = \"p%05d\"\nversion = \"1.0.0\"\nsource = \"registry\"\ndependencies = [\n \"p%05d\",\n \"p%05d\",\n]\n",
+	} {
+		b.Run(name, func(b *testing.B) {
+			var before []byte
+			for i := 0; len(before) < 1<<20; i++ {
+				before = fmt.Appendf(before, entry, i, i+1+i%2*20_000, i+2+20_000)
+			}
+			after := bytes.Replace(before, []byte("1.0.0"), []byte("1.0.1"), 1)
+			for b.Loop() {
+				if _, err := merge.Diff(policy.Suggest(name), 1, before, after); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -133,7 +133,7 @@ var packageManagers = map[string]packageManager{
 	},
 	"composer": {
 		serve: universe.serveComposer, verify: "composer validate --no-check-publish --no-check-all; " + composer + "update --lock --no-install",
-		setUp: `echo '{"repositories":[{"type":"composer","url":"'$REGISTRY'"},{"packagist.org":false}]}' >composer.json`,
+		setUp: `echo '{"repositories":[{"type":"composer","url":"'$REGISTRY'"},{"packagist.org":false}]}' >composer.json; ` + composer + "update --no-install",
 		operations: []string{
 			composer + "require --no-update x/$p:'>=1'; " + composer + "update --no-install x/$p:$v",
 			composer + "require --dev --no-update x/$p:'>=1'; " + composer + "update --no-install x/$p:$v",
