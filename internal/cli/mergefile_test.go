@@ -20,11 +20,12 @@ func TestMergeFile(t *testing.T) {
 		code            int
 		output, message string
 	}{
-		{"--as web/requirements.txt base ours theirs", 0, merged, ""},
+		{"--as web/requirements.in base ours theirs", 0, merged, ""},
 		{"--as notes.txt base ours theirs", exitFailed, "", "under the rule lines"},
-		{"--as requirements.txt --write base ours rival", exitFailed, "", "the two changes meet at c"},
-		{"--as requirements.txt base ours missing", exitUsage, "", "no such file"},
-		{"--as requirements.txt --write base ours theirs", 0, "", ""},
+		{"--as requirements.txt base ours theirs", exitFailed, "", "what the file does not say"},
+		{"--as requirements.in --write base ours rival", exitFailed, "", "the two changes meet at c"},
+		{"--as requirements.in base ours missing", exitUsage, "", "no such file"},
+		{"--as requirements.in --write base ours theirs", 0, "", ""},
 	} {
 		var output bytes.Buffer
 		root := NewRoot()
