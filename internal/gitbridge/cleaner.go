@@ -58,10 +58,10 @@ func (c *cleaner) blobOf(path string, content []byte, cameFromGit bool) ([]byte,
 }
 
 // addSource adds a commit's tree to the sources.
-func (c *cleaner) addSource(commit string) error {
+func (c *cleaner) addSource(commit string) (tree, error) {
 	source, err := c.objects.repo.readTree(commit)
 	c.sources = append(c.sources, source)
-	return err
+	return source, err
 }
 
 // remember notes a path's newest blob, which is nil if it has none.

@@ -17,8 +17,7 @@ import (
 
 // writeHistory writes a git commit for each version in (after, last] that changed a file or a submodule, or imported a revision.
 func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
-	unnoted, _, err := readLastImported(s.repo, s.Client, s.head, s.caller.Tenant, "")
-	if err := cmp.Or(err, s.addSource(unnoted)); err != nil {
+	if err := s.recallUnnoted(after); err != nil {
 		return err
 	}
 	return s.ReplayWith(s.ctx, &api.ReplayRequest{After: after, Last: last, ForGit: true}, func(change *api.FileChange) error {
@@ -112,31 +111,6 @@ func (s *stream) join(revision string) error {
 	return nil
 }
 
-// joinUnnoted deals with a version of the first stored format that says it imported a revision.
-// Any run can say so in its message, so the tenant's last import must descend from it.
-func (s *stream) joinUnnoted(tenant, revision string) error {
-	last, _, lastErr := readLastImported(s.repo, s.Client, s.head, tenant, "")
-	found, err := s.repo.present(revision)
-	if err := errors.Join(lastErr, err); err != nil || last == "" || len(found) == 0 {
-		return err
-	}
-	if vouched, err := s.repo.isAncestor(revision, last); err != nil || !vouched {
-		return err
-	}
-	imported, err := s.repo.readTree(revision)
-	if err != nil {
-		return err
-	}
-	commits := imported.submodules()
-	for path := range s.submodules.commits {
-		if commits[path] == "" {
-			s.changes = append(s.changes, treeChange{path: path})
-		}
-	}
-	s.putSubmodules(commits)
-	return s.join(revision)
-}
-
 func (s *stream) putSubmodules(commits map[string]string) {
 	s.submodules = newSubmodules(nil)
 	for _, path := range slices.Sorted(maps.Keys(commits)) {
@@ -218,7 +192,8 @@ func (s *stream) applyAllNotes(version uint64) error {
 	}
 	newest, err := s.repo.run(append([]string{"merge-base", "--independent"}, revisions...)...)
 	for _, revision := range strings.Fields(newest) {
-		err = cmp.Or(err, s.join(revision), s.addSource(revision))
+		_, sourceErr := s.addSource(revision)
+		err = cmp.Or(err, sourceErr, s.join(revision))
 	}
 	return err
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -107,17 +105,4 @@ func (all notes) whole() map[string]bool {
 	}
 	maps.DeleteFunc(known, func(_ string, whole bool) bool { return !whole })
 	return known
-}
-
-// readLastImported returns what the first stored format kept in place of notes: the last revision that a tenant
-// imported into a directory. The revision is "" unless it is noted and the repository has it.
-func readLastImported(repo repository, cluster *client.Client, at uint64, tenant, dir string) (revision string, noted bool, err error) {
-	value, err := cluster.Context(repo.ctx, path.Join("private", tenant, "git-import", dir), &at)
-	if errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrDenied) {
-		return "", false, nil
-	} else if err != nil {
-		return "", false, err
-	}
-	found, err := repo.present(string(value))
-	return strings.Join(found, ""), true, err
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
@@ -166,41 +165,6 @@ func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) 
 	renamed, err := i.renamedApart(goneFromBoth, bases, base, theirs, p)
 	p.conflicts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.conflicts, renamed, i.collisions(p)))))
 	return p, err
-}
-
-// renamedApart returns those of the paths gone from both sides that one side has renamed, and the other has not renamed likewise.
-// Git finds the revision's renames. One in the workspace is known by its unchanged content.
-func (i *importer) renamedApart(gone, bases []string, base, theirs tree, p *plan) (paths []string, err error) {
-	if len(gone) == 0 {
-		return nil, nil
-	}
-	targets := map[string]string{}
-	for _, commit := range bases {
-		raw, err := i.repo.run("diff-tree", "-r", "-z", "-M", "-l7000", "--no-rename-empty", "--diff-filter=R", "--name-status", commit, i.revision)
-		if err != nil {
-			return nil, err
-		}
-		for fields := strings.Split(raw, "\x00"); len(fields) >= 3; fields = fields[3:] {
-			targets[fields[1]] = fields[2]
-		}
-	}
-	added := map[string]bool{}
-	for path, file := range i.files {
-		if base[path] == (entry{}) && theirs[path] == (entry{}) && file.Size > 0 {
-			added[string(file.Sha256)] = true
-		}
-	}
-	for _, path := range gone {
-		content, err := i.objects.read(base[path].id)
-		if err != nil {
-			return nil, err
-		}
-		target, renamed := targets[path]
-		if sum := sha256.Sum256(content); renamed && p.after[target] != (entry{}) || !renamed && added[string(sum[:])] {
-			paths = append(paths, path)
-		}
-	}
-	return paths, nil
 }
 
 // collisions returns the workspace's files and submodules that stand where a new path needs a directory, or under a new path.
