@@ -50,6 +50,9 @@ var gitCases = map[string]string{
 	"after a revert": `by import r; commit 'echo 1 > c'; by import r --id one; by revert one; by import r --id again; is 1 by cat c
 		commit 'echo 1 > d; echo 1 > e'; by import r; land 'rm d'; by revert again; is 'a b e' by ls
 		commit 'echo 1 > f'; by import r; is 'a b c e f' by ls`,
+	"after a revert and a round trip": `by import r; commit 'echo 1 > c'; by import r --id one; by export --git r
+		r switch -c feature branchyard; commit 'echo 1 > d'; by import r; by revert one; is 'a b d' by ls
+		by import r --rev main; is 'a b c d' by ls`,
 	"after a restore": `by import r; land 'echo 1 > a'; by export --git r; r merge --ff-only branchyard; land 'echo 2 > a'
 		restore "$SECOND"; restore "$THIRD"; commit 'echo 1 > b'; by import r; by export --git r
 		is '2 1' r show branchyard:a branchyard:b; r merge-base --is-ancestor main branchyard`,
@@ -59,6 +62,13 @@ var gitCases = map[string]string{
 	"an amended export": `by import r; land 'echo 1 > c'; by export --git r; r switch branchyard; echo fixed > r/a
 		GIT_COMMITTER_EMAIL=default@branchyard.invalid r commit -qa --amend --no-edit
 		land 'echo 1 > b'; fails 'other files' by export --git r; by import r; is 'fixed 1' eval 'by cat a; by cat b'`,
+	"a filtered export": `by import r; land 'echo 1 > c'; by export --git r
+		FILTER_BRANCH_SQUELCH_WARNING=1 r filter-branch --index-filter 'git rm -q --cached --ignore-unmatch c' -- --all
+		land 'echo 1 > b'; fails 'other files' by export --git r`,
+	"an export in another clone": `commit 'printf "*.bat eol=crlf\n*.png filter=lfs\n" > .gitattributes'; by import r
+		land 'printf "a\r\n" > go.bat; echo x > a.png; ln -s a link; mkdir .GIT; echo > .GIT/f'; by export --git g
+		git clone -q --depth 1 "file://$PWD/g" clone; land 'rm go.bat'; by export --git clone; git -C clone switch -c feature HEAD~
+		echo 1 > clone/a; git -C clone commit -qam one; by import clone; is '.GIT/ .gitattributes a a.png b link' by ls; is 1 by cat a`,
 	"a cherry-picked export": `by import r; land 'echo 1 > a'; land 'echo 1 > b'; by export --git r
 		r cherry-pick branchyard; commit 'echo 1 > c'; by import r; is '1 1' eval 'by cat a; by cat c'`,
 	"a reworded export": `land 'echo 1 > f'; by export --git g; git -C g commit -q --amend --no-edit --reset-author

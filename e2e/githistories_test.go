@@ -14,7 +14,7 @@ import (
 
 var (
 	gitSeed  = flag.Uint64("git-seed", 1, "the first seed of TestImportsAgreeWithGitMerge")
-	gitSeeds = flag.Uint64("git-seeds", 2, "how many seeds it tries")
+	gitSeeds = flag.Uint64("git-seeds", 3, "how many seeds it tries")
 )
 
 // A history is a repository and a workspace that change at random. The branch "trunk" is what real git makes of the same steps.
@@ -24,7 +24,9 @@ type history struct {
 	repo     string
 	branches []string
 	words    int
-	tally    map[string]int
+	// exports says whether the history has any. Git cannot then forget a reverted import, which is an export's parent.
+	exports bool
+	tally   map[string]int
 }
 
 var historyPaths = []string{"a", "b", "B", "c", "d/a", "d/b", "d/e/f", "d", "c/x", "sp ace", "new\nline", "\"q\\", "\xff\xfe", ":(glob)*", "-n", "é"}
@@ -36,6 +38,7 @@ func TestImportsAgreeWithGitMerge(t *testing.T) {
 	for seed := *gitSeed; seed < *gitSeed+*gitSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			h := &history{cluster: upSmall(t), random: rand.New(rand.NewPCG(seed, 0)), repo: t.TempDir(), branches: []string{"b0"}, tally: map[string]int{}}
+			h.exports = seed%3 != 0
 			h.setPolicy("[[merge]]\npath = '*'\nrule = 'lines'\n")
 			h.git("init -q -b b0 --object-format=" + []string{"sha1", "sha256"}[seed%2])
 			for range 12 {
@@ -127,6 +130,7 @@ func (h *history) develop() {
 func (h *history) combine() {
 	other := h.recent()
 	h.branch()
+	defer h.dropFaithfulCopy()
 	h.change()
 	if h.random.IntN(4) == 0 {
 		h.git("add -A; git commit -q --allow-empty --amend --no-edit")
@@ -135,6 +139,18 @@ func (h *history) combine() {
 	h.commit()
 	if h.tries(pickOne(h, []string{"merge --no-edit ", "merge --no-edit ", "merge --squash ", "cherry-pick ", "rebase "}) + other) {
 		h.commit()
+	}
+}
+
+// dropFaithfulCopy moves the branch back if it has a copy of an export with the same tree.
+// An import knows that the workspace has been there, and git does not.
+func (h *history) dropFaithfulCopy() {
+	const list = "log --grep=^Branchyard-Hash --format='%T %(trailers:key=Branchyard-Hash,separator=)' "
+	exported := h.git(list + "--all --all-match --committer=branchyard.invalid")
+	for line := range strings.Lines(h.git(list + "--all-match --committer=example.com")) {
+		if strings.Contains(exported, strings.TrimSpace(line)) {
+			h.git("reset -q --hard branchyard")
+		}
 	}
 }
 
@@ -147,6 +163,9 @@ func (h *history) work() {
 }
 
 func (h *history) export() {
+	if !h.exports {
+		return
+	}
 	name := fmt.Sprint("b", len(h.branches))
 	h.ok("export", "--git", h.repo, "--squash="+fmt.Sprint(h.random.IntN(4) == 0))
 	h.git("diff --exit-code trunk branchyard --; git checkout -q trunk; git merge -q -s ours --no-edit branchyard; git branch " + name + " branchyard")
@@ -185,7 +204,11 @@ func (h *history) land() {
 	if outcome == "merged" && h.random.IntN(5) == 0 {
 		h.ok("revert", id)
 		h.git("reset -q --hard " + before)
-		h.compare("reverting " + branch)
+		if h.compare("reverting " + branch); h.exports {
+			h.ok("import", h.repo, "--rev", branch)
+			h.git("reset -q --hard ORIG_HEAD")
+			h.compare("importing again " + branch)
+		}
 	}
 }
 

@@ -48,7 +48,7 @@ func (i *importer) findHeads() (heads []string, err error) {
 			return nil, err
 		}
 		if newest != nil {
-			heads = append(heads, newest.id)
+			heads, i.export = append(heads, newest.id), newest.id
 		}
 		// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
 		if newest != nil && !newest.inherited && !newest.collected {
@@ -58,6 +58,10 @@ func (i *importer) findHeads() (heads []string, err error) {
 			}
 			maps.DeleteFunc(revisions, func(revision string, _ bool) bool { return before.whole[revision] })
 		}
+	}
+	aside, err := i.setAsideOtherExports(revisions)
+	if err != nil {
+		return nil, err
 	}
 	found, err := i.repo.present(slices.Collect(maps.Keys(revisions))...)
 	if err != nil {
@@ -71,7 +75,34 @@ func (i *importer) findHeads() (heads []string, err error) {
 		ids = append(ids, i.notes[revision].Commits...)
 	}
 	standIns, err := i.repo.present(ids...)
-	return slices.Sorted(slices.Values(slices.Concat(heads, found, standIns))), err
+	return slices.Sorted(slices.Values(slices.Concat(heads, found, standIns, aside))), err
+}
+
+// setAsideOtherExports removes the revisions that were built on an export which this one lacks, and returns their own commits that it has.
+// An export descends from every import, the reverted ones too, so such a revision cannot vouch for all of its history.
+func (i *importer) setAsideOtherExports(revisions map[string]bool) (shared []string, err error) {
+	var history map[string]bool
+	for revision := range revisions {
+		n := i.notes[revision]
+		if n.Export == "" || n.Export == i.export {
+			continue
+		}
+		if history == nil {
+			ids, err := i.repo.revList(i.revision, nil)
+			if err != nil {
+				return nil, err
+			}
+			history = make(map[string]bool, len(ids))
+			for _, id := range ids {
+				history[id] = true
+			}
+		}
+		if !history[n.Export] {
+			delete(revisions, revision)
+			shared = append(shared, slices.DeleteFunc(slices.Clone(n.Commits), func(id string) bool { return !history[id] })...)
+		}
+	}
+	return shared, nil
 }
 
 func (i *importer) readAncestry(at uint64) (a ancestry, err error) {
@@ -151,7 +182,7 @@ func (i *importer) addChanges(into tree, bases []string, commit string) error {
 
 // newNote describes the import of the revision from these bases.
 func (i *importer) newNote(bases []string) (n note, err error) {
-	n.Bases = bases
+	n.Bases, n.Export = bases, i.export
 	for _, base := range bases {
 		for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
 			if i.whole[revision] && revision != i.revision && (revision == base || slices.Contains(i.notes[revision].Commits, base)) {

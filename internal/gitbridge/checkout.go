@@ -2,15 +2,19 @@ package gitbridge
 
 import (
 	"fmt"
+	"os/exec"
 	"strings"
 )
 
-// checkoutSettings let git write files from as many processes as there are cores, and give LFS files the content
-// that the repository has. With no server to ask, the others stay pointers.
-var checkoutSettings = []string{
-	"-c", "checkout.workers=0", "-c", "submodule.recurse=false",
-	"-c", "filter.lfs.process=git-lfs filter-process", "-c", "filter.lfs.required=false",
-	"-c", "lfs.url=file:///dev/null", "-c", "lfs.skipDownloadErrors=true",
+// checkoutSettings let git write files from as many processes as there are cores. Where git-lfs is installed, LFS files
+// get the content that the repository has. With no server to ask, the others stay pointers.
+func checkoutSettings(branch string) []string {
+	settings := []string{"-c", "checkout.workers=0", "-c", "submodule.recurse=false", "-c", "pull.twohead=ort", "-c", "branch." + branch + ".mergeOptions="}
+	if _, err := exec.LookPath("git-lfs"); err != nil {
+		return settings
+	}
+	return append(settings, "-c", "filter.lfs.process=git-lfs filter-process", "-c", "filter.lfs.required=false",
+		"-c", "lfs.url=file:///dev/null", "-c", "lfs.skipDownloadErrors=true")
 }
 
 // advance moves a branch. Where it is checked out, git refuses rather than overwrite local changes or ignored files.
@@ -25,11 +29,8 @@ func (r repository) advance(branch, from, to string) error {
 		err = fmt.Errorf("branch %s is checked out in both %s and %s", branch, dirs[0], dirs[1])
 	default:
 		r.dir = dirs[0]
-		_, err = r.run(append(checkoutSettings, "-c", "branch."+branch+".mergeOptions=", "-c", "pull.twohead=ort",
+		_, err = r.run(append(checkoutSettings(branch),
 			"merge", "--quiet", "--ff-only", "--no-autostash", "--no-verify-signatures", "--no-overwrite-ignore", to)...)
-	}
-	if err == nil {
-		_, err = r.run("update-ref", writtenRef, to)
 	}
 	return err
 }

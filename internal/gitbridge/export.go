@@ -80,6 +80,9 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 	if err != nil || report.Commits == 0 {
 		return report, err
 	}
+	if err := repo.addWrittenTip(written); err != nil {
+		return nil, err
+	}
 	return report, repo.advance(report.Branch, tip.id, written)
 }
 

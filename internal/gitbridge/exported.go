@@ -2,6 +2,7 @@ package gitbridge
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -24,12 +25,8 @@ const (
 	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
 )
 
-const (
-	// committerDomain ends the address of an exported commit's committer, whom git replaces whenever it rewrites one.
-	committerDomain = "@branchyard.invalid"
-	// writtenRef names the last commit that an export wrote in this repository, whose tree needs no second look.
-	writtenRef = "refs/branchyard/written"
-)
+// committerDomain ends the address of an exported commit's committer, whom git replaces when it amends, rebases or picks one.
+const committerDomain = "@branchyard.invalid"
 
 // errForeign says that a git commit is not an export of this cluster.
 var errForeign = errors.New("was not exported from this cluster")
@@ -46,8 +43,8 @@ func trailer(message, name string) string {
 
 // An export is a git commit with an export's trailers.
 type export struct {
-	id, cluster, hash string
-	version           uint64
+	id, parent, cluster, hash string
+	version                   uint64
 	// rewritten says that somebody has amended, rebased or cherry-picked it.
 	rewritten bool
 	// inherited says that it came from a cluster whose backup this one was restored from.
@@ -70,11 +67,17 @@ func newVerifier(w *workspace, o *objects) *verifier {
 // claim returns what a commit says of itself. Its version is 0 if it says nothing.
 func (v *verifier) claim(id string) (*export, error) {
 	raw, err := v.objects.read(id)
+	return parseClaim(id, raw), err
+}
+
+func parseClaim(id string, raw []byte) *export {
 	header, message, _ := strings.Cut(string(raw), "\n\n")
 	e := &export{id: id, cluster: trailer(message, clusterTrailer), hash: trailer(message, hashTrailer)}
 	e.version, _ = strconv.ParseUint(trailer(message, versionTrailer), 10, 63)
+	_, parents, _ := strings.Cut(header, "\nparent ")
+	e.parent, _, _ = strings.Cut(parents, "\n")
 	e.rewritten = !strings.Contains(trailer(header, "committer "), committerDomain+"> ")
-	return e, err
+	return e
 }
 
 // verify returns errForeign unless the commit's tree is one that this workspace has had.
@@ -82,6 +85,13 @@ func (v *verifier) verify(e *export) error {
 	foreign := fmt.Errorf("commit %.12s %w", e.id, errForeign)
 	if e.version == 0 {
 		return foreign
+	}
+	// A copy on top of other commits may have the right tree, but the workspace does not have those commits.
+	if e.rewritten && e.parent != "" {
+		raw, _, err := v.objects.find(e.parent)
+		if parent := parseClaim(e.parent, raw); err != nil || parent.version == 0 || parent.rewritten {
+			return cmp.Or(err, foreign)
+		}
 	}
 	if e.version <= v.head && (e.cluster == "" || e.cluster == v.caller.Cluster) {
 		commit, err := v.commit(e.version)
@@ -104,7 +114,7 @@ func (v *verifier) verify(e *export) error {
 	// A backup holds no history to compare with, so only a commit that nobody has rewritten will do.
 	origins, err := v.origins()
 	if err != nil || e.rewritten {
-		return errors.Join(err, foreign)
+		return cmp.Or(err, foreign)
 	}
 	for _, origin := range origins {
 		if (e.cluster == "" || origin.Cluster == "" || e.cluster == origin.Cluster) && e.cluster != v.caller.Cluster {
@@ -120,7 +130,7 @@ func (v *verifier) verify(e *export) error {
 // sameTree compares a commit's tree with its version's files, as far as the caller may read them.
 func (v *verifier) sameTree(e *export) (bool, error) {
 	repo := v.objects.repo
-	if written, err := repo.resolve(writtenRef); err != nil || written == e.id {
+	if written, err := repo.writtenTips(); err != nil || slices.Contains(written, e.id) {
 		return err == nil, err
 	}
 	entries, treeErr := repo.readTree(e.id)
@@ -186,10 +196,8 @@ func (v *verifier) newestExport(revision string) (newest *export, err error) {
 	}
 }
 
-// firstExport looks through a revision's history, children first. Of the rewritten exports it tries only the first,
-// since each try reads a whole tree and a rebase leaves a row of them.
+// firstExport looks through a revision's history, children first.
 func (v *verifier) firstExport(revision string, excluded []string) (*export, error) {
-	triedRewritten := false
 	for skip, count := 0, 16; ; skip, count = skip+count, count*8 {
 		ids, err := v.objects.repo.revList(revision, excluded, "--topo-order", "--basic-regexp", "--grep=^"+hashTrailer, fmt.Sprint("--skip=", skip), fmt.Sprint("--max-count=", count))
 		if err != nil {
@@ -197,10 +205,7 @@ func (v *verifier) firstExport(revision string, excluded []string) (*export, err
 		}
 		for _, id := range ids {
 			e, err := v.claim(id)
-			if err == nil && e.rewritten && triedRewritten {
-				continue
-			}
-			if triedRewritten = triedRewritten || e.rewritten; err == nil {
+			if err == nil {
 				err = v.verify(e)
 			}
 			if !errors.Is(err, errForeign) {

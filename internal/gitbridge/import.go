@@ -40,6 +40,8 @@ type importer struct {
 	objects  *objects
 	options  ImportOptions
 	revision string
+	// export is the newest that the revision descends from, if any.
+	export string
 
 	policy     *policy.Policy
 	attributes *attributes

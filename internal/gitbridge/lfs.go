@@ -30,7 +30,7 @@ func pointer(sum []byte, size uint64) []byte {
 // lfsFolder returns where the repository keeps the content of its LFS files.
 func (r repository) lfsFolder() (string, error) {
 	storage, _, configErr := r.ask("config", "lfs.storage")
-	common, err := r.run("rev-parse", "--path-format=absolute", "--git-common-dir")
+	common, err := r.commonDir()
 	if !filepath.IsAbs(storage) {
 		storage = filepath.Join(common, cmp.Or(storage, "lfs"))
 	}

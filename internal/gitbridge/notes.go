@@ -22,6 +22,8 @@ type note struct {
 	Needs []string `json:"needs,omitempty"`
 	// Commits are the newest notedCommits that came with the revision. They stand in for it in a clone that lacks it.
 	Commits []string `json:"commits,omitempty"`
+	// Export is the newest export that the revision descends from.
+	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.
 	Local []string `json:"local,omitempty"`
 }

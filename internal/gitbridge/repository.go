@@ -117,6 +117,11 @@ func (r repository) ask(args ...string) (output string, yes bool, err error) {
 	return output, err == nil, err
 }
 
+// commonDir returns the folder of git's data that all working trees share.
+func (r repository) commonDir() (string, error) {
+	return r.run("rev-parse", "--path-format=absolute", "--git-common-dir")
+}
+
 // resolve returns the id of the commit that revision names, or "" if there is none.
 func (r repository) resolve(revision string) (string, error) {
 	id, _, err := r.ask("rev-parse", "--quiet", "--verify", "--end-of-options", revision+"^{commit}")

@@ -1,0 +1,37 @@
+package gitbridge
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+// A repository's writtenFile lists the last keptTips commits that exports ended with there, whose trees need no second look.
+// It is no ref, since tools that rewrite history carry every ref along.
+const writtenFile, keptTips = "branchyard-written", 4096
+
+func (r repository) writtenTips() ([]string, error) {
+	dir, err := r.commonDir()
+	if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(dir, writtenFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return strings.Fields(string(text)), err
+}
+
+func (r repository) addWrittenTip(id string) error {
+	dir, dirErr := r.commonDir()
+	tips, err := r.writtenTips()
+	if err := errors.Join(dirErr, err); err != nil {
+		return err
+	}
+	tips = append(tips[max(0, len(tips)+1-keptTips):], id)
+	return renameio.WriteFile(filepath.Join(dir, writtenFile), []byte(strings.Join(tips, "\n")+"\n"), 0o666)
+}
