@@ -32,7 +32,7 @@ func (i *importer) editOf(ctx context.Context, file *uploaded, seen, present *pb
 		return nil, nil
 	}
 	rules, err := i.policy()
-	rule := rules.Lookup(file.path).Rule
+	rule := rules.Lookup(file.path).RuleWithoutChecks()
 	if err != nil || rule.Kind == merge.None {
 		return nil, err
 	}

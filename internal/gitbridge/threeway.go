@@ -75,7 +75,7 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 }
 
 func (i *importer) rule(path string) merge.Rule {
-	return i.policy.Lookup(within(i.options.Prefix, path)).Rule
+	return i.policy.Lookup(within(i.options.Prefix, path)).RuleWithoutChecks()
 }
 
 // addOneLine reports whether both sides add the same line, blank ones apart.

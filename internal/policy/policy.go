@@ -40,6 +40,14 @@ type Match struct {
 	Check string
 }
 
+// RuleWithoutChecks returns the rule for a caller that cannot run a check: one that needs it merges nothing.
+func (m Match) RuleWithoutChecks() merge.Rule {
+	if m.Check != "" {
+		return merge.Rule{}
+	}
+	return m.Rule
+}
+
 // A Policy is immutable and safe for concurrent use. The nil Policy declares nothing.
 type Policy struct {
 	// matches[0] is the zero Match, and matches[n] belongs to the nth declaration. The rest hold such numbers.
