@@ -23,6 +23,7 @@ type history struct {
 	random   *rand.Rand
 	repo     string
 	branches []string
+	landed   string
 	words    int
 	// exports says whether the history has any. Git cannot then forget a reverted import, which is an export's parent.
 	exports bool
@@ -37,7 +38,7 @@ func TestImportsAgreeWithGitMerge(t *testing.T) {
 	t.Parallel()
 	for seed := *gitSeed; seed < *gitSeed+*gitSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			h := &history{cluster: upSmall(t), random: rand.New(rand.NewPCG(seed, 0)), repo: t.TempDir(), branches: []string{"b0"}, tally: map[string]int{}}
+			h := &history{cluster: upSmall(t), random: rand.New(rand.NewPCG(seed, 0)), repo: t.TempDir(), branches: []string{"b0"}, landed: "b0", tally: map[string]int{}}
 			h.exports = seed%3 != 0
 			h.setPolicy("[[merge]]\npath = '*'\nrule = 'lines'\n")
 			h.git("init -q -b b0 --object-format=" + []string{"sha1", "sha256"}[seed%2])
@@ -199,7 +200,12 @@ func (h *history) land() {
 		}
 		h.git("status; rm .git/info/attributes")
 	}
-	h.tally[outcome]++
+	// Whatever is built on a branch that conflicts will conflict too, so people go back to the last that landed.
+	if h.tally[outcome]++; got.code == 0 {
+		h.landed = branch
+	} else {
+		h.branches = append(h.branches, h.landed, h.landed, h.landed)
+	}
 	h.compare("importing " + branch)
 	if outcome == "merged" && h.random.IntN(5) == 0 {
 		h.ok("revert", id)
