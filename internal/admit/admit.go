@@ -1,26 +1,21 @@
-// Package admit decides when a worker starts each new run.
+// Package admit decides when each run starts, and refuses a flood.
 //
-// Below this point a run passes through many queues that cannot tell tenants apart: Go's scheduler, the
-// kernel's, sockets and disks. Rather than make each of them fair, the worker keeps all of them short. A run is
-// busy while it computes or waits for the cluster, and idle while its agent sleeps or waits for another run.
-// New runs start only while the busy ones leave a seat free. So whichever resource saturates, busy runs stay
-// busy for longer, starts slow to the pace of that resource, and the excess waits here: in fair order, not
-// yet accepted, and holding nothing that could go stale. No capacity has to be known or measured.
-//
-// A run that has started is never held back. It may be busy for minutes, so after half a second it gives up its
-// seat and counts only against a limit for its own tenant.
+// Below this point a run passes through many queues that cannot tell tenants apart: Go's scheduler, the kernel's,
+// sockets and disks. Rather than make each of them fair, a worker keeps all of them short. A run is busy while it
+// computes or waits for the cluster, and idle while its agent sleeps or waits for another run. A new run starts when
+// the window of busy runs has a seat for it, and there is a place to run it in. The excess waits here: not yet
+// accepted, holding nothing that could go stale, and in the order of start-time fair queuing by the work that
+// each tenant has had. The leader's measure of lag corrects the weights, so that workers' shares add up.
 //
 // The package has no clock or goroutine. Its caller calls Tick.
 package admit
 
 import (
-	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -28,122 +23,91 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 const (
-	seatsPerCore = 12
-	// A run takes a seat for each seatCost that its tenant's runs have lately cost. One run can use about one
-	// core, so even the costliest take no more than leaves two for each.
-	seatCost = 1500 * time.Microsecond
-	maxSeats = seatsPerCore / 2
-	// Few seats keep the runs of modest tenants quick. With no such tenant present, this many times more make better batches.
-	unhurriedSeats = 2
-	// Batches need as many runs on a small worker as on a large one, so a tenant that is alone may have this many seats.
-	loneSeats = 192
-	// seatTicks is how long a busy run keeps its seats.
-	seatTicks = 10
-	// A tenant's busy runs, seated or not, may come to this many times all the seats.
-	tenantOverrun = 4
-
-	// The charge for one run is bounded, since a long one is paid for in CPU shares as it goes.
-	maxCharge = time.Second
+	// A tenant's weight doubles for each doublingLag of its share that it lacks, up to mostBoost times, and halves likewise.
+	doublingLag, mostBoost = 0.1, 4
 	// Runs arrive in clumps. A tenant within its share need not wait a whole round for the second of two.
 	burst = 7 * time.Millisecond
-	// What a tenant's first runs are taken to cost.
-	inlineGuess, sandboxGuess = time.Millisecond, 10 * time.Millisecond
-
-	// A tenant is refused when this much waits, or when a run has waited this long while others started and its
-	// backlog is not shrinking. A burst that is being worked off, as after an outage, may wait much longer.
-	waitingPerCore              = 512
-	maxWaitTicks, maxBurstTicks = 200, 1200
-	// Whether a backlog shrinks is judged over about this long.
-	trendTicks = 40
-	// A tenant is over its share for this long after it has had a backlog, which spans the lulls in which
-	// gateways turn its flood away.
-	overShareMemory = 400
-	// A run's input counts as one more run for each of these.
-	bytesPerRun = 16 << 10
-	// When nothing has started for stallTicks, a backlog is the cluster's doing, and up to stallBacklog more may wait.
-	stallTicks   = 5
-	stallBacklog = 1 << 16
-
-	retryAfterMs = 250
+	// A tenant has a backlog once a run has waited this long.
+	backlogTicks = 4
+	// inlinePlaces is how many runs that need no sandbox execute at once.
+	inlinePlaces = 50_000
 )
+
+// A pool is something of which a worker has only so much.
+type pool int
+
+const (
+	inline pool = iota
+	sandboxes
+	busySeats
+	pools
+)
+
+// Options describes a worker.
+type Options struct {
+	Cores, Sandboxes int
+	// FIFO has all tenants wait in one line, as a yardstick for benchmarks.
+	FIFO bool
+}
 
 // An Offer asks to start a run. Exactly one of its functions is called. They must not block, or call the Controller.
 type Offer struct {
 	Tenant  string
 	Sandbox bool
-	Bytes   int
-	Start   func(*Ticket)
-	Refuse  func(*pb.Refusal)
+	// Detach says that the caller waits only until the run is accepted. A few such runs start before they have a place.
+	Detach bool
+	Bytes  int
+	Start  func(*Ticket)
+	Refuse func(*pb.Refusal)
 
 	arrived int // on the controller's progress
 }
 
-func (o *Offer) size() int { return 1 + o.Bytes/bytesPerRun }
-
 // A Controller admits runs to one worker. It is safe for concurrent use.
 type Controller struct {
-	seats, maxWaiting int
-	coreSeats         int // those of the real cores
-	fifo              bool
+	fifo     bool
+	capacity [pools]int
+	// A run takes a seat for each seatCost that its tenant's runs usually cost, up to mostSeats.
+	seatCost  time.Duration
+	mostSeats int
 
-	mutex sync.Mutex
-	lines map[string]*line
-	order []*line // the same, in a fixed order
-	// turns holds each line that has a run to start, once.
-	turns   *fair.Queue[*line]
-	waiting int
-	held    bool
-	present float64 // the weight of the tenants that have lately asked for runs
+	mutex  sync.Mutex
+	lines  map[string]*line
+	active []*line // those that have runs
+	weight float64 // of those
+	used   [pools]int
+	queued int     // offers, and attempts that wait for a place
+	now    float64 // virtual time: the tag of the last start
 
 	ticks     int
 	lastStart int // in ticks
 	progress  int // ticks that were not part of a stall
-	open      int // seats that new runs may fill
-	woken     int // seats of runs that are busy again after being idle, also those given up
-	seated    int
-	seatedAt  [seatTicks]int // by the tick at which they became busy
-	restraint restraint
-	pacing    pacing
+	stalled   int // ticks that lately were
+	window    window
 }
 
-// A line is one tenant's waiting runs, and what it has going.
-type line struct {
-	tenant         string
-	weight         float64
-	lastStart      int // in ticks
-	offers         []*Offer
-	size           int     // of the offers
-	trend          float64 // runs offered less runs started, lately
-	slack          int     // added to the limit by a stall
-	busy           int     // seats, also those given up
-	limit          int     // on busy
-	overShareUntil int     // in ticks
-	heavyUntil     int     // on the controller's progress
-	hasTurn        bool
-	waking         float64 // the part of its runs that have lately slept for long
-	// What its attempts have lately cost, with and without a sandbox.
-	inlineCost, sandboxCost time.Duration
-	refusal                 *pb.Refusal
+// New returns a controller with nothing going.
+func New(options Options) *Controller {
+	c := &Controller{fifo: options.FIFO, lines: map[string]*line{}, window: newWindow(options.Cores)}
+	c.capacity = [pools]int{inline: inlinePlaces, sandboxes: options.Sandboxes, busySeats: 2 * int(c.window.most)}
+	c.seatCost = windowWork * time.Duration(options.Cores) / time.Duration(c.window.most)
+	c.mostSeats = c.capacity[busySeats] / (computingPerCore * options.Cores)
+	return c
 }
 
-// New returns a controller for a worker with this many cores. With fifo, all tenants wait in one line.
-func New(cores int, fifo bool) *Controller {
-	return &Controller{
-		seats: seatsPerCore * cores, open: seatsPerCore * cores, maxWaiting: waitingPerCore * max(cores, 4), fifo: fifo,
-		coreSeats: seatsPerCore * cores,
-		lines:     map[string]*line{}, turns: fair.NewQueue[*line](fair.Options{Burst: float64(burst)}), restraint: restraint{allowance: 1},
-	}
-}
-
-// SetRealCores limits runs that compute to what fewer cores than New was given can do. Call it before any Offer.
-func (c *Controller) SetRealCores(cores int) { c.coreSeats = seatsPerCore * cores }
-
-// SetWeight sets a tenant's weight.
-func (c *Controller) SetWeight(tenant string, weight uint32) {
+// SetShare takes a tenant's weight and its lag across the cluster, and returns the weight that it has for now.
+func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.turns.SetWeight(tenant, weight)
-	c.line(tenant).weight = float64(max(weight, 1))
+	if c.fifo {
+		return 1
+	}
+	l := c.line(tenant)
+	if l.active {
+		c.weight += float64(max(weight, 1)) - l.weight
+	}
+	l.weight, l.boost = float64(max(weight, 1)), min(max(math.Exp2(lag/doublingLag), 1.0/mostBoost), mostBoost)
+	return l.weight * l.boost
 }
 
 // Offer starts a run now or in its turn, or refuses it.
@@ -151,179 +115,196 @@ func (c *Controller) Offer(offer *Offer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l := c.line(offer.Tenant)
-	if c.stalled() {
-		l.slack = min(l.slack+offer.size(), stallBacklog)
+	if !l.active {
+		l.active, c.active, c.weight = true, append(c.active, l), c.weight+l.weight
 	}
-	if l.size >= c.maxWaiting+l.slack {
-		offer.Refuse(l.refusal)
+	q := &l.queues[inline]
+	if offer.Sandbox {
+		q = &l.queues[sandboxes]
+	}
+	if refusal := c.refusal(q, offer); refusal != nil {
+		offer.Refuse(refusal)
 		return
 	}
-	if c.waiting == 0 {
-		c.lastStart = c.ticks
-	}
-	if offer.Sandbox && l.heavyUntil == 0 {
-		l.heavyUntil = c.progress + trialTicks
-	}
 	offer.arrived = c.progress
-	l.trend++
-	l.offers, l.size, c.waiting = append(l.offers, offer), l.size+offer.size(), c.waiting+1
-	c.dispatch(l)
+	q.offers, q.size, l.bytes, l.runs, c.queued = append(q.offers, offer), q.size+offer.size(), l.bytes+offer.Bytes, l.runs+1, c.queued+1
+	c.dispatch()
+	c.startDetached(q)
+	c.shed(q)
 }
 
-func (c *Controller) line(tenant string) *line {
-	if c.fifo {
-		tenant = "everyone"
+// dispatch starts whatever may start, lowest tag first.
+func (c *Controller) dispatch() {
+	for c.queued > 0 {
+		var next *queue
+		for _, l := range c.active {
+			for i := range l.queues {
+				if q := &l.queues[i]; q.len() > 0 && (next == nil || q.before(next)) && c.mayStart(q) {
+					next = q
+				}
+			}
+		}
+		switch {
+		case next == nil:
+			return
+		case len(next.attempts) > 0:
+			t := next.attempts[0]
+			next.attempts, c.queued = slices.Delete(next.attempts, 0, 1), c.queued-1
+			t.place()
+			t.placed()
+		default:
+			offer, t := c.start(next)
+			t.place()
+			offer.Start(t)
+		}
 	}
-	l := c.lines[tenant]
-	if l == nil {
-		l = &line{tenant: tenant, weight: 1, waking: 1, lastStart: -presentTicks, limit: tenantOverrun * c.seats, inlineCost: inlineGuess, sandboxCost: sandboxGuess, refusal: &pb.Refusal{
-			Quota: api.QuotaShare, RetryAfterMs: retryAfterMs,
-			Detail: fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", tenant),
-		}}
-		c.lines[tenant], c.order = l, append(c.order, l)
-	}
-	return l
 }
 
-func (l *line) usualCost(sandbox bool) *time.Duration {
-	if sandbox {
-		return &l.sandboxCost
+func (c *Controller) mayStart(q *queue) bool {
+	l := q.line
+	if len(q.attempts) > 0 {
+		return c.hasRoom(l, q.pool)
 	}
-	return &l.inlineCost
+	// Pacing, and not the pool, bounds the runs that wake.
+	seated := c.hasRoom(l, busySeats) || c.window.paced && c.used[busySeats]-c.window.woken < c.capacity[busySeats]
+	return seated && c.window.admits(q, c.backlogged(l), l.weight/c.weight) && c.hasRoom(l, q.pool)
 }
 
-func (c *Controller) stalled() bool { return c.waiting > 0 && c.ticks-c.lastStart > stallTicks }
-
-// waited returns for how many ticks a line's first run has waited, stalls left out.
-func (c *Controller) waited(l *line) int {
-	if len(l.offers) == 0 {
-		return 0
-	}
-	return c.progress - l.offers[0].arrived
+// hasRoom reports whether a tenant may take more of a pool.
+//
+// Anyone may fill it. But a run that has started cannot be stopped, so a flood of long ones would keep everyone else
+// waiting. A tenant that holds less than its part therefore need not wait, and one that lags may hold more than that.
+// The overdraft drains, since nobody else starts until the pool is back under its capacity.
+func (c *Controller) hasRoom(l *line, p pool) bool {
+	used, capacity, held := c.used[p], c.capacity[p], float64(l.held[p])
+	part := c.part(l, p)
+	return used < capacity || held < part && (p == busySeats || used < 3*capacity) || held < part*l.boost && used < 2*capacity
 }
 
-func (c *Controller) take(l *line) *Offer {
-	offer := l.offers[0]
-	l.offers[0] = nil
-	l.offers, l.size, c.waiting = l.offers[1:], l.size-offer.size(), c.waiting-1
+func (c *Controller) part(l *line, p pool) float64 {
+	return float64(c.capacity[p]) * l.weight / c.weight
+}
+
+func (c *Controller) start(q *queue) (*Offer, *Ticket) {
+	offer := c.take(q)
+	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1}
+	t.seats = min(max(int(q.cost/c.seatCost), 1), c.mostSeats)
+	t.sit()
+	c.window.budget -= q.sleeping
+	return offer, t
+}
+
+func (c *Controller) take(q *queue) *Offer {
+	offer := q.offers[0]
+	q.offers[0] = nil
+	q.offers, q.size, c.queued = q.offers[1:], q.size-offer.size(), c.queued-1
 	return offer
 }
 
-// dispatch starts runs while there is room. Since the last call, only this line can have become ready.
-func (c *Controller) dispatch(changed *line) {
-	c.requeue(changed)
-	for {
-		_, l, ok := c.turns.Peek()
-		if !ok || !c.hasRoom(l) {
-			return
-		}
-		c.turns.Pop()
-		if l.hasTurn = false; len(l.offers) == 0 {
-			continue
-		}
-		// The usual cost is paid in advance, so that runs which end late do not start for nothing.
-		offer := c.take(l)
-		l.trend--
-		cost := *l.usualCost(offer.Sandbox)
-		c.turns.Charge(l.tenant, uint64(cost))
-		ticket := &Ticket{controller: c, line: l, sandbox: offer.Sandbox, paid: cost, seats: min(max(int(cost/seatCost), 1), maxSeats), busy: 1}
-		ticket.waited = time.Duration(c.progress-offer.arrived) * TickInterval
-		ticket.sit()
-		c.pacing.budget -= l.waking
-		c.lastStart, l.lastStart = c.ticks, c.ticks
-		c.requeue(l)
-		offer.Start(ticket)
+// startDetached lets a few runs be accepted while they wait for a place, since their callers wait for that.
+func (c *Controller) startDetached(q *queue) {
+	for len(q.offers) > 0 && q.offers[0].Detach && !c.hasRoom(q.line, q.pool) && q.unplaced < c.placesAhead(q) {
+		offer, t := c.start(q)
+		t.unplaced = true
+		q.unplaced++
+		offer.Start(t)
 	}
 }
 
-// hasRoom reports whether a line may start a run now.
-func (c *Controller) hasRoom(l *line) bool {
-	// Nothing stops a flood's runs from waking, so a modest tenant does not wait for the seats that those take.
-	if !c.fifo && !c.overShare(l) && l.weight < c.present && float64(l.busy)*c.present < float64(c.seats)*l.weight {
-		open := c.open + c.woken
-		if c.ticks-l.lastStart >= presentTicks {
-			open += c.openToOne() - c.seats // until its first run starts, the others have its CPU
-		}
-		return !c.held && c.seated < open
-	}
-	if c.pacing.on {
-		return !c.held && c.pacing.budget > 0 && c.seated < c.open+min(c.woken, wokenSlack*c.seats)
-	}
-	return !c.held && c.seated < c.open
+func (c *Controller) backlogged(l *line) bool {
+	return max(l.queues[inline].waited(c.progress), l.queues[sandboxes].waited(c.progress)) > backlogTicks
 }
 
-// openToOne returns the seats of a tenant that is alone.
-func (c *Controller) openToOne() int {
-	return max(unhurriedSeats*c.seats, min(loneSeats, tenantOverrun*c.seats))
-}
-
-func (c *Controller) overShare(l *line) bool { return c.ticks < l.overShareUntil }
-
-// Hold stops runs from starting, or lets them again. The time between counts as a stall.
-func (c *Controller) Hold(held bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.held = held
-	c.dispatch(nil)
-}
-
-func (c *Controller) requeue(l *line) {
-	if l != nil && !l.hasTurn && len(l.offers) > 0 && l.busy < l.limit {
-		l.hasTurn = c.turns.Push(l.tenant, 0, l) == nil
-	}
-}
-
-// Tick frees the seats of runs that have been busy for long, and refuses the runs that have waited too long.
+// Tick moves the window, and refuses the runs that have waited too long.
 func (c *Controller) Tick() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.ticks++
-	c.seated -= c.seatedAt[c.ticks%seatTicks]
-	c.seatedAt[c.ticks%seatTicks] = 0
-	c.restrain()
-	c.pace()
-	c.dispatch(nil)
-	if c.stalled() {
-		return
-	}
-	c.progress++
-	for _, l := range c.order {
-		l.slack = min(l.slack-l.slack/maxWaitTicks, l.size)
-		if c.waited(l) > backlogTicks {
-			l.overShareUntil = c.ticks + overShareMemory
+	c.active = slices.DeleteFunc(c.active, func(l *line) bool {
+		if l.active = l.runs > 0; !l.active {
+			c.weight -= l.weight
 		}
-		l.trend -= l.trend / trendTicks
-		for c.waited(l) > maxBurstTicks || c.waited(l) > maxWaitTicks && l.trend > 0 {
-			c.take(l).Refuse(l.refusal)
+		return !l.active
+	})
+	c.window.tick(c.ticks, slices.ContainsFunc(c.active, c.backlogged))
+	c.dispatch()
+	// While nothing starts, a backlog is the cluster's doing, and the time counts against nobody.
+	stalled := c.ticks-c.lastStart > backlogTicks
+	if stalled {
+		c.stalled = min(c.stalled+1, longestWait)
+	} else {
+		c.progress, c.stalled = c.progress+1, max(c.stalled-1, 0)
+	}
+	for _, l := range c.active {
+		for i := range l.queues {
+			q := &l.queues[i]
+			if q.excused = min(q.excused, q.size); stalled && c.hasRoom(l, q.pool) {
+				q.excused = min(q.size, mostExcused)
+			}
+			c.startDetached(q)
+			c.dropOlder(q, longestWait)
 		}
 	}
 }
 
-// Behind reports whether some run has waited through a whole tick.
-func (c *Controller) Behind() bool {
+// Report returns what each tenant has had since the last report and what it has waiting, for the leader's accounts.
+// It takes the totals of CPU time that their agents have used, which Ticket.Computed learns only at the end.
+func (c *Controller) Report(use []*pb.TenantUse) (demands []*pb.Demand) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.longestWait() > 1
-}
-
-// Saturated reports whether some tenant has, or has lately had, a backlog.
-func (c *Controller) Saturated() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.stalled() || slices.ContainsFunc(c.order, c.overShare)
-}
-
-// longestWait is in ticks.
-func (c *Controller) longestWait() (longest int) {
-	for _, l := range c.order {
-		longest = max(longest, c.waited(l))
+	if c.fifo {
+		return nil
 	}
-	return longest
+	for _, total := range use {
+		if l, computed := c.line(total.Tenant), time.Duration(total.CpuUs)*time.Microsecond; computed > l.computed {
+			l.work.Add(int64(computed - l.computed))
+			l.computed = computed
+		}
+	}
+	for _, l := range c.lines {
+		var runs int
+		var waiting time.Duration
+		for i := range l.queues {
+			q := &l.queues[i]
+			if q.waited(c.progress) > backlogTicks {
+				runs, waiting = runs+q.len(), waiting+time.Duration(q.len())*q.cost
+			}
+			if q.heavy() { // each of its busy runs would go on computing
+				waiting += time.Duration(q.busy) * maxCharge
+			}
+		}
+		if work := time.Duration(l.work.Swap(0)); work != 0 || waiting > 0 {
+			demands = append(demands, &pb.Demand{Tenant: l.tenant, WorkUs: work.Microseconds(), WaitingUs: waiting.Microseconds(), WaitingRuns: uint32(runs)})
+		}
+	}
+	return demands
 }
 
-// Load returns how many runs wait, and what part of the seats is taken. That can be more than all.
-func (c *Controller) Load() (waiting int, seated float64) {
+// Load is how full a worker is.
+type Load struct {
+	// Queued counts the runs that have yet to be accepted, and Behind says that some run has waited through a whole tick.
+	Queued int
+	Behind bool
+	// Window is in seats, and Seated can be more than it.
+	Window, Seated    int
+	Sandboxes, Inline Places
+}
+
+// Places counts the attempts that have a place of one kind, and those that wait for one.
+type Places struct{ Running, Waiting int }
+
+// Load describes the worker as it is now.
+func (c *Controller) Load() Load {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.waiting, float64(c.seated) / float64(c.seats)
+	load := Load{Window: int(c.window.size), Seated: c.window.seated}
+	for p, places := range [...]*Places{inline: &load.Inline, sandboxes: &load.Sandboxes} {
+		places.Running = c.used[p]
+		for _, l := range c.active {
+			q := &l.queues[p]
+			places.Waiting, load.Queued = places.Waiting+len(q.attempts), load.Queued+len(q.offers)
+			load.Behind = load.Behind || q.len() > 0 && (q.waited(c.progress) > 1 || !c.hasRoom(l, q.pool))
+		}
+	}
+	return load
 }

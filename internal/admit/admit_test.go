@@ -18,26 +18,31 @@ type model struct {
 }
 
 type modelRun struct {
-	tenant  string
-	cost    time.Duration
-	offered int
-	ticket  *Ticket
+	tenant           string
+	cost             time.Duration
+	offered, started int
+	ticket           *Ticket
 }
 
 const modelCores = 2
 
 func newModel(fifo bool) *model {
-	return &model{Controller: New(modelCores, fifo), done: map[string]int{}, refused: map[string]int{}, longestWait: map[string]int{}}
+	return &model{Controller: New(Options{Cores: modelCores, Sandboxes: 8, FIFO: fifo}), done: map[string]int{}, refused: map[string]int{}, longestWait: map[string]int{}}
 }
 
 func (m *model) offer(tenant string, count int, cost time.Duration) {
+	m.offerAs(Offer{Tenant: tenant}, count, cost)
+}
+
+func (m *model) offerAs(offer Offer, count int, cost time.Duration) {
+	tenant := offer.Tenant
 	for range count {
 		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
 		m.Offer(&Offer{
-			Tenant: tenant,
+			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach,
 			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
 			Start: func(ticket *Ticket) {
-				run.ticket, m.queue = ticket, append(m.queue, run)
+				run.ticket, run.started, m.queue = ticket, m.ticks, append(m.queue, run)
 				m.longestQueue = max(m.longestQueue, len(m.queue))
 			},
 		})
@@ -52,6 +57,7 @@ func (m *model) step() {
 		m.done[run.tenant]++
 		m.longestWait[run.tenant] = max(m.longestWait[run.tenant], m.ticks-run.offered)
 		run.ticket.Charge(run.cost)
+		run.ticket.Answered(time.Duration(m.ticks-run.started) * TickInterval)
 		run.ticket.Done()
 	}
 	m.work = min(m.work, 0)
@@ -62,9 +68,12 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 	for _, floodCost := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
 		for _, fifo := range []bool{false, true} {
 			m := newModel(fifo)
-			m.SetWeight("quiet", 3)
+			m.SetShare("quiet", 3, 0)
 			const ticks = 600
-			for range ticks {
+			for tick := range ticks {
+				if tick == ticks/10 { // by when the flood's cost is known
+					clear(m.longestWait)
+				}
 				m.offer("noisy", 250, floodCost)
 				m.offer("quiet", 60, time.Millisecond)
 				m.step()
@@ -74,12 +83,8 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 				t.Errorf("FIFO %v, flood of %v: done %v, refused %v, longest waits %v", fifo, floodCost, m.done, m.refused, m.longestWait)
 			}
 			used := time.Duration(m.done["quiet"])*time.Millisecond + time.Duration(m.done["noisy"])*floodCost
-			seats := m.seats
-			if fifo { // all tenants are then one
-				seats *= unhurriedSeats
-			}
-			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > seats || m.waiting > m.maxWaiting+60 {
-				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.waiting)
+			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > 2*int(m.window.most) || m.queued > 110*patience {
+				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.queued)
 			}
 		}
 	}
@@ -87,7 +92,7 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 
 func TestBusyTenantsShareByCostAndWeight(t *testing.T) {
 	m := newModel(false)
-	m.SetWeight("costly", 2)
+	m.SetShare("costly", 2, 0)
 	for range 200 {
 		m.offer("cheap", 200, time.Millisecond)
 		m.offer("costly", 200, 8*time.Millisecond)
@@ -95,22 +100,6 @@ func TestBusyTenantsShareByCostAndWeight(t *testing.T) {
 	}
 	if ratio := float64(8*m.done["costly"]) / float64(m.done["cheap"]); ratio < 1.9 || ratio > 2.1 {
 		t.Errorf("with twice the weight, a tenant got %.2f times the work", ratio)
-	}
-}
-
-func TestAnAttemptIsPaidForInAdvanceAtTheCostOfOneAttempt(t *testing.T) {
-	const attempt = 3 * time.Millisecond
-	c := New(1, false)
-	var last *Ticket
-	for range 200 {
-		c.Offer(&Offer{Tenant: "red", Start: func(ticket *Ticket) { last = ticket }})
-		last.Charge(attempt)
-		last.Again()
-		last.Charge(attempt)
-		last.Done()
-	}
-	if last.paid > 2*attempt {
-		t.Errorf("%v was paid in advance for two attempts of %v", last.paid, attempt)
 	}
 }
 
@@ -134,208 +123,180 @@ func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
 	for perTick, refused := range map[int]bool{1: false, 3: true} {
 		m := newModel(false)
 		m.offer("late", 600, 50*time.Millisecond)
-		for range 3 * maxWaitTicks {
+		for range 3 * patience {
 			m.offer("late", perTick, 50*time.Millisecond)
 			m.step()
 		}
-		if m.refused["late"] > 0 != refused || m.longestWait["late"] <= maxWaitTicks {
+		if m.refused["late"] > 0 != refused || m.longestWait["late"] <= patience {
 			t.Errorf("with %d more in each tick, %d were refused, and one waited %d ticks", perTick, m.refused["late"], m.longestWait["late"])
 		}
 	}
 }
 
-func TestSleepingRunsHoldNoSeat(t *testing.T) {
+func (m *model) started(tenant string) (count int) {
+	for _, run := range m.queue {
+		if run.tenant == tenant {
+			count++
+		}
+	}
+	return count
+}
+
+func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
+	for lag, want := range map[float64]float64{doublingLag: 2, -doublingLag: 0.5, 1: mostBoost} {
+		m := newModel(false)
+		weight := m.SetShare("lagging", 1, lag)
+		for tick := range 100 {
+			if tick == 20 {
+				clear(m.done)
+			}
+			m.offer("lagging", 200, time.Millisecond)
+			m.offer("other", 200, time.Millisecond)
+			m.step()
+		}
+		if ratio := float64(m.done["lagging"]) / float64(m.done["other"]); weight != want || ratio < 0.95*want || ratio > 1.05*want {
+			t.Errorf("at a lag of %v the weight is %v, and the tenant got %.2f times the other's work", lag, weight, ratio)
+		}
+	}
+}
+
+// The runs that a silent gateway kept arrive together, at a worker that has been idle.
+func TestABurstAfterAPausedGatewayGetsNobodyRefused(t *testing.T) {
+	for _, sandbox := range []bool{false, true} {
+		m := newModel(false)
+		for tick := range 1000 {
+			switch {
+			case tick < 200 || tick > 500:
+				m.offerAs(Offer{Tenant: "steady", Sandbox: sandbox}, min(tick, 60), time.Millisecond)
+			case tick == 500:
+				m.offerAs(Offer{Tenant: "steady", Sandbox: sandbox}, 60*300, time.Millisecond)
+			}
+			m.step()
+		}
+		if m.refused["steady"] > 0 || m.queued > 0 {
+			t.Errorf("sandboxes %v: %d were refused, and %d still wait", sandbox, m.refused["steady"], m.queued)
+		}
+	}
+}
+
+func TestAnAttemptThatLostToAnotherTenantIsFree(t *testing.T) {
+	for toOthers, want := range map[bool]int64{false: 6000, true: 3000} {
+		m := newModel(false)
+		m.offer("red", 1, 0)
+		run := m.queue[0].ticket
+		run.Charge(3 * time.Millisecond)
+		run.Leave()
+		run.Lost(toOthers)
+		run.Enter(false, nil)
+		run.Charge(3 * time.Millisecond)
+		run.Done()
+		if work, tag := m.Report(nil)[0].WorkUs, m.line("red").tag; work != want || tag != float64(want*1000) {
+			t.Errorf("lost to others %v: its work is %d µs and its tag %v", toOthers, work, tag)
+		}
+	}
+}
+
+func TestWokenRunsHoldBackAFloodAndNoOtherTenant(t *testing.T) {
 	m := newModel(false)
 	m.offer("sleepy", 1000, 0)
 	for i := 0; i < len(m.queue); i++ {
 		m.queue[i].ticket.Idle()
 	}
-	if waiting, seated := m.Load(); waiting != 0 || seated != 0 {
-		t.Fatalf("%d runs wait, with %v of the seats taken", waiting, seated)
+	if load := m.Load(); load.Queued != 0 || load.Seated != 0 {
+		t.Fatalf("with every run asleep, the load is %+v", load)
 	}
 	for _, run := range m.queue {
 		run.ticket.Busy()
 	}
-	m.offer("late", 1, 0)
-	if waiting, _ := m.Load(); waiting != 1 {
-		t.Error("a run started while the woken ones had every seat")
-	}
-}
-
-func TestRunsThatStayBusyHoldBackOnlyTheirOwnTenant(t *testing.T) {
-	m := newModel(false)
-	m.offer("spinning", 1000, 0)
-	for range 2 * maxWaitTicks {
-		m.Tick()
-	}
-	spinning := len(m.queue)
+	m.offer("sleepy", 1, 0)
 	m.offer("quiet", 1, 0)
-	if spinning != tenantOverrun*m.seats || len(m.queue) != spinning+1 || m.refused["spinning"] > 0 {
-		t.Fatalf("%d spinning runs started and %d others, and %v were refused", spinning, len(m.queue)-spinning, m.refused)
-	}
-	m.queue[0].ticket.Done()
-	if len(m.queue) != spinning+2 {
-		t.Error("a run that ended let no other in")
+	if m.started("sleepy") != 1000 || m.started("quiet") != 1 {
+		t.Errorf("%d of the flood's runs have started, and %d others", m.started("sleepy"), m.started("quiet"))
 	}
 }
 
-func TestOnlyATenantWhoseRunsWaitIsOverItsShare(t *testing.T) {
+func TestTenantsWhoseRunsComputeForLongDivideTheCoresByWeight(t *testing.T) {
 	m := newModel(false)
-	m.offer("quiet", 1, time.Millisecond)
-	m.offer("noisy", 1, time.Millisecond)
-	quiet, noisy := m.queue[0].ticket, m.queue[1].ticket
-	for range 2 * backlogTicks {
-		m.offer("noisy", 500, time.Millisecond)
-		m.offer("quiet", 10, time.Millisecond)
-		m.step()
+	m.SetShare("steady", 3, 0)
+	for _, tenant := range []string{"flood", "steady"} {
+		m.line(tenant).queues[inline].cost = time.Second
+		m.offer(tenant, 100, time.Second)
+		for range 2 * patience {
+			m.Tick()
+		}
 	}
-	if quiet.OverShare() || !noisy.OverShare() {
-		t.Errorf("over their shares: quiet %v, noisy %v", quiet.OverShare(), noisy.OverShare())
+	const most = modelCores * computingPerCore
+	if m.started("flood") != most || m.started("steady") != most*3/4 || len(m.refused) > 0 {
+		t.Errorf("%d and %d runs started, and %v were refused", m.started("flood"), m.started("steady"), m.refused)
 	}
 }
 
-func TestAFloodIsRestrainedOnlyWhileOthersCommitSlowly(t *testing.T) {
+func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
+	for fifo, want := range map[bool]int{false: 6, true: 0} {
+		m := newModel(fifo)
+		m.SetShare("quiet", 3, 0)
+		m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 20, 0)
+		m.offerAs(Offer{Tenant: "quiet", Sandbox: true}, 10, 0)
+		m.offer("flood", 1, 0) // it needs no sandbox
+		if m.started("flood") != 8+1 || m.started("quiet") != want {
+			t.Fatalf("FIFO %v: the flood runs %d and the other tenant %d", fifo, m.started("flood"), m.started("quiet"))
+		}
+		// The overdraft drains before the flood starts more.
+		for _, run := range m.queue[:4] {
+			run.ticket.Done()
+		}
+		if got := m.Load().Sandboxes.Running; got != max(8, 4+want) {
+			t.Errorf("FIFO %v: %d sandboxes run", fifo, got)
+		}
+	}
+}
+
+func TestAnAttemptWaitsForASandboxBeforeNewRunsAndAnUrgentOneNotAtAll(t *testing.T) {
 	m := newModel(false)
-	flood := m.line("noisy")
-	m.offer("quiet", 1, time.Millisecond)
-	quiet := m.queue[0].ticket
-	pass := func(ticks int, latency time.Duration) {
-		for range ticks {
-			m.offer("noisy", 500, time.Millisecond)
-			m.offer("quiet", 1, time.Millisecond)
+	m.offerAs(Offer{Tenant: "red", Sandbox: true}, 20, 0)
+	again, urgent, cancelled, placed := m.queue[0].ticket, m.queue[1].ticket, m.queue[2].ticket, 0
+	for _, run := range []*Ticket{again, urgent, cancelled} {
+		run.Leave()
+	}
+	if cancelled.Enter(false, nil) || again.Enter(false, func() { placed++ }) || !urgent.Enter(true, nil) {
+		t.Fatal("only the urgent attempt should have a sandbox")
+	}
+	cancelled.Leave()
+	started := len(m.queue)
+	urgent.Done()
+	m.queue[3].ticket.Done()
+	if load := m.Load(); placed != 1 || len(m.queue) != started || load.Sandboxes != (Places{Running: 8}) {
+		t.Errorf("%d attempts were placed and %d runs started; %+v", placed, len(m.queue)-started, load)
+	}
+}
+
+func TestOnlyAFewRunsWaitForSandboxesThatNeverComeFree(t *testing.T) {
+	for detach, want := range map[bool]int{false: 8, true: 8 + shortestPlaceQueue} {
+		m := newModel(false)
+		m.offerAs(Offer{Tenant: "flood", Sandbox: true, Detach: detach}, 100, 0)
+		m.offerAs(Offer{Tenant: "quiet", Sandbox: true, Detach: detach}, 10, 0)
+		if m.started("flood") != want || m.refused["flood"] != 100-8-shortestPlaceQueue || m.refused["quiet"] > 0 {
+			t.Errorf("detached %v: %d started, and %v were refused", detach, m.started("flood"), m.refused)
+		}
+	}
+}
+
+// The cluster takes a millisecond over each call that is under way, on top of a delay that no restraint can shorten.
+func TestTheWindowFollowsTheClustersSpeed(t *testing.T) {
+	for _, c := range []struct {
+		perCall, delay time.Duration
+		least, most    int
+	}{{0, time.Millisecond, 192, 192}, {2 * time.Millisecond, 0, 30, 50}, {0, 300 * time.Millisecond, 192, 192}, {50 * time.Millisecond, 0, fewestSeats, 4 * fewestSeats}} {
+		m := newModel(false)
+		for range 2000 {
+			m.offer("lone", 200, time.Millisecond)
+			for _, run := range m.queue {
+				run.ticket.Answered(c.delay + c.perCall*time.Duration(len(m.queue)))
+			}
 			m.step()
-			quiet.Committed(latency)
 		}
-	}
-	if pass(40, 2*slowCommit); flood.limit != m.seats/2 || flood.busy > flood.limit {
-		t.Errorf("one of two equal tenants has %d seats and may have %d, of %d", flood.busy, flood.limit, m.seats)
-	}
-	if pass(200, slowCommit/2); flood.limit < m.seats {
-		t.Errorf("with commits fast again, the flood may have %d of %d seats", flood.limit, m.seats)
-	}
-	if pass(400, 2*slowCommit); flood.limit < m.seats {
-		t.Errorf("though restraining it made no commit faster, the flood may have only %d of %d seats", flood.limit, m.seats)
-	}
-}
-
-func TestRestraintThatHelpsLasts(t *testing.T) {
-	m := newModel(false)
-	flood := m.line("noisy")
-	m.offer("quiet", 1, time.Millisecond)
-	quiet := m.queue[0].ticket
-	for range 1000 {
-		m.offer("noisy", 500, time.Millisecond)
-		m.offer("quiet", 1, time.Millisecond)
-		m.step()
-		quiet.Committed(time.Duration(min(flood.limit, m.seats)) * 10 * time.Millisecond)
-	}
-	if flood.limit >= m.seats {
-		t.Errorf("the flood may have %d of %d seats again", flood.limit, m.seats)
-	}
-}
-
-func TestTenantsWithHeavyRunsHaveTwoGoingAtLeastAndOtherwiseByWeight(t *testing.T) {
-	for _, slowCommits := range []bool{false, true} {
-		c := New(4, false)
-		c.SetRealCores(1)
-		c.SetWeight("steady", 3)
-		going := map[string][]*Ticket{}
-		offer := func(tenant string) {
-			c.Offer(&Offer{Tenant: tenant, Sandbox: tenant != "quiet", Refuse: func(*pb.Refusal) {}, Start: func(ticket *Ticket) {
-				going[tenant] = append(going[tenant], ticket)
-			}})
+		if size := m.Load().Window; size < c.least || size > c.most {
+			t.Errorf("%+v: the window has %d seats", c, size)
 		}
-		end := func(tenant string, cost time.Duration) {
-			if runs := going[tenant]; len(runs) > 0 {
-				going[tenant] = runs[1:]
-				runs[0].Charge(cost)
-				if slowCommits && tenant == "quiet" {
-					runs[0].Committed(time.Second)
-				}
-				runs[0].Done()
-			}
-		}
-		for tick := range 600 {
-			for _, tenant := range []string{"steady", "flood"} {
-				if tick%20 == 0 && tick < 560 {
-					end(tenant, time.Second)
-				}
-				if tick%5 == 0 {
-					offer(tenant)
-				}
-			}
-			if tick%16 == 0 {
-				offer("quiet")
-			}
-			end("quiet", time.Millisecond)
-			c.Tick()
-		}
-		if steady, flood := len(going["steady"]), len(going["flood"]); flood != 2 || !slowCommits && steady != 6 {
-			t.Errorf("slow commits %v: tenants of weights 3 and 1 have %d and %d runs going", slowCommits, steady, flood)
-		}
-	}
-}
-
-func TestALoneTenantHasAsManySeatsOnFourCoresAsOnEight(t *testing.T) {
-	for cores, want := range map[int]int{4: loneSeats, 8: loneSeats, 16: 2 * loneSeats} {
-		c, started := New(cores, false), 0
-		for range 1000 {
-			c.Offer(&Offer{Tenant: "lone", Start: func(*Ticket) { started++ }})
-		}
-		if c.Tick(); started != want {
-			t.Errorf("on %d cores it started %d runs, want %d", cores, started, want)
-		}
-	}
-}
-
-func TestANewcomersFirstRunDoesNotWaitForAFloodsSeats(t *testing.T) {
-	m := newModel(false)
-	m.offer("flood", 100, time.Second)
-	m.Tick()
-	m.offer("newcomer", 2, time.Second)
-	m.Hold(true)
-	m.Tick()
-	flood := len(m.queue)
-	// The flood had more seats while it was alone. Half of its runs end, which leaves none free.
-	for _, run := range m.queue[:flood/2] {
-		run.ticket.Charge(inlineGuess)
-		run.ticket.Done()
-	}
-	if m.Hold(false); len(m.queue) != flood+1 || m.queue[flood].tenant != "newcomer" {
-		t.Errorf("%d more runs started", len(m.queue)-flood)
-	}
-}
-
-func TestATenantsFirstSandboxesStartAsIfTheyWereHeavy(t *testing.T) {
-	c, started := New(4, false), map[string]int{}
-	c.SetRealCores(1)
-	c.SetWeight("steady", 3)
-	c.Hold(true)
-	for range 16 {
-		for _, tenant := range []string{"steady", "flood"} {
-			c.Offer(&Offer{Tenant: tenant, Sandbox: true, Start: func(*Ticket) { started[tenant]++ }})
-		}
-	}
-	c.Tick()
-	c.Hold(false)
-	for range 2 * seatTicks {
-		c.Tick()
-	}
-	if started["steady"] != 6 || started["flood"] != 2 {
-		t.Errorf("tenants of weights 3 and 1 started %v", started)
-	}
-}
-
-// Heavy tenants' sleeping sandboxes are looked at again and again, and one slow start must not make a flood of sleepers that costly.
-func TestATenantThatComputedOnceIsNotHeavyForEver(t *testing.T) {
-	c := New(1, false)
-	var run *Ticket
-	c.Offer(&Offer{Tenant: "red", Sandbox: true, Start: func(ticket *Ticket) { run = ticket }})
-	run.Computing()
-	for tick := range 2 * computedTicks {
-		if run.Heavy() != (tick < computedTicks) {
-			t.Fatalf("after %d ticks, heavy is %v", tick, run.Heavy())
-		}
-		c.Tick()
 	}
 }

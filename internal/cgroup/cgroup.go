@@ -167,15 +167,6 @@ func (t *Tree) Usage() map[string]time.Duration {
 	return usage
 }
 
-// Used is Usage for one tenant.
-func (t *Tree) Used(name string) (time.Duration, error) {
-	tenant, err := t.Tenant(name)
-	if err != nil {
-		return 0, err
-	}
-	return tenant.used()
-}
-
 func (t *Tenant) used() (time.Duration, error) {
 	used, version := time.Duration(t.charged.Load()), t.tree.version
 	if version == nil {

@@ -51,13 +51,13 @@ func TestVersion2Files(t *testing.T) {
 		"sandbox-1/memory.events": "low 0\noom 2\noom_kill 1\n",
 	})
 	tree := &Tree{version: &version2, tops: map[string]string{cpu: top, cpuacct: top, memory: top, pids: top}}
-	must(t, errors.Join(tree.SetWeight("a", 2.5), tree.Throttle("a", true)))
+	must(t, tree.SetWeight("a", 2.5))
 	tenant, err := tree.Tenant("a")
 	must(t, err)
 	sandbox, err := tenant.NewSandbox(4096, 9)
 	must(t, err)
 	for name, want := range map[string]string{
-		subtreeControl: "+memory +pids", "cpu.weight": "250", "cpu.max": "1000",
+		subtreeControl: "+memory +pids", "cpu.weight": "250",
 		"sandbox-1/memory.max": "4096", "sandbox-1/memory.swap.max": "0", "sandbox-1/pids.max": "9",
 	} {
 		if got, _ := os.ReadFile(filepath.Join(top, "tenant-a", name)); string(got) != want {

@@ -67,8 +67,8 @@ func (b *bundler) begin(now time.Time) {
 	b.open = nil
 	for try := 0; try < min(bundleTries, len(b.own)) && b.meanGap < busyGap; try++ {
 		b.cursor++
-		if w := b.own[b.cursor%len(b.own)]; w.load.runs <= idleRuns && !now.Before(w.behindUntil) && w.available(now) {
-			b.open, b.room, b.closes = w, bundleRuns-w.load.runs, now.Add(bundleWait)
+		if w := b.own[b.cursor%len(b.own)]; w.load.Runs <= idleRuns && !w.load.Behind(now) && w.available(now) {
+			b.open, b.room, b.closes = w, bundleRuns-w.load.Runs, now.Add(bundleWait)
 			w.client.Gather(b.room, bundleWait)
 			return
 		}

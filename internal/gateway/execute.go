@@ -58,7 +58,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	operator := who.operator && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
 	refusal := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
-		refusal = quotas.runs.enter(time.Now())
+		refusal = quotas.enterRun(time.Now())
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
@@ -96,7 +96,7 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 	spec := e.Request.Spec
 	if e.doubt == nil {
 		result, err := e.resolve(ctx)
-		e.quotas.runs.leave()
+		e.quotas.leaveRun()
 		if _, isRefusal := errors.AsType[refused](err); !isRefusal {
 			return result, err
 		}
@@ -127,7 +127,7 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 	case executed.Status == pb.Response_REFUSED:
 		refusal := refusalOf(executed.Refusal)
 		if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes {
-			e.quotas.runs.tighten(time.Now(), refusal.Refusal)
+			e.quotas.throttle.Tighten(time.Now(), refusal.Refusal)
 		}
 		return nil, refusal
 	default:

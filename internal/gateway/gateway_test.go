@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -39,33 +40,6 @@ func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {
 		if <-result.done; result.value != min(i+1, 2) {
 			t.Errorf("caller %d got the answer of call %d", i, result.value)
 		}
-	}
-}
-
-func TestAThrottleHoldsARefusedTenantToWhatItHasUnderWay(t *testing.T) {
-	var runs throttle
-	now := time.Unix(1000, 0)
-	admitted := func() (count int) {
-		for count < 1000 && runs.enter(now) == nil {
-			count++
-		}
-		return count
-	}
-	if got := admitted(); got != 1000 {
-		t.Fatalf("a tenant that no worker refused got %d runs in", got)
-	}
-	runs.tighten(now, &api.Refusal{Quota: api.QuotaShare})
-	for range 10 {
-		runs.leave()
-	}
-	if got := admitted(); got != 10 {
-		t.Errorf("after 10 runs ended, %d got in", got)
-	}
-	if now = now.Add(throttleMemory / 2); admitted() == 0 {
-		t.Error("the ceiling did not rise")
-	}
-	if now = now.Add(throttleMemory); admitted() != 1000 {
-		t.Error("the ceiling was not forgotten")
 	}
 }
 
@@ -106,7 +80,7 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	if got := place("sixth"); got[behind.name] != 1 { // which keeps the tenant's share there
 		t.Errorf("with %s behind, runs went to %v", behind.name, got)
 	}
-	if now = now.Add(behindFor); len(place("seventh")) != 2 {
+	if now = now.Add(admit.BehindFor); len(place("seventh")) != 2 {
 		t.Error("a worker that has said nothing more is still taken to be behind")
 	}
 }

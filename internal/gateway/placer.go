@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
@@ -17,19 +18,12 @@ const (
 	// Nor does one that has just turned a run away for reasons of its own, such as stopping.
 	// It would otherwise draw all of them, by having none under way.
 	workerRest = 500 * time.Millisecond
-	// A worker's word that it is behind holds for this long, or until its next answer.
-	behindFor = time.Second
 	// Runs wait on every worker all the time, and probing hundreds would be a fifth of a gateway's packets. So each
 	// is trusted for longer the more there are. One that dies unheard still draws fewer runs than one of few.
 	trustPerWorker, longestTrust = 5 * time.Millisecond, time.Second
 )
 
-// A placer spreads each tenant's runs over all workers in proportion to their cores.
-//
-// Workers share themselves out among the tenants that they see, so a tenant gets its share of the cluster only
-// if it is present everywhere. Each tenant therefore goes round the workers by itself, and of the next two
-// takes the one that is not behind, or else the one where it has less under way. That steers runs away from a slow worker.
-// But a tenant with several runs on one and none on the other takes the other, or a flood would have that to itself.
+// A placer chooses the worker for each run, among those that answer. See admit.Spread.
 type placer struct {
 	self  string
 	peers *wire.Pool
@@ -42,17 +36,10 @@ type placer struct {
 }
 
 type worker struct {
-	name                   string
-	cores                  int
-	client                 *wire.Client
-	load                   *load     // guarded by the placer's mutex
-	restUntil, behindUntil time.Time // likewise
-}
-
-// A load counts the runs that this gateway has under way at a worker.
-type load struct {
-	runs     int
-	byTenant map[string]int
+	name      string
+	client    *wire.Client
+	load      *admit.Target // guarded by the placer's mutex
+	restUntil time.Time     // likewise
 }
 
 func newPlacer(self string, peers *wire.Pool) *placer {
@@ -65,7 +52,7 @@ func (p *placer) update(config *pb.Config) {
 	if p.config == config {
 		return
 	}
-	known := map[string]*load{}
+	known := map[string]*admit.Target{}
 	for _, w := range p.workers {
 		known[w.name] = w.load
 	}
@@ -75,9 +62,10 @@ func (p *placer) update(config *pb.Config) {
 			continue
 		}
 		if known[n.Name] == nil {
-			known[n.Name] = &load{byTenant: map[string]int{}}
+			known[n.Name] = &admit.Target{}
 		}
-		p.workers = append(p.workers, &worker{name: n.Name, cores: int(max(n.Cores, 1)), client: p.peers.To(n.Address), load: known[n.Name]})
+		known[n.Name].Cores = int(max(n.Cores, 1))
+		p.workers = append(p.workers, &worker{name: n.Name, client: p.peers.To(n.Address), load: known[n.Name]})
 	}
 	for _, w := range p.workers {
 		w.client.Trust(min(trustPerWorker*time.Duration(len(p.workers)), longestTrust))
@@ -98,8 +86,7 @@ func (p *placer) place(now time.Time, tenant string, sandbox bool) (w *worker) {
 		w = p.spread(now, tenant)
 	}
 	if w != nil {
-		w.load.runs++
-		w.load.byTenant[tenant]++
+		w.load.Add(tenant)
 	}
 	return w
 }
@@ -110,37 +97,22 @@ func (p *placer) spread(now time.Time, tenant string) *worker {
 		cursor = rand.IntN(1 << 20)
 	}
 	p.cursors[tenant] = cursor + 1
-	var best *worker
-	for i := range p.workers {
-		candidate := p.workers[(cursor+i)%len(p.workers)]
-		if !candidate.available(now) {
-			continue
+	i := admit.Spread(now, tenant, cursor, len(p.workers), func(i int) *admit.Target {
+		if w := p.workers[i]; w.available(now) {
+			return w.load
 		}
-		if best == nil {
-			best = candidate
-			continue
-		}
-		ours, theirs := best.load.byTenant[tenant], candidate.load.byTenant[tenant]
-		better, lopsided := theirs*best.cores < ours*candidate.cores, min(ours, theirs) == 0 && ours+theirs > 1
-		if behind := now.Before(best.behindUntil); behind != now.Before(candidate.behindUntil) && !lopsided {
-			better = behind
-		}
-		if better {
-			best = candidate
-		}
-		break
+		return nil
+	})
+	if i < 0 {
+		return nil
 	}
-	return best
+	return p.workers[i]
 }
 
 func (p *placer) release(now time.Time, w *worker, tenant string, behind bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	w.load.runs--
-	w.load.byTenant[tenant]--
-	if w.behindUntil = now; behind {
-		w.behindUntil = now.Add(behindFor)
-	}
+	w.load.Release(now, tenant, behind)
 }
 
 func (p *placer) rest(now time.Time, w *worker) {

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/admit"
 )
 
 // What one tenant may have under way at one gateway.
@@ -26,7 +28,8 @@ type quotas struct {
 type tenantQuotas struct {
 	calls, transfers     counted
 	excessCalls, resends counted
-	runs                 throttle
+	runs                 counted
+	throttle             admit.Throttle
 	doubts               doubts
 }
 
@@ -35,10 +38,28 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 	if !found {
 		known, _ = q.tenants.LoadOrStore(tenant, &tenantQuotas{
 			calls: counted{name: "calls", limit: maxCalls}, transfers: counted{name: "transfers", limit: maxTransfers},
+			runs:        counted{name: "runs", limit: maxRuns},
 			excessCalls: counted{limit: maxExcessCalls}, resends: counted{limit: maxResends},
 		})
 	}
 	return known.(*tenantQuotas)
+}
+
+// enterRun counts a run until leaveRun, or refuses it.
+func (q *tenantQuotas) enterRun(now time.Time) error {
+	if err := q.runs.enter(); err != nil {
+		return err
+	}
+	if refusal := q.throttle.Enter(now); refusal != nil {
+		q.runs.leave()
+		return refused{refusal}
+	}
+	return nil
+}
+
+func (q *tenantQuotas) leaveRun() {
+	q.runs.leave()
+	q.throttle.Leave()
 }
 
 // counted admits a fixed number of things at once, and refuses more.

@@ -52,7 +52,6 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
-	l.noteBacklog(t, accept)
 	return started(s.runs.newest)
 }
 
@@ -90,6 +89,9 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 }
 
 func started(r *run) *pb.Response {
-	start := &pb.Start{Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), Defers: r.began.GetDefers()}
+	start := &pb.Start{
+		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), Defers: r.began.GetDefers(),
+		LostToOthers: r.lostToOthers,
+	}
 	return &pb.Response{Start: start}
 }

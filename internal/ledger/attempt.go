@@ -86,7 +86,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		}
 		abort := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
 		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: abort}})
-		l.leveller.Aborted(r.Tenant)
+		l.noteAbort(r, retry.Conflicts)
 	}
 	began := &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair}
 	switch {
@@ -100,10 +100,10 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		loser := reserve.Loser{
 			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Writes: len(retry.Footprint.GetWrites()), Lost: len(retry.Conflicts),
 			Reserved: r.began.GetReserving() || r.owner.Waits(),
-			Hot:      s.wantsHotKey(r, retry.Footprint), Saturated: l.saturated(),
+			Hot:      s.wantsHotKey(r, retry.Footprint), Behind: l.behind(r.tenant),
 		}
 		began.Reserving, began.Token = l.policy.Decide(loser)
-		began.Defers = !retry.Repair && !l.overShare(r.tenant, retry) && l.policy.Defers(loser)
+		began.Defers = !retry.Repair && !r.tenant.over && l.policy.Defers(loser)
 	}
 	if !began.Reserving {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
@@ -117,12 +117,12 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
-	if l.suspend(r, l.mustWaitToReserve(r.tenant, retry)) || !s.reservations.Acquire(r.reserver(), request) {
+	if l.suspend(r, l.mustWaitToReserve(r)) || !s.reservations.Acquire(r.reserver(), request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 	l.hold(r, request, footprint.GetNames())
-	r.tenant.nextPaced = l.clock + shareWindow
+	l.noteReserving(r, retry.Footprint)
 	response := started(r)
 	response.Start.Files = l.handover(request.Exclusive)
 	return response

@@ -31,9 +31,6 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
 		return conflict(stale)
 	}
-	if l.holdLevel(r) {
-		return nil
-	}
 	mutations, stale, err := l.rebase(submit.Commit.Mutations)
 	if len(stale) > 0 {
 		return conflict(stale)
@@ -189,14 +186,14 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	if r.wait.parked() {
 		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.levelled.Microseconds())
 	}
-	l.leveller.Landed(l.clock, r.Tenant, receipt.Cost)
+	r.tenant.landed.Serve(float64(receipt.Cost))
 	l.fillReceipt(r, receipt)
 	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
 	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())
 	for _, m := range commit.Mutations {
 		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + m.Edit.SizeVT()
 	}
-	l.winners.add(commit.Version, r.Run)
+	l.winners.add(commit.Version, r)
 	l.end(r, end)
 	return receipt
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -19,16 +18,9 @@ type tenant struct {
 	attached             attached
 
 	// Only a leader sets the rest.
-	refused       uint64
-	cpuUs         uint64
-	cpuShownUntil time.Duration
-	pace          pace
-	startWait     startWait
-	waitingCost   float64       // of its commits that reservations hold back, while it is modest
-	barredUntil   time.Duration // it may start no reserving attempt before this
-	pacedUntil    time.Duration // until then it is paced, whenever it is over its share
-	nextPaced     time.Duration // when it may next reserve, if it is paced
-	debt          float64       // commits that others must land before then
+	refused uint64
+	cpuUs   uint64
+	standing
 }
 
 // nextConfig returns a copy of the configuration that shares its parts.

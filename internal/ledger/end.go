@@ -72,6 +72,7 @@ func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
 func (l *Leader) end(r *run, end *pb.End) {
 	end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize()
 	l.log(&pb.Record{Kind: &pb.Record_End{End: end}})
+	r.setLosing(false)
 	l.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {
 		l.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -39,7 +41,7 @@ func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 }
 
 // tenantUse has every tenant's totals, and the little of them that each of a thousand workers needs.
-type tenantUse struct{ all, cpu []*pb.TenantUse }
+type tenantUse struct{ all, lags []*pb.TenantUse }
 
 // recentUse is as of the last second.
 func (l *Leader) recentUse() *tenantUse {
@@ -49,10 +51,10 @@ func (l *Leader) recentUse() *tenantUse {
 			t := l.state.tenants[settings.Name]
 			l.use.all = append(l.use.all, &pb.TenantUse{
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
-				LiveRuns: uint32(t.live), Refused: t.refused,
+				LiveRuns: uint32(t.live), Refused: t.refused, WorkLag: float32(t.startLag()), CommitLag: float32(t.lag()),
 			})
-			if l.clock < t.cpuShownUntil {
-				l.use.cpu = append(l.use.cpu, &pb.TenantUse{Tenant: t.Name, CpuUs: t.cpuUs})
+			if lag := t.startLag(); math.Abs(lag) >= leastLag {
+				l.use.lags = append(l.use.lags, &pb.TenantUse{Tenant: t.Name, WorkLag: float32(lag)})
 			}
 		}
 	}

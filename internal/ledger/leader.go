@@ -63,22 +63,18 @@ type Leader struct {
 	options Options
 	policy  reserve.Policy
 
-	now, began  time.Time
-	clock       time.Duration // since the term began
-	timersDue   time.Duration
-	swept       time.Duration
-	guarded     time.Duration
-	longestWait time.Duration // of any tenant's runs, to start
-	unsaturated time.Duration // when the cluster last was
-	allCommits  float64       // the sum of the tenants' paces
+	now, began time.Time
+	clock      time.Duration // since the term began
+	timersDue  time.Duration
+	shares     shares
+	swept      time.Duration
 
-	queue    *fair.Queue[*call]
-	held     []*call // calls that wait, soonest due first
-	waiting  []*run
-	leveller fair.Leveller[heldCommit]
-	records  []*pb.Record
-	replies  []Reply
-	logged   int // bytes of bodies and values in records
+	queue   *fair.Queue[*call]
+	held    []*call // calls that wait, soonest due first
+	waiting []*run
+	records []*pb.Record
+	replies []Reply
+	logged  int // bytes of bodies and values in records
 
 	lastContested *pb.Commit // see handover
 	winners       winners
@@ -113,8 +109,6 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	state.reservations.SetPolicy(l.policy)
 	for _, tenant := range state.config.Tenants {
 		l.queue.SetWeight(tenant.Name, tenant.Weight)
-		t := state.tenants[tenant.Name]
-		t.pace.counted, t.pace.countedCost = t.commits, t.cost
 	}
 	for _, node := range state.config.Nodes {
 		l.members[node.Name] = &member{}
@@ -157,14 +151,14 @@ func (l *Leader) Tick(now time.Time) {
 
 // Pending reports whether Flush has something to do.
 func (l *Leader) Pending() bool {
-	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.leveller.Ready(l.clock)
+	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue
 }
 
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
-		c, ok := l.nextCall()
+		_, c, ok := l.queue.Pop()
 		if !ok {
 			break
 		}

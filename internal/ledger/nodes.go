@@ -27,8 +27,6 @@ const (
 	otherLease = 5 * time.Second
 	// gatewaySilence is how long all gateways may be silent before workers, who speak through them, are excused.
 	gatewaySilence = 3 * time.Second
-	// cpuShownFor is how long workers hear of a tenant after it last used CPU.
-	cpuShownFor = time.Minute
 
 	maxNodes = 4096
 )
@@ -75,11 +73,12 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	}
 	m := l.members[node.Name]
 	l.countCPU(m, beat)
+	l.countWork(beat.Demands)
 	m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat
 	response := &pb.Response{KnowsUse: m.knowsUse}
 	switch node.Role {
 	case roleWorker:
-		response.Use = l.recentUse().cpu
+		response.Use = l.recentUse().lags
 	case roleGateway:
 		response.Use = l.recentUse().all
 	}
@@ -158,7 +157,7 @@ func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
 	}
 	for _, use := range beat.Use {
 		if t, before := l.state.tenants[use.GetTenant()], m.cpuUs[use.GetTenant()]; t != nil && use.GetCpuUs() > before {
-			t.cpuUs, t.cpuShownUntil, m.cpuUs[t.Name] = t.cpuUs+use.CpuUs-before, l.clock+cpuShownFor, use.CpuUs
+			t.cpuUs, m.cpuUs[t.Name] = t.cpuUs+use.CpuUs-before, use.CpuUs
 		}
 	}
 }

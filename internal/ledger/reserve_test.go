@@ -192,9 +192,13 @@ func TestSharesOutrankReservations(t *testing.T) {
 		c.startAs("hog", "hog").holding([]keys.Key{held}, nil)
 		return c
 	}
-	for name, agents := range map[string]int{"arrivals pile up": 40, "a few agents stop": 4} {
+	for name, agents := range map[string]int{"arrivals pile up": 80, "a few agents stop beside a flood": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := setUp(t, keys.Tree(""))
+			if agents < fewestWaiting {
+				c.pass(shareWindow)
+				c.queue("hog", 1000)
+			}
 			var parked *answer
 			for i := range agents {
 				parked = c.start(fmt.Sprint("r", i)).submit(nil, create(fmt.Sprint("f", i))).waits()
@@ -202,10 +206,6 @@ func TestSharesOutrankReservations(t *testing.T) {
 			c.pass(1500 * time.Millisecond)
 			same(t, c.reason("hog"), api.ReasonFairness)
 			parked.commits()
-			again := c.startAs("hog", "again")
-			again.retry("", files("x"), nil).waits()
-			c.pass(shareWindow)
-			again.holding(files("x"), nil)
 		})
 	}
 	t.Run("other runs go on", func(t *testing.T) {

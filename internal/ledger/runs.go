@@ -24,7 +24,6 @@ const (
 	breached           // a commit overrode its reservation, and it has yet to report the abort
 	aborted            // its attempt lost, and the next has not begun
 	queued             // in line for a reservation
-	promoted           // let past whoever is in its way, until the attempt ends
 	suspended          // out of line until its tenant may go on
 	levelled           // its commit is held for other tenants' shares
 )
@@ -46,10 +45,13 @@ type run struct {
 	state     runState
 
 	// Only a leader sets the rest.
-	age      time.Duration // of the attempt, waits left out
-	wait     *wait
-	watchers []*call
-	imported map[keys.Key]bool
+	age    time.Duration // of the attempt, waits left out
+	wait   *wait
+	length time.Duration // of its first attempt, if that lost
+	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
+	lostToOthers, losing bool
+	watchers             []*call
+	imported             map[keys.Key]bool
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }
@@ -156,9 +158,7 @@ func (s *State) applyAborted(abort *pb.Aborted) {
 
 func (s *State) applyBegan(began *pb.Began) {
 	r := s.runs.logged(began.Serial)
-	if r.began, r.age = began, 0; r.state != promoted {
-		r.state = running
-	}
+	r.state, r.began, r.age = running, began, 0
 	if !began.Repair {
 		r.fork = s.head
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
@@ -43,8 +44,10 @@ func TestABurstAfterAStallDoesNotHideASquatter(t *testing.T) {
 				next()
 				c.pass(time.Second / perSecond)
 			}
-			if parked >= 2*perSecond {
-				t.Errorf("the squatter held back %d commits, a fifth of a window's", parked)
+			// The worst window is the one that ends now.
+			asked := map[bool]int{true: (stalled+4)*perSecond + parked, false: 10 * perSecond}[4*perSecond+parked < 10*perSecond]
+			if 5*parked >= asked {
+				t.Errorf("the squatter held back %d of the %d commits of a window", parked, asked)
 			}
 		})
 	}
@@ -55,7 +58,7 @@ func TestANewLeaderSoonJudgesWhatWasParkedBeforeIt(t *testing.T) {
 	c.setTenant(&api.Tenant{Name: "hog"})
 	c.startAs("hog", "hog").holding([]keys.Key{keys.Tree("")}, nil)
 	var held []*agent
-	for i := range 2 * fewestLost {
+	for i := range 2 * fewestWaiting {
 		held = append(held, c.start(fmt.Sprint("r", i)))
 	}
 	c.failOver()
@@ -67,7 +70,7 @@ func TestANewLeaderSoonJudgesWhatWasParkedBeforeIt(t *testing.T) {
 }
 
 func TestLeadersThatFallOneAfterAnotherDoNotSpareASquatter(t *testing.T) {
-	for parked, want := range map[int]string{2 * fewestLost: api.ReasonFairness, fewestLost - 1: ""} {
+	for parked, want := range map[int]string{2 * fewestWaiting: api.ReasonFairness, fewestWaiting - 1: ""} {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})
 		c.startAs("hog", "hog").holding([]keys.Key{keys.Tree("")}, nil)
@@ -77,11 +80,11 @@ func TestLeadersThatFallOneAfterAnotherDoNotSpareASquatter(t *testing.T) {
 		}
 		for term := 0; term < 3 && c.reason("hog") == ""; term++ {
 			c.failOver()
-			c.pass(guardPeriod / 2)
+			c.pass(fair.Step / 2)
 			for i, a := range held {
 				a.submit(nil, create(fmt.Sprint("f", i))).waits()
 			}
-			c.pass(guardPeriod * 3 / 4)
+			c.pass(fair.Step * 3 / 4)
 		}
 		same(t, c.reason("hog"), want)
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,50 +10,34 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// A tenant has 100 runs that each lost four times. It is over its share, and its holders sometimes park another's commit.
+// A flood's runs have each lost three times. Its holders keep holding up another tenant's commits, so it may seldom reserve.
 func TestWaitingUsesUpNoTimeLimit(t *testing.T) {
-	c := newCluster(t, Options{})
-	c.setTenant(&api.Tenant{Name: "flood"})
-	ask := func(a *agent, path string) *answer {
-		return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{
-			Conflicts: []*api.Conflict{{Path: path}}, Footprint: &pb.Footprint{Reads: files(path)}, OverShare: true}}})
-	}
+	c := flooded(t)
 	var waiting []*agent
 	for i := range 200 {
 		waiting = append(waiting, c.startAs("flood", fmt.Sprint("w", i)).losing(3))
 	}
-	landed, victims := 0, 0
-	for second := 0; second < 25*60; second += 2 {
-		var rest []*agent
-		for _, a := range waiting {
-			if c.ends[a.attempt.Run] != nil {
-				continue
-			}
+	landed := 0
+	for range 25 * 60 / 2 {
+		waiting = slices.DeleteFunc(waiting, func(a *agent) bool {
 			path := "p" + a.attempt.Run
-			if ans := ask(a, path); ans.Response != nil && ans.Status == pb.Response_OK {
-				a.began(ans)
-				victims++
-				v := c.start(fmt.Sprint("v", victims)).submit(nil, create(path))
-				a.submit(nil).commits()
-				v.commits()
-				landed++
-			} else {
-				rest = append(rest, a)
+			turn := a.retry(path, files(path), nil)
+			if turn.Response == nil || turn.Status != pb.Response_OK {
+				return false
 			}
-		}
-		waiting = rest
+			a.began(turn)
+			c.start("victim of "+path).submit(nil, create(path))
+			a.submit(nil)
+			landed++
+			return true
+		})
 		c.pass(2 * time.Second)
 	}
-	killed := 0
-	var sample *api.Receipt
-	for _, end := range c.ends {
-		if end.Receipt.Reason == api.ReasonTimeLimit {
-			killed, sample = killed+1, end.Receipt
-		}
+	for _, a := range waiting {
+		same(t, c.reason(a.attempt.Run), "")
 	}
-	t.Logf("landed %d, killed %d: %s", landed, killed, sample.GetDetail())
-	if killed > 0 {
-		t.Error("waiting used up the time limit")
+	if len(waiting) == 0 || landed == 0 {
+		t.Errorf("%d runs had their turn and %d still wait", landed, len(waiting))
 	}
 }
 
@@ -68,21 +53,20 @@ func TestAPauseUsesUpNoTimeLimit(t *testing.T) {
 	}
 }
 
-func TestPromotionEndsWithTheAttempt(t *testing.T) {
-	c := newCluster(t, Options{})
-	c.setTenant(&api.Tenant{Name: "flood"})
-	c.start("holder").holding(files("f0"), nil)
+func TestARunThatWasLetPastHoldersDoesNotStayPromoted(t *testing.T) {
+	c := flooded(t)
+	c.startAs("other", "holder").losing(4).reserve(files("f0"), nil).ok()
 	wide, all := c.start("wide"), manyFiles("f")
-	turn := wide.began(wide.retry("f1", all, all)).reserve(all, all)
-	c.backlog("flood")
+	turn := wide.began(wide.retry("f1", all, all)).reserve(all, all).waits()
+	c.flow(1, map[string]int{"flood": 100})
 	turn.ok()
+	c.queue("flood", 0)
 	c.pass(5 * time.Minute)
 	wide.began(wide.retry("f1", nil, nil)) // a later attempt
-	later := c.start("later").holding(files("g"), nil)
-	wide.submit(nil, create("g"))
-	if r := later.check(); r.Status == pb.Response_CONFLICT {
-		t.Errorf("saturated=%v, yet a one-file commit aborted a holder", c.leader.saturated())
-	}
+	later := c.startAs("other", "later").losing(4)
+	later.reserve(files("g"), nil).ok()
+	wide.submit(nil, create("g")).waits()
+	later.check().ok()
 }
 
 func TestAParkedCommitIsChargedOnce(t *testing.T) {
@@ -94,7 +78,5 @@ func TestAParkedCommitIsChargedOnce(t *testing.T) {
 		v.submit(nil, create("a"))
 		c.pass(holdCalls + timerPeriod)
 	}
-	if debt := c.leader.state.tenants["flood"].debt; debt > landedPerParked {
-		t.Errorf("one parked commit made a debt of %v", debt)
-	}
+	same(t, c.leader.state.tenants[api.DefaultTenant].landed.Waiting, 1)
 }

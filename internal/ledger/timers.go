@@ -34,7 +34,7 @@ func (l *Leader) runTimers() {
 	l.timersDue = l.clock + timerPeriod
 	l.answerOverdue()
 	l.state.reservations.Tick(l.clock)
-	l.guardShares()
+	l.balanceShares()
 	l.expireLeases()
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
 		l.swept, l.use = l.clock, nil

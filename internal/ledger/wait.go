@@ -5,6 +5,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 // Calls that wait
@@ -23,10 +24,11 @@ const (
 type wait struct {
 	call     *call
 	since    time.Duration
-	levelled time.Duration // how long the leveller held its commit
-	cost     float64       // of its commit
-	place    int           // in Leader.waiting
-	charged  bool          // to the tenant whose holder parked its commit
+	levelled time.Duration  // how long the leveller held its commit
+	cost     float64        // of its commit
+	place    int            // in Leader.waiting
+	blocker  *reserve.Owner // in its way since blocked, as far as countHeld has seen
+	blocked  time.Duration
 }
 
 func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
@@ -56,14 +58,8 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		}
 		return
 	}
-	switch {
-	case r.state == promoted:
-		l.waitAs(r, promoted)
-	case r.owner.Waits():
+	if r.owner.Waits() {
 		l.waitAs(r, queued)
-	}
-	if c.request.GetSubmit() != nil {
-		l.noteParked(r)
 	}
 	if previous := r.wait.call; previous != c {
 		if previous != nil {
@@ -75,9 +71,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
 		}
 	}
-	if r.state == promoted {
-		l.makeWay(r)
-	}
+	l.makeWay(r)
 }
 
 // waitAs puts a run in one of the states in which its call waits.
@@ -111,9 +105,7 @@ func (l *Leader) stopWaiting(r *run, response *pb.Response) {
 		return
 	}
 	l.answer(r.wait.call, response)
-	if r.state != promoted {
-		r.state = r.loggedState()
-	}
+	r.state = r.loggedState()
 	last := len(l.waiting) - 1
 	moved := l.waiting[last]
 	moved.wait.place = r.wait.place

@@ -7,11 +7,18 @@ import "github.com/branchyard/branchyard/internal/pb"
 type winners [1 << 15]struct {
 	version uint64
 	run     string
+	tenant  *tenant
 }
 
-func (w *winners) add(version uint64, run string) {
+func (w *winners) add(version uint64, r *run) {
 	slot := &w[version%uint64(len(w))]
-	slot.version, slot.run = version, run
+	slot.version, slot.run, slot.tenant = version, r.Run, r.tenant
+}
+
+// other reports whether a version is remembered to be another tenant's.
+func (w *winners) other(version uint64, t *tenant) bool {
+	slot := &w[version%uint64(len(w))]
+	return version != 0 && slot.version == version && slot.tenant != t
 }
 
 // name fills in the winners that are remembered.

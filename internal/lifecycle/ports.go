@@ -98,8 +98,6 @@ type Command struct {
 	Metered func(used func() time.Duration)
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
 	Streaming func(catchUp func())
-	// Pause stops the time limit, for a machine that keeps the program from running.
-	Pause func() (resume func())
 }
 
 // Socket is what a command may call.

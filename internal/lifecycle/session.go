@@ -197,7 +197,7 @@ func (s *session) agentFailed(err error) error {
 func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
 	command := &Command{
 		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Socket: socket{s.branch, s},
-		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true), Pause: s.watch.pause,
+		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true),
 		Env: slices.Concat(env, s.tenant.Secrets, []string{
 			agent.RunVariable + "=" + s.spec.Id,
 			agent.TenantVariable + "=" + s.spec.Tenant,

@@ -586,7 +586,7 @@ type Response struct {
 	Reservations []*api.Reservation `protobuf:"bytes,13,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Inspect: each node's last heartbeat.
 	Heartbeats []*Heartbeat `protobuf:"bytes,14,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// Heartbeat and inspect. A worker gets only cpu_us, of the tenants that have lately used some.
+	// Heartbeat and inspect. A worker gets only work_lag, of the tenants that have any.
 	Use []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
 	// Recall: the ids that may have been accepted.
 	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
@@ -774,7 +774,9 @@ type Start struct {
 	// Some of the files that it holds, as they are at the head, with their paths as names.
 	Files []*Entry `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// It holds nothing yet, and asks for its whole footprint when it first needs one of the writes.
-	Defers        bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
+	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
+	// The last attempt lost to another tenant's commit.
+	LostToOthers  bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +849,13 @@ func (x *Start) GetFiles() []*Entry {
 func (x *Start) GetDefers() bool {
 	if x != nil {
 		return x.Defers
+	}
+	return false
+}
+
+func (x *Start) GetLostToOthers() bool {
+	if x != nil {
+		return x.LostToOthers
 	}
 	return false
 }
@@ -999,8 +1008,6 @@ type Accept struct {
 	Nonce uint64 `protobuf:"fixed64,9,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The run was killed while it waited for its turn. It ends at once, and the answer is ENDED.
 	Killed bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
-	// How long the tenant's runs now wait for their turn on this worker.
-	BacklogMs uint32 `protobuf:"varint,11,opt,name=backlog_ms,json=backlogMs,proto3" json:"backlog_ms,omitempty"`
 	// Any value but zero says that the caller will repeat the call with a response's challenge here.
 	Challenge     uint64 `protobuf:"fixed64,12,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1105,13 +1112,6 @@ func (x *Accept) GetKilled() bool {
 		return x.Killed
 	}
 	return false
-}
-
-func (x *Accept) GetBacklogMs() uint32 {
-	if x != nil {
-		return x.BacklogMs
-	}
-	return 0
 }
 
 func (x *Accept) GetChallenge() uint64 {
@@ -1446,9 +1446,7 @@ type Retry struct {
 	// Everything that the run's attempts touched.
 	Footprint *Footprint `protobuf:"bytes,2,opt,name=footprint,proto3" json:"footprint,omitempty"`
 	// The next attempt is a repair.
-	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
-	// The tenant asks for more than its share, so that its new runs wait on this worker.
-	OverShare     bool `protobuf:"varint,6,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
+	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1500,13 +1498,6 @@ func (x *Retry) GetFootprint() *Footprint {
 func (x *Retry) GetRepair() bool {
 	if x != nil {
 		return x.Repair
-	}
-	return false
-}
-
-func (x *Retry) GetOverShare() bool {
-	if x != nil {
-		return x.OverShare
 	}
 	return false
 }
@@ -1683,7 +1674,9 @@ type Heartbeat struct {
 	WholeUse bool   `protobuf:"varint,10,opt,name=whole_use,json=wholeUse,proto3" json:"whole_use,omitempty"`
 	Replaces uint64 `protobuf:"fixed64,30,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// A store had taken on and dropped the shards of this configuration before it looked at their progress.
-	ShardsEpoch   uint64 `protobuf:"varint,31,opt,name=shards_epoch,json=shardsEpoch,proto3" json:"shards_epoch,omitempty"`
+	ShardsEpoch uint64 `protobuf:"varint,31,opt,name=shards_epoch,json=shardsEpoch,proto3" json:"shards_epoch,omitempty"`
+	// A worker's tenants that have had work or have some waiting.
+	Demands       []*Demand `protobuf:"bytes,25,rep,name=demands,proto3" json:"demands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1795,83 @@ func (x *Heartbeat) GetShardsEpoch() uint64 {
 	return 0
 }
 
+func (x *Heartbeat) GetDemands() []*Demand {
+	if x != nil {
+		return x.Demands
+	}
+	return nil
+}
+
+// Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
+type Demand struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Since the worker's last heartbeat. An attempt that lost to another tenant is taken back.
+	WorkUs        int64  `protobuf:"zigzag64,2,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
+	WaitingUs     int64  `protobuf:"varint,3,opt,name=waiting_us,json=waitingUs,proto3" json:"waiting_us,omitempty"`
+	WaitingRuns   uint32 `protobuf:"varint,4,opt,name=waiting_runs,json=waitingRuns,proto3" json:"waiting_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Demand) Reset() {
+	*x = Demand{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Demand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Demand) ProtoMessage() {}
+
+func (x *Demand) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Demand.ProtoReflect.Descriptor instead.
+func (*Demand) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Demand) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Demand) GetWorkUs() int64 {
+	if x != nil {
+		return x.WorkUs
+	}
+	return 0
+}
+
+func (x *Demand) GetWaitingUs() int64 {
+	if x != nil {
+		return x.WaitingUs
+	}
+	return 0
+}
+
+func (x *Demand) GetWaitingRuns() uint32 {
+	if x != nil {
+		return x.WaitingRuns
+	}
+	return 0
+}
+
 type ShardProgress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1817,7 +1887,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1899,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1912,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -1882,21 +1952,24 @@ func (x *ShardProgress) GetCopiedIndex() uint64 {
 
 // TenantUse holds running totals and current counts.
 type TenantUse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	CpuUs         uint64                 `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	Commits       uint64                 `protobuf:"varint,3,opt,name=commits,proto3" json:"commits,omitempty"`
-	CommitCost    uint64                 `protobuf:"varint,4,opt,name=commit_cost,json=commitCost,proto3" json:"commit_cost,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	LiveRuns      uint32                 `protobuf:"varint,6,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
-	Refused       uint64                 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tenant     string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	CpuUs      uint64                 `protobuf:"varint,2,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	Commits    uint64                 `protobuf:"varint,3,opt,name=commits,proto3" json:"commits,omitempty"`
+	CommitCost uint64                 `protobuf:"varint,4,opt,name=commit_cost,json=commitCost,proto3" json:"commit_cost,omitempty"`
+	Bytes      uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	LiveRuns   uint32                 `protobuf:"varint,6,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
+	Refused    uint64                 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
+	// The parts of its shares of work and of commits that it has lately lacked. They are negative if it got more.
+	WorkLag       float32 `protobuf:"fixed32,14,opt,name=work_lag,json=workLag,proto3" json:"work_lag,omitempty"`
+	CommitLag     float32 `protobuf:"fixed32,15,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1981,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1994,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -1973,6 +2046,20 @@ func (x *TenantUse) GetRefused() uint64 {
 	return 0
 }
 
+func (x *TenantUse) GetWorkLag() float32 {
+	if x != nil {
+		return x.WorkLag
+	}
+	return 0
+}
+
+func (x *TenantUse) GetCommitLag() float32 {
+	if x != nil {
+		return x.CommitLag
+	}
+	return 0
+}
+
 type GetHead struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1981,7 +2068,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2080,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2093,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -2021,7 +2108,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2120,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2133,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2074,7 +2161,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2173,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2186,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2127,7 +2214,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +2226,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +2239,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Kill) GetRun() string {
@@ -2182,7 +2269,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2281,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2294,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2253,7 +2340,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2352,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2365,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2390,14 +2477,15 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aINVALID\x10\n" +
 	"\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\v\"\xb6\x01\n" +
+	"SUPERSEDED\x10\v\"\xdc\x01\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12/\n" +
 	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\x12\x16\n" +
-	"\x06defers\x18\x06 \x01(\bR\x06defers\"]\n" +
+	"\x06defers\x18\x06 \x01(\bR\x06defers\x12$\n" +
+	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -2406,7 +2494,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd6\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb7\x02\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2420,9 +2508,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"plainRetry\x12\x14\n" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06killed\x18\n" +
-	" \x01(\bR\x06killed\x12\x1d\n" +
-	"\n" +
-	"backlog_ms\x18\v \x01(\rR\tbacklogMs\x12\x1c\n" +
+	" \x01(\bR\x06killed\x12\x1c\n" +
 	"\tchallenge\x18\f \x01(\x06R\tchallenge\"r\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
@@ -2444,13 +2530,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xb2\x01\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x93\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x1d\n" +
-	"\n" +
-	"over_share\x18\x06 \x01(\bR\toverShare\"\x82\x02\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\"\x82\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +
@@ -2463,7 +2547,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x96\x03\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xcc\x03\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2477,13 +2561,20 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\twhole_use\x18\n" +
 	" \x01(\bR\bwholeUse\x12\x1a\n" +
 	"\breplaces\x18\x1e \x01(\x06R\breplaces\x12!\n" +
-	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\"\xbb\x01\n" +
+	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\x124\n" +
+	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\"{\n" +
+	"\x06Demand\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
+	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
+	"\n" +
+	"waiting_us\x18\x03 \x01(\x03R\twaitingUs\x12!\n" +
+	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\xbb\x01\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12#\n" +
 	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12!\n" +
-	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\"\xc2\x01\n" +
+	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\"\xfc\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +
@@ -2492,7 +2583,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"commitCost\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tlive_runs\x18\x06 \x01(\rR\bliveRuns\x12\x18\n" +
-	"\arefused\x18\a \x01(\x04R\arefused\"\t\n" +
+	"\arefused\x18\a \x01(\x04R\arefused\x12\x19\n" +
+	"\bwork_lag\x18\x0e \x01(\x02R\aworkLag\x12\x1d\n" +
+	"\n" +
+	"commit_lag\x18\x0f \x01(\x02R\tcommitLag\"\t\n" +
 	"\aGetHead\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
@@ -2532,7 +2626,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -2552,25 +2646,26 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Finish)(nil),          // 15: branchyard.cluster.Finish
 	(*AddChunk)(nil),        // 16: branchyard.cluster.AddChunk
 	(*Heartbeat)(nil),       // 17: branchyard.cluster.Heartbeat
-	(*ShardProgress)(nil),   // 18: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 19: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 20: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 21: branchyard.cluster.GetRun
-	(*Recall)(nil),          // 22: branchyard.cluster.Recall
-	(*Kill)(nil),            // 23: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 24: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 25: branchyard.cluster.Configure
-	(*api.Receipt)(nil),     // 26: branchyard.v1.Receipt
-	(*Config)(nil),          // 27: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 28: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 29: branchyard.v1.Reservation
-	(*Entry)(nil),           // 30: branchyard.cluster.Entry
-	(*Commit)(nil),          // 31: branchyard.cluster.Commit
-	(*Body)(nil),            // 32: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 33: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 34: branchyard.cluster.Mutation
-	(*Node)(nil),            // 35: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 36: branchyard.v1.Tenant
+	(*Demand)(nil),          // 18: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 19: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 20: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 21: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 22: branchyard.cluster.GetRun
+	(*Recall)(nil),          // 23: branchyard.cluster.Recall
+	(*Kill)(nil),            // 24: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 25: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 26: branchyard.cluster.Configure
+	(*api.Receipt)(nil),     // 27: branchyard.v1.Receipt
+	(*Config)(nil),          // 28: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 29: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 30: branchyard.v1.Reservation
+	(*Entry)(nil),           // 31: branchyard.cluster.Entry
+	(*Commit)(nil),          // 32: branchyard.cluster.Commit
+	(*Body)(nil),            // 33: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 34: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 35: branchyard.cluster.Mutation
+	(*Node)(nil),            // 36: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 37: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2583,46 +2678,47 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	15, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
 	16, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
 	17, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	20, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	21, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	23, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	24, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	25, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	22, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	21, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	22, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	24, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	25, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	26, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	23, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
 	0,  // 16: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	5,  // 17: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	6,  // 18: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	26, // 19: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	27, // 19: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	7,  // 20: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	27, // 21: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	28, // 22: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	29, // 23: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	28, // 21: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	29, // 22: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	30, // 23: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
 	17, // 24: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	19, // 25: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	30, // 26: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	20, // 25: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	31, // 26: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
 	9,  // 27: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	31, // 28: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	26, // 29: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	32, // 30: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	32, // 28: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	27, // 29: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	33, // 30: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	12, // 31: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	33, // 32: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	34, // 32: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
 	9,  // 33: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	26, // 34: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	32, // 35: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	32, // 36: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	27, // 34: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	33, // 35: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	33, // 36: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
 	12, // 37: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	34, // 38: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	35, // 38: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
 	12, // 39: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	35, // 40: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	18, // 41: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	19, // 42: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	36, // 43: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	36, // 44: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	36, // 40: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	19, // 41: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	20, // 42: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	18, // 43: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	37, // 44: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	37, // 45: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2649,14 +2745,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[24].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,8 +21,6 @@ const (
 type Policy struct {
 	// ReserveAfter is how many aborts make any run reserve.
 	ReserveAfter uint32
-	// Spare has runs reserve one abort sooner in a saturated cluster, so that one that is overridden need not wait for the token.
-	Spare bool
 	// LargeFootprint is how many keys make a run reserve after its first abort. Zero turns that off.
 	LargeFootprint int
 	// HotKeys makes a run reserve once it has lost the same path twice running, or writes a key that has a line.
@@ -43,7 +41,7 @@ type Policy struct {
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, Spare: true, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
+	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
 }
 
 // A Loser describes a run that is about to try again.
@@ -57,15 +55,14 @@ type Loser struct {
 	Reserved bool
 	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
 	Hot bool
-	// Saturated says that large commits may now go past holders.
-	Saturated bool
+	// Behind says that its tenant lacks part of its share.
+	Behind bool
 }
 
 // Decide says whether a run's next attempt reserves, and whether it needs the token.
 func (p Policy) Decide(run Loser) (reserves, token bool) {
 	token = run.Aborts >= limits.Attempts-1
-	spares := p.Spare && run.Saturated && run.Aborts+1 >= p.ReserveAfter
-	reserves = token || spares || run.Reserved || run.Aborts >= p.ReserveAfter ||
+	reserves = token || run.Behind || run.Reserved || run.Aborts >= p.ReserveAfter ||
 		p.HotKeys && run.Hot || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
 	return reserves, token
 }

@@ -24,10 +24,7 @@ const staleLookup = 15 * time.Second
 type liveRun struct {
 	*lifecycle.Run
 	spec      *api.RunSpec
-	ticket    *ticket
 	admission *admit.Ticket
-	urgent    bool   // its attempt holds reservations
-	begun     func() // says that its agent has a sandbox
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed
@@ -51,10 +48,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker is stopping"}, nil)
 		return
 	}
-	sandbox := w.needsSandbox(request)
-	begun := w.expect(request.Spec, sandbox)
 	end := func(result *pb.Executed, answered bool) {
-		begun()
 		result.Behind = w.behind.Load()
 		w.metrics.ended(result)
 		if !answered {
@@ -65,7 +59,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
 	w.admission.Offer(&admit.Offer{
-		Tenant: request.Spec.GetTenant(), Sandbox: sandbox, Bytes: request.SizeVT(),
+		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)
@@ -79,7 +73,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 					return
 				}
 				answered := false
-				result := w.carry(request, admission, time.Since(queued.offered), begun, func() {
+				result := w.carry(request, admission, time.Since(queued.offered), func() {
 					w.queue.remove(queued)
 					if answered = request.Detach; answered {
 						reply(&pb.Executed{Behind: w.behind.Load()}, nil)
@@ -98,15 +92,7 @@ func (w *worker) needsSandbox(request *pb.Execute) bool {
 	return access.Rules{Tenant: settings.Tenants[request.Spec.GetTenant()], Operator: request.Operator}.NeedsSandbox(request.Spec)
 }
 
-// expect has a run's share of CPU kept until over is called, if it is likely to compute and waits only for the cluster.
-func (w *worker) expect(spec *api.RunSpec, sandbox bool) (over func()) {
-	if !sandbox || len(spec.Reserve) > 0 || w.node.Settings.FIFO || !w.admission.Heavy(spec.Tenant) {
-		return func() {}
-	}
-	return w.absences.expect(spec.Tenant)
-}
-
-func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, begun, accepted func()) *pb.Executed {
+func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, accepted func()) *pb.Executed {
 	spec := request.Spec
 	if err := w.check(spec); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
@@ -120,22 +106,12 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 			request.AbsentAtIndex = at
 		}
 	}
-	pool := w.inline
-	if w.needsSandbox(request) {
-		pool = w.sandboxes
-	}
-	host := metered(w.host, admission, admission.Waited()+pool.backlog(spec.Tenant))
-	run := &liveRun{spec: spec, admission: admission, begun: begun}
+	host := metered(w.host, admission)
+	run := &liveRun{spec: spec, admission: admission}
 	if run.Run, err = lifecycle.New(lease, incarnation, host, machine{w, run}, request); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
 	}
 	run.AddWait(waited)
-	var refusal *pb.Refusal
-	if run.ticket, refusal = pool.admit(spec.Tenant, spec.SizeVT()); refusal != nil {
-		run.Kill()
-		return &pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}
-	}
-	defer run.ticket.close()
 
 	// The run is listed before it is accepted, since a Stop can overtake the sequencer's reply. Of two requests
 	// for one id, at most one is accepted, and that one takes the listing.

@@ -22,13 +22,19 @@ type machine struct {
 }
 
 func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
-	m.run.ticket.arrive()
-	m.run.urgent = urgent
-	pool := m.inline
-	if m.run.NeedsSandbox() {
-		pool = m.sandboxes
+	ticket, placed := m.run.admission, make(chan struct{})
+	if ticket.Enter(urgent, func() { close(placed) }) {
+		return ticket.Leave, nil
 	}
-	return pool.enter(ctx, m.run.spec.Tenant, urgent, m.run.admission)
+	ticket.Idle()
+	defer ticket.Busy()
+	select {
+	case <-placed:
+		return ticket.Leave, nil
+	case <-ctx.Done():
+		ticket.Leave()
+		return nil, ctx.Err()
+	}
 }
 
 func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit, error) {
@@ -47,17 +53,11 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		command.Proxy = allowed.Serve
 	}
 	naps := &napWatch{admission: m.run.admission}
-	agent := &presentAgent{working: naps.working.Load, computing: naps.computing.Load, pause: c.Pause, urgent: m.run.urgent}
-	command.Started = func(runnable func() bool) {
-		m.absences.begin(c.Tenant.Name, agent)
-		m.run.begun()
-		naps.start(runnable)
-	}
-	leave := m.absences.arrive(c.Tenant.Name, agent)
+	command.Started = naps.start
 	result, err := m.runner.Run(ctx, command)
-	leave()
 	naps.end()
-	m.run.admission.Charge(sandboxCost + result.CPU)
+	m.run.admission.Charge(sandboxCost)
+	m.run.admission.Computed(result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}
 	}

@@ -20,9 +20,12 @@ const (
 	bytesPerUs  = 500
 )
 
+// smallRead is the most names in a read that says anything about how fast the stores are.
+const smallRead = 16
+
 // metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
-func metered(host lifecycle.Host, admission *admit.Ticket, backlog time.Duration) *lifecycle.Host {
-	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission, backlog}, meteredStores{host.Stores, admission}
+func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
+	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
 	host.Charge = admission.Charge
 	return &host
 }
@@ -30,18 +33,15 @@ func metered(host lifecycle.Host, admission *admit.Ticket, backlog time.Duration
 type meteredSequencer struct {
 	lifecycle.Sequencer
 	admission *admit.Ticket
-	backlog   time.Duration // how long the tenant's runs wait here
 }
 
 func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	s.admission.Charge(callCost)
 	switch call := request.Call.(type) {
-	case *pb.Request_Accept:
-		call.Accept.BacklogMs = uint32(s.backlog.Milliseconds())
 	case *pb.Request_Submit:
 		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
 	case *pb.Request_Retry:
-		call.Retry.OverShare = s.admission.OverShare()
+		s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
 		s.admission.Idle()
 		defer s.admission.Busy()
 	case *pb.Request_Reserve:
@@ -50,7 +50,7 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 	}
 	response, err := s.Sequencer.Call(ctx, request)
 	if err == nil && response.Status == pb.Response_OK && len(request.GetRetry().GetConflicts()) > 0 {
-		s.admission.Again()
+		s.admission.Lost(response.Start.GetLostToOthers())
 	}
 	if response.GetStatus() == pb.Response_WAITING && request.GetSubmit() != nil {
 		// The commit is parked, and waits for another run.
@@ -80,12 +80,14 @@ type meteredSnapshot struct {
 func (s meteredSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
 	s.admission.Busy()
 	defer s.admission.Idle()
+	defer s.time(len(paths), time.Now())
 	return s.charged(s.Snapshot.Lookup(ctx, paths, content))
 }
 
 func (s meteredSnapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
 	s.admission.Busy()
 	defer s.admission.Idle()
+	defer s.time(len(names), time.Now())
 	return s.charged(s.Snapshot.Current(ctx, space, names))
 }
 
@@ -107,6 +109,12 @@ func (s meteredSnapshot) ReadRange(ctx context.Context, path string, file *pb.En
 	return data, err
 }
 
+func (s meteredSnapshot) time(names int, start time.Time) {
+	if names <= smallRead {
+		s.admission.Answered(time.Since(start))
+	}
+}
+
 func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, error) {
 	s.admission.Charge(callCost + nameCost*time.Duration(len(entries)))
 	return entries, err
@@ -115,7 +123,7 @@ func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, e
 // settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
 func settle(admission *admit.Ticket, result *pb.Executed) {
 	if receipt := result.Receipt; receipt.GetCost() == 1 && result.CommitUs > receipt.ParkedUs {
-		admission.Committed(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
+		admission.Answered(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
 	}
 	admission.Done()
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -16,17 +17,21 @@ type metrics struct {
 
 func newMetrics(w *worker) *metrics {
 	factory := promauto.With(w.node.Metrics)
-	for kind, pool := range map[string]*slots{"sandbox": w.sandboxes, "inline": w.inline} {
+	for kind, places := range map[string]func() admit.Places{
+		"sandbox": func() admit.Places { return w.admission.Load().Sandboxes }, "inline": func() admit.Places { return w.admission.Load().Inline },
+	} {
 		labels := prometheus.Labels{"kind": kind}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_running_attempts", Help: "Attempts that hold a slot.", ConstLabels: labels},
-			func() float64 { running, _ := pool.counts(); return float64(running) })
+			func() float64 { return float64(places().Running) })
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_waiting_attempts", Help: "Attempts that wait for a slot.", ConstLabels: labels},
-			func() float64 { _, waiting := pool.counts(); return float64(waiting) })
+			func() float64 { return float64(places().Waiting) })
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_window_seats", Help: "The window of busy runs. It shrinks while the cluster answers slowly."},
+		func() float64 { return float64(w.admission.Load().Window) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_unadmitted_runs", Help: "New runs that wait for their turn to start."},
-		func() float64 { waiting, _ := w.admission.Load(); return float64(waiting) })
+		func() float64 { return float64(w.admission.Load().Queued) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_seats_taken_ratio", Help: "How busy the worker is. At 1 or more, new runs wait."},
-		func() float64 { _, seated := w.admission.Load(); return seated })
+		func() float64 { load := w.admission.Load(); return float64(load.Seated) / float64(load.Window) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_borrowed_bytes", Help: "Memory that branches and sockets hold beyond their first MiB."},
 		func() float64 { return float64(w.branchMemory.Used()) })
 	return &metrics{

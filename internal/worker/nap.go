@@ -2,21 +2,18 @@ package worker
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/admit"
 )
 
-// A sandbox is first looked at after firstLook, and then ever less often.
+// A sandbox is first looked at after firstLook, and then ever less often. One that stays runnable for rarestLook computes.
 const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 
 // A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends. Looking costs
 // too much to go on for every sleeper, so only a sandbox of a tenant whose runs are heavy is ever seen to wake.
 type napWatch struct {
 	admission *admit.Ticket
-	// It has been runnable at every look, for workingAfter and for computingAfter.
-	working, computing atomic.Bool
 
 	mutex       sync.Mutex
 	timer       *time.Timer
@@ -41,8 +38,7 @@ func (n *napWatch) start(runnable func() bool) {
 			woke = time.Now()
 		}
 		n.idle = asleep
-		n.working.Store(!asleep && time.Since(woke) >= workingAfter)
-		if n.computing.Store(!asleep && time.Since(woke) >= computingAfter); n.computing.Load() {
+		if !asleep && time.Since(woke) >= rarestLook {
 			n.admission.Computing()
 		}
 		if !asleep || n.admission.Heavy() {

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/crew"
 	"github.com/branchyard/branchyard/internal/disk"
@@ -29,9 +28,6 @@ import (
 	"github.com/branchyard/branchyard/internal/workerapi"
 )
 
-// inlineSlots is how many runs that need no sandbox execute at once.
-const inlineSlots = 50_000
-
 type worker struct {
 	node      *node.Node
 	link      *link.Link
@@ -41,15 +37,11 @@ type worker struct {
 	spills    spills
 	admission *admit.Controller
 	queue     runQueue
-	sandboxes *slots
-	inline    *slots
+	sandboxes int
 	cpu       *cpuShares
-	absences  *absences
 	metrics   *metrics
 	crew      crew.Crew
 
-	isolation    isolation
-	stranding    stranding
 	branchMemory *memory.Pool
 	behind       atomic.Bool // new runs have to wait
 	diskFull     atomic.Bool
@@ -64,25 +56,20 @@ type worker struct {
 func Serve(ctx context.Context, n *node.Node) error {
 	w := &worker{node: n, runs: map[string]*liveRun{}, queue: runQueue{runs: map[*queuedRun]struct{}{}}}
 	w.spills.dir, w.spills.fs = filepath.Join(n.Dir, "spill"), vfs.Default
-	_, err := os.Stat(w.spills.dir)
-	restarted := err == nil
 	if err := os.MkdirAll(w.spills.dir, 0o700); err != nil {
 		return err
 	}
+	var err error
 	w.runner, err = sandbox.NewRunner(sandbox.Options{Dir: filepath.Join(n.Dir, "sandbox"), NoCgroups: n.Settings.NoCgroups, Log: n.Log})
 	if err != nil {
 		return fmt.Errorf("preparing sandboxes: %w", err)
 	}
 	defer w.runner.Close()
 	memoryBytes := w.runner.Groups().MemoryBytes()
-	// A busy run mostly waits for other nodes, and that takes no less time on a small worker.
-	w.admission = admit.New(max(runtime.GOMAXPROCS(0), 4), n.Settings.FIFO)
-	w.admission.SetRealCores(runtime.GOMAXPROCS(0))
-	w.sandboxes = newSlots(api.QuotaSandboxes, cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes)), n.Settings.FIFO)
-	w.inline = newSlots("inline_runs", inlineSlots, n.Settings.FIFO)
+	w.sandboxes = cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes))
+	w.admission = admit.New(admit.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))
-	w.absences = newAbsences(runtime.GOMAXPROCS(0), w.runner.Groups())
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
@@ -94,10 +81,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))}, Clock: clock{},
-	}
-	if restarted {
-		w.gather()
-		w.absences.restarted()
 	}
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
@@ -123,7 +106,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 }
 
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
-	beat.Node.Slots, beat.Use = uint32(w.sandboxes.capacity), w.cpu.use()
+	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
+	beat.Demands = w.admission.Report(beat.Use)
 	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
 	if w.diskFull.Store(level == disk.Full); level != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
@@ -144,20 +128,11 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 func (w *worker) tickAdmission(ctx context.Context) {
 	ticker := time.NewTicker(admit.TickInterval)
 	defer ticker.Stop()
-	probes := time.NewTicker(probeEvery)
-	defer probes.Stop()
 	for {
 		select {
 		case <-ticker.C:
 			w.admission.Tick()
-			_, forSandboxes := w.sandboxes.counts()
-			w.behind.Store(forSandboxes > 0 || w.admission.Behind())
-			saturated := (forSandboxes > 0 || w.admission.Saturated()) && !w.node.Settings.FIFO
-			if err := w.absences.tick(admit.TickInterval, saturated, saturated && w.inOutage()); err != nil {
-				w.node.Log.Warn("cannot keep an absent tenant's share of CPU", "error", err)
-			}
-		case <-probes.C:
-			w.probeGateways()
+			w.behind.Store(w.admission.Load().Behind)
 		case <-ctx.Done():
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
+	"github.com/branchyard/branchyard/internal/pb"
 )
 
 const (
@@ -11,15 +12,14 @@ const (
 	floodWeight = 4
 	// longestQueue is how long a tenant's runs may wait to start before its new ones are refused.
 	longestQueue = 10 * time.Second
-	// Once a run has waited for backlogWait, its worker says for overShareMemory that its tenant is over its share.
-	backlogWait, overShareMemory = 200 * time.Millisecond, 20 * time.Second
+	// A worker reports a queue once a run has waited this long.
+	backlogWait = 200 * time.Millisecond
 )
 
 // An admission stands for all the workers: it starts runs in fair order, at the cluster's capacity.
 type admission struct {
-	queue          *fair.Queue[*agent]
-	budget         float64 // runs that may start
-	overShareUntil map[string]time.Duration
+	queue  *fair.Queue[*agent]
+	budget float64 // runs that may start
 }
 
 func (w *world) offer(a *agent) {
@@ -38,9 +38,17 @@ func (w *world) admit() {
 	}
 	for w.budget = min(w.budget, 1) + perStep; w.queue.Len() > 0 && (w.budget >= 1 || w.capacity == 0); w.budget-- {
 		_, a, _ := w.queue.Pop()
-		if w.now-a.born > backlogWait {
-			w.overShareUntil[a.tenant] = w.now + overShareMemory
-		}
 		a.accept()
 	}
+}
+
+// demands reports the tenants that have a backlog.
+func (w *world) demands() (demands []*pb.Demand) {
+	for _, t := range w.tenants {
+		if first, ok := w.queue.First(t.ID); ok && w.now-first.born > backlogWait {
+			waiting := w.queue.Waiting(t.ID)
+			demands = append(demands, &pb.Demand{Tenant: t.ID, WaitingUs: int64(waiting), WaitingRuns: uint32(waiting)})
+		}
+	}
+	return demands
 }

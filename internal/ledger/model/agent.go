@@ -57,7 +57,6 @@ func (a *agent) call(request *pb.Request, then func(*pb.Response)) {
 
 func (a *agent) accept() {
 	accept := &pb.Accept{Run: a.id, Node: workerName, Incarnation: incarnation, AbsentAtIndex: a.index, PlainRetry: a.plain}
-	accept.BacklogMs = uint32((a.now - a.born).Milliseconds())
 	a.call(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}, a.begin)
 }
 
@@ -210,7 +209,7 @@ func (a *agent) lose(stale []*pb.Stale) {
 	reads := slices.Concat(a.footprint.Reads, a.served)
 	slices.Sort(reads)
 	a.footprint.Reads = slices.Compact(reads)
-	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0, OverShare: a.now < a.overShareUntil[a.tenant]}
+	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0}
 	a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}, a.begin)
 }
 

@@ -66,7 +66,6 @@ func main() {
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
 	flag.BoolVar(&s.memory, "memory", false, "stop with the arrivals, and measure the leader's memory")
 	flag.UintVar(&reserveAfter, "reserve-after", reserveAfter, "aborts after which any run reserves")
-	flag.BoolVar(&s.policy.Spare, "spare", s.policy.Spare, "reserve one abort sooner while saturated")
 	flag.IntVar(&s.policy.LargeFootprint, "large", s.policy.LargeFootprint, "keys from which a run reserves after one abort; 0 is never")
 	flag.BoolVar(&s.policy.HotKeys, "hot-keys", s.policy.HotKeys, "reserve after losing one path twice, or one that has a line")
 	flag.BoolVar(&s.policy.Cohorts, "cohorts", s.policy.Cohorts, "start broad readers together")

@@ -44,7 +44,7 @@ type world struct {
 
 func newWorld(s settings) *world {
 	w := &world{mix: newMix(s), state: ledger.NewState(12), live: map[string]*agent{}, lockVersions: []uint64{1}, report: &report{}}
-	w.admission = admission{queue: fair.NewQueue[*agent](fair.Options{}), overShareUntil: map[string]time.Duration{}}
+	w.admission = admission{queue: fair.NewQueue[*agent](fair.Options{})}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
 	return w
 }
@@ -126,7 +126,7 @@ func (w *world) ask(request *pb.Request) (response *pb.Response) {
 }
 
 func (w *world) heartbeat() {
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
+	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true, Demands: w.demands()}
 	w.send(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}}, func(*pb.Response) {})
 	w.after(time.Second, w.heartbeat)
 }

@@ -1,4 +1,4 @@
-package gateway
+package admit
 
 import (
 	"sync"
@@ -14,13 +14,13 @@ const (
 	throttleGrowth = 0.25
 )
 
-// A throttle repeats workers' refusals at the gateway, where they cost least.
+// A Throttle repeats workers' refusals of one tenant at a gateway, where they cost least.
 //
 // Workers judge who is over its share. Once one refuses a tenant, the number of runs that the tenant has
 // under way here becomes its ceiling, so each run that ends lets one more in and the rest of a flood goes
 // no further than this lock. The ceiling creeps upwards until a worker refuses again. A tenant that no
 // worker has refused has no ceiling.
-type throttle struct {
+type Throttle struct {
 	mutex     sync.Mutex
 	underWay  int
 	ceiling   int
@@ -28,28 +28,27 @@ type throttle struct {
 	refusedAt time.Time
 }
 
-func (t *throttle) enter(now time.Time) error {
+// Enter counts a run as under way until Leave, or returns why it is refused.
+func (t *Throttle) Enter(now time.Time) *api.Refusal {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if since := now.Sub(t.refusedAt); since < throttleMemory &&
 		float64(t.underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds()) {
-		return refused{t.refusal}
-	}
-	if t.underWay >= maxRuns {
-		return tooMany("runs", maxRuns)
+		return t.refusal
 	}
 	t.underWay++
 	return nil
 }
 
-func (t *throttle) leave() {
+// Leave ends a run that entered.
+func (t *Throttle) Leave() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.underWay--
 }
 
-// tighten notes that a worker refused one of the runs under way.
-func (t *throttle) tighten(now time.Time, refusal *api.Refusal) {
+// Tighten notes that a worker refused one of the runs under way.
+func (t *Throttle) Tighten(now time.Time, refusal *api.Refusal) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.ceiling, t.refusal, t.refusedAt = t.underWay-1, refusal, now

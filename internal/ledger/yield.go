@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// Who yields
+//
+// While the cluster is saturated, a tenant that lags outranks one that lags less, and a tenant within its share
+// outranks one that is over its share and does not lag. A run goes past whatever it waits for, if that belongs to a
+// tenant that it outranks. Passing a holder costs that holder an abort. A last attempt cannot be aborted, and a run
+// that asked for its reservation must not be, so those are killed, and only when a share is about to be broken.
+
+const (
+	// A tenant is behind at this lag. At twice as much it has lost a tenth of a window, half of what it may.
+	behindLag = 0.1
+	// betweenTurns is the least time between two runs that rewrite one file.
+	betweenTurns = 200 * time.Millisecond
+)
+
+// behind reports whether a tenant's runs should stop risking conflicts.
+func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
+
+func (l *Leader) outranks(t, other *tenant) bool {
+	lead := t.lag() - max(other.lag(), 0)
+	return t != other && t.pressed && (lead >= behindLag || !t.over && other.over && other.lag() < behindLag)
+}
+
+// makeWay removes what a run waits for, if its tenant outranks that run's.
+func (l *Leader) makeWay(r *run) {
+	blocker, isFence := r.owner.Obstacle()
+	if blocker == nil {
+		return
+	}
+	other, t := l.state.runs.logged(blocker.Serial), r.tenant
+	if other.tenant == t {
+		return
+	}
+	if !t.over && r.wait.parked() {
+		other.tenant.hindered = l.clock + shareWindow
+	}
+	switch stuck := other.tenant.Paused; {
+	case !stuck && !l.outranks(t, other.tenant):
+	case isFence || !stuck && other.aborts > 0 && other.aborts < limits.Attempts-1:
+		l.state.reservations.LetPass(r.owner)
+	case stuck || t.lag() >= 2*behindLag:
+		l.killRun(other, api.ReasonFairness, fmt.Sprintf(
+			"Its reservation held back commits that tenant %s needed for its share. Read less, or use --dry-run and then apply.", t.Name))
+	}
+}
+
+func (l *Leader) makeWayForAll() {
+	for _, r := range slices.Clone(l.waiting) {
+		if r.state == queued {
+			l.makeWay(r)
+		}
+	}
+}
+
+// mustWaitToReserve keeps a flood's reservations from slowing others' commits. While it has lately held up one of
+// those, it reserves only to make up its own share, and no faster than it lands commits.
+func (l *Leader) mustWaitToReserve(r *run) bool {
+	t := r.tenant
+	return t.over && l.clock < t.hindered && !r.owner.Waits() && (t.lag() < behindLag/2 || t.credit <= 0)
+}
+
+// noteReserving is told of each attempt that starts with a reservation.
+func (l *Leader) noteReserving(r *run, footprint *pb.Footprint) {
+	if t := r.tenant; l.clock < t.hindered {
+		t.credit -= footprintCost(footprint)
+	}
+}
+
+// noteAbort is told of each conflict abort. A run is due to have landed by the end of its second attempt.
+func (l *Leader) noteAbort(r *run, conflicts []*api.Conflict) {
+	if r.aborts == 1 {
+		r.length = l.now.Sub(time.Unix(0, r.UnixNs))
+	}
+	r.lostToOthers = slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return l.winners.other(c.GetVersion(), r.tenant) })
+	r.setLosing(r.lostToOthers && r.aborts > 1)
+}
+
+func (r *run) setLosing(losing bool) {
+	if losing && !r.losing {
+		r.tenant.losing++
+	} else if r.losing && !losing {
+		r.tenant.losing--
+	}
+	r.losing = losing
+}
+
+// A claim sums up one tenant's runs that wait.
+type claim struct {
+	held, suspended float64 // in commit cost
+	runs, losing    float64 // those that are held, and all that count as losing
+	// racers wait for their own tenant's runs, or could not land together with those. They fall due one after another.
+	racers, turns float64
+}
+
+func (c claim) inTurn() float64 { return min(c.racers, c.turns) }
+
+// countHeld returns what each tenant is owed for its runs that wait.
+func (l *Leader) countHeld() map[*tenant]claim {
+	claims, counted := map[*tenant]claim{}, races{}
+	for _, r := range l.waiting {
+		c, w := claims[r.tenant], r.wait
+		blocker, key := r.owner.Blocker()
+		if blocker != w.blocker {
+			w.blocker, w.blocked = blocker, l.clock
+		}
+		if r.losing {
+			c.losing++
+		}
+		switch {
+		case r.tenant.Paused:
+		case r.state == suspended:
+			c.suspended += w.cost
+		case blocker == nil:
+		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.add(r, key):
+			c.held, c.runs = c.held+w.cost, c.runs+1
+			c.turns = max(c.turns, float64((l.clock-w.blocked)/(r.length+betweenTurns)))
+		default:
+			c.racers++
+		}
+		claims[r.tenant] = c
+	}
+	return claims
+}
+
+// races holds keys that would be changed by the waiting runs counted so far.
+type races map[race]bool
+
+type race struct {
+	tenant *tenant
+	key    keys.Key
+}
+
+// add reports whether a run could land after its tenant's others, judging by the start of a large one.
+func (counted races) add(r *run, contested keys.Key) bool {
+	request := r.wait.call.request
+	commit, wanted := request.GetSubmit().GetCommit(), wantedBy(request)
+	first := func(list []keys.Key) []keys.Key { return list[:min(len(list), unitWork)] }
+	raced := func(key keys.Key) bool { return counted[race{r.tenant, key}] }
+	if slices.ContainsFunc(first(commit.GetReads()), raced) || slices.ContainsFunc(first(wanted.GetWrites()), raced) {
+		return false
+	}
+	for _, key := range first(wanted.GetWrites()) {
+		counted[race{r.tenant, key}] = true
+	}
+	for _, m := range commit.GetMutations()[:min(len(commit.GetMutations()), unitWork)] {
+		if counted[race{r.tenant, contested}] = true; m.Op == pb.Mutation_PUT_FILE {
+			counted[race{r.tenant, keys.File(m.Key)}] = true
+		}
+	}
+	return true
+}
+
+func wantedBy(request *pb.Request) *pb.Footprint {
+	if retry := request.GetRetry(); retry != nil {
+		return retry.Footprint
+	}
+	return request.GetReserve().GetWanted()
+}
+
+// waitingCost returns about what the commit of a run that waits would cost.
+func waitingCost(request *pb.Request) float64 {
+	if submit := request.GetSubmit(); submit != nil {
+		return float64(Cost(submit.Commit))
+	}
+	return footprintCost(wantedBy(request))
+}
+
+func footprintCost(f *pb.Footprint) float64 {
+	return float64((unitWork + len(f.GetReads()) + mutationWork*len(f.GetWrites())) / unitWork)
+}
