@@ -67,6 +67,9 @@ type Bench struct {
 	PlainP99 time.Duration
 	// Capacity, if known, tells the judge of shares which resource is full.
 	Capacity fairness.Capacity
+
+	// initial has the counters and mailboxes from before the runs.
+	initial *snapshots
 }
 
 // Judge checks a recording of the whole trace against the cluster, which must have done nothing since.
@@ -79,7 +82,10 @@ func (b *Bench) Judge(ctx context.Context, recording *Recording) (*Report, error
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster := b.readFinalState(ctx, &recording.History)
+	cluster, err := b.readFinalState(ctx, &recording.History)
+	if err != nil {
+		return nil, err
+	}
 	if err := b.sampleHistory(ctx, &recording.History); err != nil {
 		return nil, fmt.Errorf("read past snapshots: %w", err)
 	}

@@ -114,6 +114,11 @@ func (b *Bench) open(ctx context.Context) (_ *offering, _ *Recording, err error)
 		recording.LiveQuota[tenant.Name] = int(cmp.Or(tenant.MaxLiveRuns, limits.DefaultLiveRuns))
 		recording.ReadQuota[tenant.Name] = int(cmp.Or(tenant.MaxReads, limits.DefaultReads))
 	}
+	if b.Part == 0 {
+		if err := b.readInitialState(ctx, recording.Base); err != nil {
+			return nil, nil, err
+		}
+	}
 	if err := b.assemble(ctx); err != nil {
 		return nil, nil, err
 	}

@@ -49,14 +49,20 @@ func (o *offering) sampleLive() (samples []*checker.Sample) {
 	return samples
 }
 
-// sampleHistory adds reads of the snapshots just before and after random commits.
+// sampleHistory adds reads of the snapshots just before and after random commits, of those that the cluster keeps.
 func (b *Bench) sampleHistory(ctx context.Context, history *checker.History) error {
-	samples := make([]*checker.Sample, 2*min(pastCommits, len(history.Records)))
-	err := forEach(ctx, len(samples)/2, parallelCalls, func(ctx context.Context, i int) error {
-		record := history.Records[rand.IntN(len(history.Records))]
-		if record.Outcome != api.Committed || record.Version <= history.Base || record.Version > history.Head {
-			return nil
-		}
+	status, err := b.Client.Status(ctx)
+	if err != nil {
+		return err
+	}
+	oldest := history.Base
+	if keep := status.KeepVersions; keep > 0 && keep < history.Head {
+		oldest = max(oldest, history.Head-keep+1)
+	}
+	kept := slices.DeleteFunc(slices.Clone(history.Records), func(r *checker.Record) bool { return r.Version <= oldest || r.Version > history.Head })
+	samples := make([]*checker.Sample, 2*min(pastCommits, len(kept)))
+	err = forEach(ctx, len(samples)/2, parallelCalls, func(ctx context.Context, i int) error {
+		record := kept[rand.IntN(len(kept))]
 		file, err := b.writtenPath(record)
 		for side := 0; side < 2 && err == nil && file != ""; side++ {
 			samples[2*i+side], err = b.sampleFile(ctx, file, record.Version-uint64(side))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/big"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/trace"
 )
 
 // parallelCalls is how many look-ups are in flight at once.
@@ -79,20 +81,33 @@ func inBackground[T any](reads *errgroup.Group, read func() (T, error)) func() (
 	return result
 }
 
-func (b *Bench) readFinalState(ctx context.Context, history *checker.History) *snapshots {
-	started, reads := time.Now(), new(errgroup.Group)
-	s := &snapshots{
-		ctx: ctx, client: b.Client, asked: make(chan struct{}),
-		counters: map[uint64]func() (map[string]*big.Int, error){}, messages: map[mailboxAt]func() ([]string, error){},
+// readInitialState reads what a trace does not reset, before a bounded history can forget it.
+func (b *Bench) readInitialState(ctx context.Context, base uint64) error {
+	reads := new(errgroup.Group)
+	b.initial = &snapshots{ctx: ctx, client: b.Client, counters: map[uint64]func() (map[string]*big.Int, error){}, messages: map[mailboxAt]func() ([]string, error){}}
+	b.initial.readTotals(reads, base, b.Source.Header().Tenants)
+	return reads.Wait()
+}
+
+// readTotals starts to read the counters and the tenants' mailboxes.
+func (s *snapshots) readTotals(reads *errgroup.Group, version uint64, tenants []trace.Tenant) {
+	s.counters[version] = inBackground(reads, func() (map[string]*big.Int, error) { return s.readCounters(version) })
+	for _, tenant := range tenants {
+		s.messages[mailboxAt{tenant.ID, version}] = inBackground(reads, func() ([]string, error) { return s.readMessages(version, tenant.ID) })
 	}
-	s.files = inBackground(reads, func() ([][]checker.FileHash, error) { return b.gatherFiles(ctx, history.Head) })
-	s.context = inBackground(reads, func() (map[string]string, error) { return s.readContext(history.Head) })
-	for _, version := range []uint64{history.Base, history.Head} {
-		s.counters[version] = inBackground(reads, func() (map[string]*big.Int, error) { return s.readCounters(version) })
-		for _, tenant := range b.Source.Header().Tenants {
-			s.messages[mailboxAt{tenant.ID, version}] = inBackground(reads, func() ([]string, error) { return s.readMessages(version, tenant.ID) })
+}
+
+func (b *Bench) readFinalState(ctx context.Context, history *checker.History) (*snapshots, error) {
+	if b.initial == nil || b.initial.counters[history.Base] == nil {
+		if err := b.readInitialState(ctx, history.Base); err != nil {
+			return nil, err
 		}
 	}
+	started, reads := time.Now(), new(errgroup.Group)
+	s := &snapshots{ctx: ctx, client: b.Client, asked: make(chan struct{}), counters: maps.Clone(b.initial.counters), messages: maps.Clone(b.initial.messages)}
+	s.files = inBackground(reads, func() ([][]checker.FileHash, error) { return b.gatherFiles(ctx, history.Head) })
+	s.context = inBackground(reads, func() (map[string]string, error) { return s.readContext(history.Head) })
+	s.readTotals(reads, history.Head, b.Source.Header().Tenants)
 	go func() {
 		select {
 		case <-s.asked:
@@ -102,7 +117,7 @@ func (b *Bench) readFinalState(ctx context.Context, history *checker.History) *s
 		case <-ctx.Done():
 		}
 	}()
-	return s
+	return s, nil
 }
 
 func (s *snapshots) Files(uint64) ([][]checker.FileHash, error) { return s.files() }

@@ -2,33 +2,40 @@ package bench
 
 import (
 	"context"
-	"runtime"
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const (
 	// The workspace is divided into subtrees until there are this many, but no directory with more than fewFiles is divided.
-	enoughSubtrees, fewFiles = 256, 16
+	enoughSubtrees, fewFiles = 64, 16
 	// mostTransfers is how many imports or exports one process has under way, if it has as many cores.
 	mostTransfers = 8
 )
 
 // transfer calls visit for each index below count that is this part's, several at a time.
-// Each gets a client of its own if it can, so that the transfers are spread over gateways and connections.
+// Those under way have a client each if they can, so that they are spread over gateways and connections.
 func (b *Bench) transfer(ctx context.Context, count, part, parts int, visit func(ctx context.Context, c *client.Client, i int) error) error {
-	return forEach(ctx, (count-part+parts-1)/parts, min(runtime.GOMAXPROCS(0), mostTransfers), func(ctx context.Context, n int) error {
+	idle := make(chan *client.Client, min(tune.Cores, mostTransfers))
+	for range cap(idle) {
 		if b.Dial == nil {
-			return visit(ctx, b.Client, part+n*parts)
+			idle <- b.Client
+			continue
 		}
 		c, err := b.Dial()
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		idle <- c
+	}
+	return forEach(ctx, (count-part+parts-1)/parts, cap(idle), func(ctx context.Context, n int) error {
+		c := <-idle
+		defer func() { idle <- c }()
 		return visit(ctx, c, part+n*parts)
 	})
 }

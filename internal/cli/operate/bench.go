@@ -259,14 +259,13 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 			return err
 		}
 	}
-	if err := f.readFaults(recording); err != nil {
-		return err
-	}
+	// With a bad list of faults, the report allows for none.
+	badFaults := f.readFaults(recording)
 	result, err := b.Judge(c.Context(), recording)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(cli.Report(c.Command, result, result.Print), violated(len(result.Violations)))
+	return cmp.Or(cli.Report(c.Command, result, result.Print), badFaults, violated(len(result.Violations)))
 }
 
 // readFaults adds the faults of --faults, if it was given, to a recording.
