@@ -52,6 +52,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	g.roster.Store(newRoster(g.link.Config()))
 	g.contact = keepContact(ctx, g.link)
 
+	g.serveInvalidations(ctx)
 	link.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)

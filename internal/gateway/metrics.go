@@ -12,6 +12,7 @@ type metrics struct {
 	commitSeconds prometheus.Histogram
 	importedFiles prometheus.Counter
 	relayed       prometheus.Counter
+	invalidations prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -26,6 +27,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			Name: "commit_seconds", Help: "From an agent's exit to its commit's acknowledgement.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),
 		}),
 		importedFiles: with.NewCounter(prometheus.CounterOpts{Name: "imported_files_total", Help: "Paths changed by imports that committed."}),
+		invalidations: with.NewCounter(prometheus.CounterOpts{Name: "invalidations_total", Help: "Attempts that were told of a change under them."}),
 		relayed:       with.NewCounter(prometheus.CounterOpts{Name: "relayed_total", Help: "Workers' calls that were passed on to the leader."}),
 	}
 }

@@ -55,6 +55,12 @@ func Newest(mailbox string) Key { return hash(11, mailbox) }
 // Policy is the merge policy.
 func Policy() Key { return hash(12, "") }
 
+// Run is whether the leader lets a run's attempt go on. Nothing reads it, and only invalidations carry it.
+func Run(serial uint64) Key { return hash(64, "") ^ serial*0x9e3779b97f4a7c15 }
+
+// Short cuts a key to the form that invalidations carry.
+func Short(key Key) uint32 { return uint32(key) }
+
 // Parent returns the directory that holds path.
 func Parent(path string) string { return path[:max(0, strings.LastIndexByte(path, '/'))] }
 

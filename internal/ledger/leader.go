@@ -216,6 +216,8 @@ func (l *Leader) decide(c *call) {
 		l.answer(c, l.heartbeat(kind.Heartbeat))
 	case *pb.Request_GetHead:
 		l.answer(c, &pb.Response{})
+	case *pb.Request_GetChanges:
+		l.answer(c, &pb.Response{Changes: l.state.feed.after(kind.GetChanges.GetAfterIndex())})
 	case *pb.Request_GetRun:
 		l.getRun(c, kind.GetRun)
 	case *pb.Request_Recall:
@@ -246,7 +248,8 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
 		l.refusals.add(accept, response.Refusal)
 	}
-	l.replies = append(l.replies, Reply{c.reply, response, c.request.GetCheck() != nil && response.Status == pb.Response_OK})
+	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
+	l.replies = append(l.replies, Reply{c.reply, response, timeless})
 	c.reply = nil
 }
 

@@ -23,7 +23,8 @@ type State struct {
 	hash      []byte
 	marks     *pb.Marks
 
-	changed *versionTable          // key to version
+	changed *versionTable // key to version
+	feed    changeFeed
 	dirs    map[string]int64       // how many files and directories each directory has
 	edited  map[string]*editedFile // files whose recent edits a live attempt may have missed
 
@@ -117,6 +118,7 @@ func (s *State) apply(record *pb.Record) {
 	case *pb.Record_Breached:
 		r := s.runs.logged(kind.Breached.Serial)
 		r.state, r.breached = breached, kind.Breached
+		s.feed.add(keys.Run(r.Serial))
 		s.release(r)
 	case *pb.Record_Marks:
 		s.applyMarks(kind.Marks)
@@ -134,6 +136,7 @@ func (s *State) seal(index uint64) {
 	for _, id := range s.endedNow {
 		s.ended.set(id, index)
 	}
+	s.feed.seal(index, s.head)
 	if s.hasData {
 		s.dataIndex = index
 	}
@@ -144,6 +147,8 @@ func (s *State) applyEnd(end *pb.End) {
 	r := s.runs.logged(end.Serial)
 	if end.Commit != nil {
 		s.applyCommit(r, end)
+	} else {
+		s.feed.add(keys.Run(r.Serial))
 	}
 	s.release(r)
 	s.runs.remove(r)
@@ -179,7 +184,7 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 		}
 	}
 	if commit.Policy != nil {
-		s.changed.set(keys.Policy(), s.head)
+		s.markChanged([]keys.Key{keys.Policy()})
 		config := s.nextConfig()
 		config.Policy, config.PolicyVersion = *commit.Policy, s.head
 		s.setConfig(config)
@@ -187,6 +192,7 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 }
 
 func (s *State) markChanged(changed []keys.Key) {
+	s.feed.add(changed...)
 	for group := range slices.Chunk(changed, 64) {
 		s.changed.warm(group)
 		for _, key := range group {

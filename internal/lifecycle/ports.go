@@ -42,6 +42,8 @@ type Host struct {
 	Sequencer Sequencer
 	Stores    Stores
 	Clock     Clock
+	// Invalidations spares attempts their polls. Without it, they poll.
+	Invalidations Invalidations
 }
 
 // Sequencer reaches the leader.

@@ -7,20 +7,27 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/script"
 )
 
-// A running attempt asks the sequencer for news this often: seldom enough to cost little, and
-// at most a small part of its age, so that a doomed attempt wastes little.
 const (
-	minPollInterval = time.Second
-	maxPollInterval = 4 * time.Second
-	// A worker's polls fall on a common beat, and so share their wake-ups and packets, which are most of their cost.
-	pollBeat = 500 * time.Millisecond
+	// A watch looks at its attempt after half of the attempt's age, from two beats up to longestLook.
+	// A worker's watches fall on a common beat, and so share their wake-ups and packets.
+	watchBeat, longestLook = 200 * time.Millisecond, 4 * time.Second
+	// An attempt that has subscribed to invalidations polls this seldom, in case one was lost.
+	subscribedPolls = 15 * time.Second
 )
 
-// A watch enforces an attempt's time limit, and polls the sequencer while the agent works.
+// Invalidations tells a worker's attempts that a poll would bring news.
+type Invalidations interface {
+	// Subscribe replaces a run's subscription, and reports whether it could. invalidated is called once at most, and does not block.
+	Subscribe(serial, since uint64, read []keys.Key, invalidated func()) bool
+	Cancel(serial uint64)
+}
+
+// A watch enforces an attempt's time limit, and learns of conflicts and kills while the agent works.
 type watch struct {
 	session *session
 
@@ -28,29 +35,34 @@ type watch struct {
 	used    time.Duration // before the current stretch
 	since   time.Time     // when the current stretch began
 	pauses  int
-	polling bool
+	looking bool
 	ended   bool
 	stop    func() bool
+
+	polled      time.Time
+	subscribed  int  // how many reads the subscription covers
+	invalidated bool // or it could not subscribe. It then polls at each look
 }
 
 func (w *watch) start(s *session) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.session, w.since = s, s.host.Clock.Now()
+	w.polled, w.subscribed, w.invalidated = w.since, -1, s.host.Invalidations == nil
 	w.arm()
 }
 
 // arm schedules the next tick. While the watch is paused, that may be too soon, which does no harm.
 func (w *watch) arm() {
 	host, used := w.session.host, w.elapsedLocked()
-	interval := onBeat(host.Name, host.Clock.Now(), min(max(used/8, minPollInterval), maxPollInterval))
+	interval := onBeat(host.Name, host.Clock.Now(), min(max(used/2, 2*watchBeat), longestLook))
 	w.stop = host.Clock.AfterFunc(min(interval, max(w.session.timeLimit()-used, 10*time.Millisecond)), w.tick)
 }
 
-// onBeat shortens a wait so that it ends on a worker's beat. Workers are out of step, or the leader would get all polls at once.
+// onBeat shortens a wait so that it ends on a worker's beat. Workers are out of step, or all their calls would come at once.
 func onBeat(worker string, now time.Time, wait time.Duration) time.Duration {
-	phase := xxhash.Sum64String(worker) % uint64(pollBeat)
-	return wait - time.Duration((uint64(now.Add(wait).UnixNano())+phase)%uint64(pollBeat))
+	phase := xxhash.Sum64String(worker) % uint64(watchBeat)
+	return wait - time.Duration((uint64(now.Add(wait).UnixNano())+phase)%uint64(watchBeat))
 }
 
 func (w *watch) end() {
@@ -58,6 +70,18 @@ func (w *watch) end() {
 	defer w.mu.Unlock()
 	w.ended = true
 	w.stop()
+	if w.subscribed >= 0 {
+		w.session.host.Invalidations.Cancel(w.session.serial)
+	}
+}
+
+// invalidate brings the next tick forward.
+func (w *watch) invalidate() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.invalidated = true; w.stop() {
+		w.stop = w.session.host.Clock.AfterFunc(0, w.tick)
+	}
 }
 
 // pause stops the clock until resume is called. Pauses may overlap.
@@ -103,21 +127,45 @@ func (w *watch) tick() {
 	w.mu.Lock()
 	running := !w.ended && w.pauses == 0
 	expired := running && w.elapsedLocked() >= s.timeLimit()
-	poll := running && !expired && !w.polling
-	w.polling = w.polling || poll
+	look := running && !expired && !w.looking
+	w.looking = w.looking || look
+	now := s.host.Clock.Now()
+	poll := look && (w.invalidated || now.Sub(w.polled) >= subscribedPolls)
+	if poll {
+		w.polled = now
+	}
 	if !w.ended && !expired {
 		w.arm()
 	}
 	w.mu.Unlock()
 
-	if expired {
+	switch {
+	case expired:
 		s.stop(timedOut(s.timeLimit()))
-	}
-	if poll {
+	case poll:
 		s.poll()
+	case look:
+		w.subscribe()
+	}
+	if look {
 		w.mu.Lock()
-		w.polling = false
+		w.looking = false
 		w.mu.Unlock()
+	}
+}
+
+// subscribe covers what the attempt has read, if that is more than before.
+func (w *watch) subscribe() {
+	s := w.session
+	since, served, reads := uint64(0), []keys.Key(nil), 0
+	if s.optimized() {
+		since, served, reads = s.branch.Served(w.subscribed)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if reads != w.subscribed && !w.ended {
+		w.subscribed = reads
+		w.invalidated = !s.host.Invalidations.Subscribe(s.serial, since, served, w.invalidate) || w.invalidated
 	}
 }
 

@@ -9,11 +9,11 @@ func TestPollsFallOnTheirWorkersBeat(t *testing.T) {
 	beats := func(worker string) map[time.Duration]bool {
 		start, due := time.Unix(1e9, 0), map[time.Duration]bool{}
 		for age := time.Duration(0); age < time.Second; age += time.Millisecond {
-			wait := onBeat(worker, start.Add(age), minPollInterval)
-			if wait > minPollInterval || wait <= minPollInterval-pollBeat {
-				t.Fatalf("a wait of %v became %v", minPollInterval, wait)
+			wait := onBeat(worker, start.Add(age), time.Second)
+			if wait > time.Second || wait <= time.Second-watchBeat {
+				t.Fatalf("a wait of %v became %v", time.Second, wait)
 			}
-			due[(age+wait)%pollBeat] = true
+			due[(age+wait)%watchBeat] = true
 		}
 		return due
 	}

@@ -82,6 +82,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))}, Clock: clock{},
 	}
+	w.host.Invalidations = newSubscriber(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
 	workerapi.Stop.Handle(n.Server, w.stop)
