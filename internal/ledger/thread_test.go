@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/tune"
 )
 
 var pollsPerRun = flag.Int("polls", 0, "how often each run of BenchmarkDecidingThread polls")
@@ -27,6 +28,7 @@ const (
 // BenchmarkDecidingThread times what the leader's one thread does for each run, with about 200,000 live:
 // Handle, Flush, and encoding the batch. Use -benchtime 600000x or more.
 func BenchmarkDecidingThread(b *testing.B) {
+	tune.Memory()
 	c := newCluster(b, Options{})
 	for i := range threadTenants {
 		c.send(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: "t" + strconv.Itoa(i), Weight: 1}}}}).ok()
