@@ -21,7 +21,7 @@ const summaryLength = 1024
 // stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
 func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	s := l.state
-	if r := s.runs.byID[accept.Run]; r != nil {
+	if r := s.runs.byID(accept.Run); r != nil {
 		if r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation {
 			return started(r)
 		}
@@ -52,7 +52,7 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
-	return started(s.runs.newest)
+	return started(s.runs.logged(accepted.Serial))
 }
 
 func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
@@ -63,7 +63,7 @@ func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
 func (l *Leader) recall(recall *pb.Recall) *pb.Response {
 	response := &pb.Response{}
 	for _, id := range recall.GetRuns() {
-		if l.state.runs.byID[id] != nil || l.state.mayHaveEnded(id, recall.AbsentAtIndex) {
+		if l.state.runs.byID(id) != nil || l.state.mayHaveEnded(id, recall.AbsentAtIndex) {
 			response.Known = append(response.Known, id)
 		}
 	}

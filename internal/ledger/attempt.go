@@ -18,7 +18,7 @@ const keptConflicts = 32
 // decideForAttempt hears a call only from the logged attempt of a live run.
 func (l *Leader) decideForAttempt(c *call) {
 	request, attempt := c.request, c.request.Attempt
-	r := l.state.runs.bySerial[attempt.GetSerial()]
+	r := l.state.runs.bySerial(attempt.GetSerial())
 	switch {
 	case attempt.GetSerial() == 0 || attempt.Serial >= l.state.runs.nextSerial || r != nil && r.Run != attempt.Run:
 		l.answer(c, invalid(errors.New("no such run was accepted")))
@@ -34,6 +34,8 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
 	case r.state == breached && request.GetRetry() == nil:
 		l.answer(c, breach(r))
+	case c.malformed != nil:
+		l.answer(c, invalid(c.malformed))
 	case request.GetCheck() != nil:
 		l.answer(c, l.check(request.GetCheck()))
 	case request.GetAddChunk() != nil:

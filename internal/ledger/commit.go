@@ -22,7 +22,7 @@ const keptScratch = 1 << 16
 // Nothing changes until every test has passed, so a parked commit is simply submitted again from the top.
 func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	s := l.state
-	if err := l.checkSubmit(r, submit); err != nil {
+	if err := l.checkCommit(r, submit.Commit); err != nil {
 		return invalid(err)
 	}
 	if l.suspend(r, r.tenant.Paused) {

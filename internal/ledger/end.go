@@ -15,7 +15,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	if receipt.Outcome != api.Aborted && receipt.Outcome != api.Killed {
 		return invalid(fmt.Errorf("a run that does not commit is aborted or killed, not %q", receipt.Outcome))
 	}
-	if err := errors.Join(checkBody(r, finish.Output), checkBody(r, finish.KeptChanges)); err != nil {
+	if err := errors.Join(checkBody(r.Serial, finish.Output), checkBody(r.Serial, finish.KeptChanges)); err != nil {
 		return invalid(err)
 	}
 	if !l.state.staged(r, finish.Proofs, nil, finish.Output, finish.KeptChanges) {
@@ -37,7 +37,7 @@ func (l *Leader) kill(kill *pb.Kill) *pb.Response {
 	const detail = "It was killed on request. Nothing that it did was kept."
 	if kill.Run != "" {
 		response := &pb.Response{Status: pb.Response_ENDED}
-		if r := l.state.runs.byID[kill.Run]; r != nil && (kill.Tenant == "" || kill.Tenant == r.Tenant) {
+		if r := l.state.runs.byID(kill.Run); r != nil && (kill.Tenant == "" || kill.Tenant == r.Tenant) {
 			response.Receipt = l.killRun(r, api.ReasonKill, detail)
 		}
 		return response

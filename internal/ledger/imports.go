@@ -27,7 +27,7 @@ func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
 	case add.Number > logged:
 		return invalid(fmt.Errorf("chunk %d cannot follow %d chunks", add.Number, logged))
 	}
-	if err := errors.Join(l.checkFork(add.Fork), checkMutations(r, add.Mutations)); err != nil {
+	if err := errors.Join(l.checkFork(add.Fork), checkMutations(r.Serial, add.Mutations)); err != nil {
 		return invalid(err)
 	}
 	if stale := s.appendStale(nil, add.Fork, appendImplied(nil, add.Mutations)...); len(stale) > 0 {
@@ -126,7 +126,7 @@ func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
 // publish applies a run's chunks at the head. With no other run live, nobody can ever ask what changed before
 // the head, so the millions of keys of a first import are forgotten instead of stored.
 func (s *State) publish(r *run) {
-	alone := len(s.runs.byID) == 1
+	alone := s.runs.count == 1
 	if alone {
 		marks := s.marks.CloneVT()
 		marks.ForgottenVersion = s.head

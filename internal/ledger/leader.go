@@ -49,13 +49,6 @@ type Reply struct {
 	Timeless bool
 }
 
-type call struct {
-	request *pb.Request
-	reply   func(*pb.Response) // nil once answered
-	work    uint64
-	due     time.Duration // when it is answered WAITING
-}
-
 // A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
 // The State changes only during Flush.
 type Leader struct {
@@ -88,6 +81,7 @@ type Leader struct {
 	use         *tenantUse
 	shortConfig *pb.Config
 
+	arrived []*call // since the last Flush
 	scratch []keys.Key
 }
 
@@ -120,8 +114,16 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 // once, from Flush or Depose. Hand over every call that has arrived before each Flush, so that calls queue
 // here, where tenants are told apart.
 func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Response)) {
+	l.Take(now, NewCall(request, reply))
+}
+
+// Take is Handle for a call that was made on another thread.
+func (l *Leader) Take(now time.Time, taken Call) {
 	l.Tick(now)
-	c := &call{request: request, reply: reply, work: work(request)}
+	c, request := taken.call, taken.request
+	if len(l.arrived) < prefetchedCalls {
+		l.arrived = append(l.arrived, c)
+	}
 	lane, tenant := request.Tenant, l.state.tenants[request.Tenant]
 	if request.GetHeartbeat() != nil || request.GetKill() != nil {
 		lane = fair.Cluster
@@ -140,7 +142,7 @@ func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Respo
 func (l *Leader) backlogged(request *pb.Request) bool {
 	accept := request.GetAccept()
 	return accept != nil && l.queue.Len() >= queuedBeforeRefusal &&
-		l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal && l.state.runs.byID[accept.Run] == nil
+		l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal && l.state.runs.byID(accept.Run) == nil
 }
 
 // Tick moves the clock. Call it every 100 ms or more often.
@@ -157,6 +159,7 @@ func (l *Leader) Pending() bool {
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
+	l.prefetch()
 	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
 		_, c, ok := l.queue.Pop()
 		if !ok {
@@ -181,7 +184,7 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	for _, reply := range replies {
 		reply.Response.Index = s.index
 	}
-	l.records, l.replies, l.logged = nil, nil, 0
+	l.records, l.replies, l.logged = make([]*pb.Record, 0, len(l.records)), make([]Reply, 0, len(replies)), 0
 	return batch, replies
 }
 

@@ -29,32 +29,38 @@ func (l *Leader) checkFork(fork uint64) error {
 	return nil
 }
 
-func (l *Leader) checkSubmit(r *run, submit *pb.Submit) error {
-	commit := submit.Commit
+// checkCommit is what checkSubmit cannot tell.
+func (l *Leader) checkCommit(r *run, commit *pb.Commit) error {
 	switch {
-	case commit == nil:
-		return errors.New("nothing was submitted")
 	case r.DryRun:
 		return errors.New("a dry run cannot commit")
 	case int(commit.Chunks) != len(r.chunks):
 		return fmt.Errorf("the commit publishes %d chunks, but %d were logged", commit.Chunks, len(r.chunks))
 	}
+	return l.checkFork(commit.Fork)
+}
+
+// checkSubmit needs only the serial of the run that submits.
+func checkSubmit(serial uint64, submit *pb.Submit) error {
+	commit := submit.GetCommit()
+	if commit == nil {
+		return errors.New("nothing was submitted")
+	}
 	return errors.Join(
-		l.checkFork(commit.Fork),
 		limits.Check("the number of keys read", int64(len(commit.Reads)), maxKeys),
 		limits.Check("the policy's size", int64(len(commit.GetPolicy())), limits.PolicySize),
-		checkBody(r, submit.Output),
-		checkMutations(r, commit.Mutations),
+		checkBody(serial, submit.Output),
+		checkMutations(serial, commit.Mutations),
 	)
 }
 
-func checkMutations(r *run, mutations []*pb.Mutation) error {
+func checkMutations(serial uint64, mutations []*pb.Mutation) error {
 	if err := limits.Check("the number of paths changed", int64(len(mutations)), limits.CommitPaths); err != nil {
 		return err
 	}
 	var logged, inline, written int64
 	for _, m := range mutations {
-		if err := checkMutation(r, m); err != nil {
+		if err := checkMutation(serial, m); err != nil {
 			return fmt.Errorf("%q: %w", m.GetKey(), err)
 		}
 		logged += int64(len(m.Key) + len(m.Value) + m.Edit.SizeVT())
@@ -69,7 +75,7 @@ func checkMutations(r *run, mutations []*pb.Mutation) error {
 	)
 }
 
-func checkMutation(r *run, m *pb.Mutation) error {
+func checkMutation(serial uint64, m *pb.Mutation) error {
 	if m == nil {
 		return errors.New("a mutation is missing")
 	}
@@ -78,7 +84,7 @@ func checkMutation(r *run, m *pb.Mutation) error {
 		if m.Body == nil {
 			return errors.New("the file has no body")
 		}
-		return errors.Join(limits.CheckPath(m.Key), checkBody(r, m.Body))
+		return errors.Join(limits.CheckPath(m.Key), checkBody(serial, m.Body))
 	case pb.Mutation_EDIT_FILE:
 		return errors.Join(limits.CheckPath(m.Key), edit.Validate(m.Edit))
 	case pb.Mutation_DELETE_FILE:
@@ -97,13 +103,13 @@ func checkMutation(r *run, m *pb.Mutation) error {
 	)
 }
 
-func checkBody(r *run, body *pb.Body) error {
+func checkBody(serial uint64, body *pb.Body) error {
 	switch {
 	case body == nil:
 		return nil
 	case body.Serial == 0 && uint64(len(body.Inline)) != body.Size:
 		return fmt.Errorf("a body of %d bytes came with %d", body.Size, len(body.Inline))
-	case body.Serial != 0 && body.Serial != r.Serial:
+	case body.Serial != 0 && body.Serial != serial:
 		return errors.New("a body was staged by another run")
 	}
 	return limits.Check("the file's size", int64(min(body.Size, 1<<62)), limits.FileSize)

@@ -21,7 +21,7 @@ func TestALateCopyOfARefusedCallStartsNoRun(t *testing.T) {
 	c.pass(timerPeriod)
 	c.failOver()
 	challenge := c.send(request).is(pb.Response_WAITING).Challenge
-	same(t, len(c.follower.runs.byID), 0)
+	same(t, c.follower.runs.count, 0)
 
 	request.GetAccept().Challenge = challenge
 	c.send(request).ok()

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"fmt"
-	"iter"
 	"slices"
 	"time"
 
@@ -31,8 +29,9 @@ const (
 // A run is one that has no receipt yet.
 type run struct {
 	*pb.Accepted
-	tenant       *tenant
-	older, newer *run
+	tenant   *tenant
+	idHash   uint64
+	nextByID *run
 
 	began     *pb.Began // nil for a first, optimistic attempt
 	fork      uint64    // no later than anything that the attempt was served
@@ -76,69 +75,6 @@ func (r *run) reserver() *reserve.Owner {
 	}
 	r.owner.Aborts, r.owner.Defers = r.aborts, r.began.GetDefers() && !r.between()
 	return r.owner
-}
-
-// A runTable holds the live runs in order of serial.
-type runTable struct {
-	byID           map[string]*run
-	bySerial       map[uint64]*run
-	oldest, newest *run
-	nextSerial     uint64
-}
-
-func (t *runTable) add(r *run) {
-	t.byID[r.Run], t.bySerial[r.Serial], t.nextSerial = r, r, r.Serial+1
-	if r.older = t.newest; r.older == nil {
-		t.oldest = r
-	} else {
-		r.older.newer = r
-	}
-	t.newest = r
-}
-
-func (t *runTable) remove(r *run) {
-	delete(t.byID, r.Run)
-	delete(t.bySerial, r.Serial)
-	if r.older == nil {
-		t.oldest = r.newer
-	} else {
-		r.older.newer = r.newer
-	}
-	if r.newer == nil {
-		t.newest = r.older
-	} else {
-		r.newer.older = r.older
-	}
-	r.older, r.newer = nil, nil
-}
-
-// logged returns the run that a record names.
-func (t *runTable) logged(serial uint64) *run {
-	r := t.bySerial[serial]
-	if r == nil {
-		panic(fmt.Sprintf("ledger: a record names run %d, which is not live", serial))
-	}
-	return r
-}
-
-// all yields the runs, oldest first. The caller may end the one that it was given.
-func (t *runTable) all() iter.Seq[*run] {
-	return func(yield func(*run) bool) {
-		for r := t.oldest; r != nil; {
-			next := r.newer
-			if !yield(r) {
-				return
-			}
-			r = next
-		}
-	}
-}
-
-func (t *runTable) oldestSerial() uint64 {
-	if t.oldest == nil {
-		return t.nextSerial
-	}
-	return t.oldest.Serial
 }
 
 func (s *State) applyAccepted(accepted *pb.Accepted) *run {

@@ -43,7 +43,7 @@ func (s *State) Snapshot() io.WriterTo {
 		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes, Charges: t.attached.encode()})
 	}
 	snap := &snapshot{
-		header: header, runs: make([]pb.RunSnapshot, 0, len(s.runs.byID)), dirs: maps.Clone(s.dirs),
+		header: header, runs: make([]pb.RunSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
 		edited: make(map[string]editSnapshot, len(s.edited)), changed: s.changed.frozen(), ended: s.ended.frozen(),
 	}
 	for r := range s.runs.all() {
@@ -61,6 +61,11 @@ func (s *State) Snapshot() io.WriterTo {
 		snap.edited[path] = editSnapshot{file.history.Snapshot(), file.mtimeNs}
 	}
 	return snap
+}
+
+// SnapshotBytes estimates the size of a snapshot.
+func (s *State) SnapshotBytes() int {
+	return 16*(s.changed.remembered()+s.ended.remembered()) + 40*len(s.dirs) + 128*s.runs.count
 }
 
 func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {

@@ -66,7 +66,7 @@ func newState(config *pb.Config) *State {
 		changed:      &versionTable{},
 		dirs:         map[string]int64{},
 		edited:       map[string]*editedFile{},
-		runs:         runTable{byID: map[string]*run{}, bySerial: map[uint64]*run{}, nextSerial: 1},
+		runs:         newRunTable(),
 		ended:        &versionTable{},
 		reservations: reserve.NewTable(),
 		tenants:      map[string]*tenant{},

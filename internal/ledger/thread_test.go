@@ -11,13 +11,14 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/tune"
 )
 
 var pollsPerRun = flag.Int("polls", 0, "how often each run of BenchmarkDecidingThread polls")
 
-// The shape of `tidewater` at scale 10, with one think time for all, and no long, wide or hot-file runs.
+// The shape of `tidewater` at scale 10, with one think time for all, and no long, wide or hot-file runs. Nothing is reserved.
 const (
 	threadFiles, threadWorkers, threadTenants = 20_000_000, 1000, 40
 	threadFlush                               = 2 * time.Millisecond
@@ -26,7 +27,7 @@ const (
 )
 
 // BenchmarkDecidingThread times what the leader's one thread does for each run, with about 200,000 live:
-// Handle, Flush, and encoding the batch. Use -benchtime 600000x or more.
+// Take, Flush, and encoding the batch. Use -benchtime 600000x or more.
 func BenchmarkDecidingThread(b *testing.B) {
 	tune.Memory()
 	c := newCluster(b, Options{})
@@ -48,7 +49,7 @@ func BenchmarkDecidingThread(b *testing.B) {
 	}
 	b.ReportMetric(float64(load.busy)/float64(load.commits), "ns/op")
 	b.ReportMetric(float64(load.calls)/float64(load.commits), "calls/op")
-	b.ReportMetric(float64(len(c.leader.state.runs.byID)), "live")
+	b.ReportMetric(float64(c.leader.state.runs.count), "live")
 }
 
 type threadLoad struct {
@@ -56,8 +57,7 @@ type threadLoad struct {
 	random         *rand.Rand
 	steps          int
 	due            [threadThink + 1][]func()
-	requests       []*pb.Request
-	answered       []func(*pb.Response)
+	arrived        []Call
 	busy           time.Duration
 	commits, calls int
 }
@@ -68,7 +68,13 @@ func (l *threadLoad) after(steps int, do func()) {
 }
 
 func (l *threadLoad) call(request *pb.Request, answered func(*pb.Response)) {
-	l.requests, l.answered = append(l.requests, request), append(l.answered, answered)
+	l.arrived = append(l.arrived, NewCall(request, func(response *pb.Response) {
+		if response.Status == pb.Response_WAITING {
+			l.call(request, answered)
+		} else {
+			answered(response)
+		}
+	}))
 }
 
 func (l *threadLoad) step() {
@@ -88,8 +94,8 @@ func (l *threadLoad) step() {
 		l.call(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}}, func(*pb.Response) {})
 	}
 	replies := l.decide()
-	l.calls += len(l.requests)
-	l.requests, l.answered = l.requests[:0], l.answered[:0]
+	l.calls += len(l.arrived)
+	l.arrived = l.arrived[:0]
 	for _, reply := range replies {
 		reply.To(reply.Response)
 	}
@@ -98,8 +104,8 @@ func (l *threadLoad) step() {
 // decide is the part that is timed.
 func (l *threadLoad) decide() (all []Reply) {
 	start := time.Now()
-	for i, request := range l.requests {
-		l.leader.Handle(l.now, request, l.answered[i])
+	for _, call := range l.arrived {
+		l.leader.Take(l.now, call)
 	}
 	for l.leader.Pending() {
 		l.index++
@@ -119,7 +125,7 @@ func (l *threadLoad) decide() (all []Reply) {
 
 func (l *threadLoad) arrive(number int) {
 	id, tenant := fmt.Sprintf("run-%016d", number), "t"+strconv.Itoa(number%threadTenants)
-	accept := &pb.Accept{Run: id, Node: "w" + strconv.Itoa(number%threadWorkers), Incarnation: 1, AbsentAtIndex: l.index, Summary: "script"}
+	accept := &pb.Accept{Run: id, Node: "w" + strconv.Itoa(number%threadWorkers), Incarnation: 1, AbsentAtIndex: l.index, Summary: "script", PlainRetry: true}
 	l.call(&pb.Request{Tenant: tenant, Call: &pb.Request_Accept{Accept: accept}}, func(response *pb.Response) { l.attempt(id, tenant, response) })
 }
 
@@ -151,6 +157,11 @@ func (l *threadLoad) attempt(id, tenant string, started *pb.Response) {
 			}
 			l.after(1, func() {
 				retry := request()
+				if attempt.Number == limits.Attempts {
+					retry.Call = &pb.Request_Finish{Finish: &pb.Finish{Receipt: &api.Receipt{Outcome: api.Aborted}}}
+					l.call(retry, func(*pb.Response) {})
+					return
+				}
 				retry.Call = &pb.Request_Retry{Retry: &pb.Retry{
 					Conflicts: []*api.Conflict{{Path: strconv.FormatUint(seed, 10)}}, Footprint: &pb.Footprint{Reads: threadCommit(seed, fork).Reads},
 				}}

@@ -91,11 +91,8 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 	if marks.DurableIndex < s.dataIndex {
 		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
 	}
-	if s.changed.used > l.options.RememberedKeys {
-		s.changed.compact()
-		if s.changed.used > l.options.RememberedKeys*3/4 {
-			marks.ForgottenVersion = max(marks.ForgottenVersion, min((marks.ForgottenVersion+s.head)/2, oldestHolding))
-		}
+	if s.changed.remembered() > l.options.RememberedKeys {
+		marks.ForgottenVersion = max(marks.ForgottenVersion, min((marks.ForgottenVersion+s.head)/2, oldestHolding))
 	}
 	if !marks.EqualVT(s.marks) {
 		l.log(&pb.Record{Kind: &pb.Record_Marks{Marks: marks}})

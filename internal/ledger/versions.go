@@ -7,7 +7,7 @@ import (
 	"slices"
 )
 
-const bucketBits, mostAside = 10, 256
+const bucketBits, mostAside, sampledSlots = 10, 256, 1 << 16
 
 // keySeed keeps an agent that chooses its paths from choosing their slots. No answer depends on it.
 var keySeed = maphash.MakeSeed()
@@ -21,7 +21,6 @@ var keySeed = maphash.MakeSeed()
 type versionTable struct {
 	buckets   [1 << bucketBits]bucket
 	forgotten uint64
-	used      int    // slots, forgotten ones included
 	warmed    uint64 // means nothing, but keeps the compiler from dropping warm's loads
 }
 
@@ -88,17 +87,15 @@ func (t *versionTable) set(key, version uint64) {
 	if b.shared || int(b.used)*4 >= len(b.slots)*3 {
 		t.rebuild(b)
 	}
-	t.used += b.put(hash, slot{key, version})
+	b.put(hash, slot{key, version})
 }
 
-// put returns how many slots it took.
-func (b *bucket) put(hash uint64, s slot) (taken int) {
+func (b *bucket) put(hash uint64, s slot) {
 	at := b.find(hash, s.key)
 	if at.version == 0 {
-		b.used, taken = b.used+1, 1
+		b.used++
 	}
 	*at = s
-	return taken
 }
 
 // find returns the key's slot, or the empty one where it would go.
@@ -126,15 +123,25 @@ func (t *versionTable) rebuild(b *bucket) {
 			}
 		}
 	}
-	t.used += int(next.used - b.used)
 	*b = next
 }
 
-// compact drops everything forgotten now, instead of as buckets fill.
-func (t *versionTable) compact() {
-	for i := range t.buckets {
-		t.rebuild(&t.buckets[i])
+// remembered counts the keys that are not forgotten: all of them in a small table, and otherwise by some of its buckets.
+func (t *versionTable) remembered() int {
+	count, buckets := 0, 0
+	for looked := 0; buckets < len(t.buckets) && looked < sampledSlots; buckets++ {
+		b := &t.buckets[buckets]
+		if len(b.aside) > 0 {
+			t.rebuild(b)
+		}
+		looked += len(b.slots)
+		for _, s := range b.slots {
+			if s.version > t.forgotten {
+				count++
+			}
+		}
 	}
+	return count * len(t.buckets) / buckets
 }
 
 // frozen returns a copy that another goroutine may read.
@@ -148,7 +155,7 @@ func (t *versionTable) frozen() *versionTable {
 
 // sorted returns what is remembered, in an order that depends on nothing else.
 func (t *versionTable) sorted() []slot {
-	all := make([]slot, 0, t.used)
+	all := make([]slot, 0, t.remembered()*9/8)
 	for i := range t.buckets {
 		if len(t.buckets[i].aside) > 0 {
 			t.rebuild(&t.buckets[i])

@@ -134,7 +134,7 @@ func (l *Leader) answerOverdue() {
 }
 
 func (l *Leader) getRun(c *call, get *pb.GetRun) {
-	switch r := l.state.runs.byID[get.Run]; {
+	switch r := l.state.runs.byID(get.Run); {
 	case r == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
 	case !get.Wait:

@@ -39,7 +39,7 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	WAL wal.Options
-	// SnapshotBytes is how much log makes a new snapshot due.
+	// SnapshotBytes is the least log that makes a new snapshot due.
 	SnapshotBytes int
 
 	Host   Host
@@ -97,12 +97,12 @@ func openLog(config Config) (*wal.Log, error) {
 func (c *Core) Group() *consensus.Node { return c.group }
 
 // Handle takes a call. Its reply goes through the host, exactly once unless the core is stopped first.
-func (c *Core) Handle(now time.Time, request *pb.Request, reply func(*pb.Response)) {
+func (c *Core) Handle(now time.Time, call ledger.Call) {
 	if c.term == nil {
-		c.refuse(reply)
+		c.refuse(call.ReplyTo())
 		return
 	}
-	c.term.leader.Handle(now, request, reply)
+	c.term.leader.Take(now, call)
 }
 
 func (c *Core) refuse(reply func(*pb.Response)) {

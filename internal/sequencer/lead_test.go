@@ -44,7 +44,7 @@ func (l *lone) tick() {
 // ask returns where the answer will appear.
 func (l *lone) ask(request *pb.Request) chan *pb.Response {
 	answer := make(chan *pb.Response, 1)
-	l.core.Handle(l.now, request, func(response *pb.Response) { answer <- response })
+	l.core.Handle(l.now, ledger.NewCall(request, func(response *pb.Response) { answer <- response }))
 	l.tick()
 	return answer
 }

@@ -49,12 +49,7 @@ type process struct {
 	wake   chan struct{}
 	mutex  sync.Mutex
 	events []func()
-	calls  []call
-}
-
-type call struct {
-	request *pb.Request
-	reply   func(*pb.Response)
+	calls  []ledger.Call
 }
 
 // feedView is a feed, and a channel that is closed when the next replaces it.
@@ -117,7 +112,7 @@ func (p *process) loop() {
 	ticker := time.NewTicker(consensus.TickInterval)
 	defer ticker.Stop()
 	var events []func()
-	var calls []call
+	var calls []ledger.Call
 	var pacer pace.Pacer // of calls, so that flights are few and large; Raft's events never wait
 	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
@@ -146,7 +141,7 @@ func (p *process) loop() {
 			event()
 		}
 		for _, c := range calls {
-			p.core.Handle(now, c.request, c.reply)
+			p.core.Handle(now, c)
 		}
 		if ticked {
 			p.core.Tick(now)
@@ -190,10 +185,11 @@ func ask[T any](p *process, question func() T) (answer T, err error) {
 }
 
 func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
+	call := ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) })
 	p.mutex.Lock()
 	first, room := len(p.calls) == 0, len(p.calls) < maxWaitingCalls
 	if room {
-		p.calls = append(p.calls, call{request, func(response *pb.Response) { reply(response, nil) }})
+		p.calls = append(p.calls, call)
 	}
 	p.mutex.Unlock()
 	if !room {

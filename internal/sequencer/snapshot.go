@@ -11,10 +11,14 @@ import (
 // of entries, so one taken sooner could leave a single sequencer holding entries that a store still lacks.
 type snapshot struct {
 	logged   int  // the cost of the log since the last capture
+	due      int  // at which to look at the state's size again
 	underWay bool // from capture until it is the base
 	captured *capture
 	written  *pb.SnapshotHead
 }
+
+// logPerSnapshot keeps the work of snapshots in proportion to that of the log, however large the state is.
+const logPerSnapshot = 4
 
 type capture struct {
 	index uint64
@@ -26,10 +30,13 @@ func logCost(data []byte) int { return len(data) + 1024 }
 
 func (c *Core) captureIfDue(index uint64) *capture {
 	s := &c.snapshot
-	if s.underWay || s.logged < c.config.SnapshotBytes {
+	if s.underWay || s.logged < max(c.config.SnapshotBytes, s.due) {
 		return nil
 	}
-	s.underWay, s.logged = true, 0
+	if s.due = logPerSnapshot * c.replica.state.SnapshotBytes(); s.logged < s.due {
+		return nil
+	}
+	s.underWay, s.logged, s.due = true, 0, 0
 	return &capture{index, c.replica.state.Snapshot()}
 }
 

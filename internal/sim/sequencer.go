@@ -74,7 +74,7 @@ func (n *sequencerNode) leads() bool {
 }
 
 func (n *sequencerNode) sequence(request *pb.Request, reply func(*pb.Response, error)) {
-	n.core.Handle(n.Now(), request, func(response *pb.Response) { reply(response, nil) })
+	n.core.Handle(n.Now(), ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) }))
 }
 
 func (n *sequencerNode) serveFeed(request *pb.FeedRequest, reply func(*pb.FeedReply, error)) {
