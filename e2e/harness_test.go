@@ -33,6 +33,13 @@ func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
 
 var raceNodes = flag.Bool("race-nodes", false, "build the binary under test with the race detector")
 
+// needTrueSizes skips a test of how much memory a node takes in the second pass. The race detector multiplies that.
+func needTrueSizes(t *testing.T) {
+	if *raceNodes {
+		t.Skip("this test runs against the binary as it ships")
+	}
+}
+
 func buildAndRun(m *testing.M) int {
 	flag.Parse()
 	dir, err := os.MkdirTemp("", "branchyard-e2e-")

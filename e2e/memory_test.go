@@ -65,6 +65,7 @@ func (c *cluster) isLive(id string) bool {
 
 func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
 	needCgroups(t)
+	needTrueSizes(t)
 	for name, script := range hoards {
 		t.Run(name, func(t *testing.T) {
 			c := up(t, "--workers", "1")

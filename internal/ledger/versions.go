@@ -7,10 +7,22 @@ import (
 	"slices"
 )
 
+// slotsPerLine is of the processor's cache. A lookup often runs on into the next line.
+const slotsPerLine = 4
+
 const bucketBits, mostAside, sampledSlots = 10, 256, 1 << 16
 
 // keySeed keeps an agent that chooses its paths from choosing their slots. No answer depends on it.
-var keySeed = maphash.MakeSeed()
+var (
+	keySeed = maphash.MakeSeed()
+	keySalt = maphash.Bytes(keySeed, nil)
+)
+
+// spread is enough of a hash for keys that are hashes already.
+func spread(key uint64) uint64 {
+	high, low := bits.Mul64(key^keySalt, 0x9e3779b97f4a7c15)
+	return high ^ low
+}
 
 // A versionTable maps keys to the last position at which they changed, and forgets old positions.
 //
@@ -36,7 +48,7 @@ type slot struct{ key, version uint64 }
 // changedAfter returns the position at which a key changed, if that was after since, which must not be
 // below what is forgotten. Otherwise it returns 0.
 func (t *versionTable) changedAfter(key, since uint64) uint64 {
-	hash := maphash.Comparable(keySeed, key)
+	hash := spread(key)
 	b := &t.buckets[hash>>(64-bucketBits)]
 	if version := b.get(hash, key); version > since {
 		return version
@@ -59,14 +71,15 @@ func (b *bucket) get(hash, key uint64) uint64 {
 // warm loads the slots at which lookups of the keys begin. A large table misses the cache on nearly every
 // key, and misses overlap only in a loop as tight as this one, with no branch on what it loads.
 func (t *versionTable) warm(keys []uint64) {
-	var homes [32]*slot
-	for group := range slices.Chunk(keys, len(homes)) {
+	var homes [64]*slot
+	for group := range slices.Chunk(keys, len(homes)/2) {
 		count := 0
 		for _, key := range group {
-			hash := maphash.Comparable(keySeed, key)
+			hash := spread(key)
 			if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
-				homes[count] = &slots[hash&uint64(len(slots)-1)]
-				count++
+				mask := uint64(len(slots) - 1)
+				homes[count], homes[count+1] = &slots[hash&mask], &slots[(hash+slotsPerLine)&mask]
+				count += 2
 			}
 		}
 		for _, home := range homes[:count] {
@@ -76,7 +89,7 @@ func (t *versionTable) warm(keys []uint64) {
 }
 
 func (t *versionTable) set(key, version uint64) {
-	hash := maphash.Comparable(keySeed, key)
+	hash := spread(key)
 	number := int(hash >> (64 - bucketBits))
 	b := &t.buckets[number]
 	// A small bucket is as quickly rebuilt as searched.
@@ -119,7 +132,7 @@ func (t *versionTable) rebuild(b *bucket) {
 	for _, slots := range [][]slot{b.slots, b.aside} {
 		for _, s := range slots {
 			if s.version > t.forgotten {
-				next.put(maphash.Comparable(keySeed, s.key), s)
+				next.put(spread(s.key), s)
 			}
 		}
 	}

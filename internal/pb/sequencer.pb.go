@@ -3,13 +3,13 @@
 // What the sequencer expects of the node that executes a run:
 //
 //   - Accept starts attempt 1. For --reserve, send Retry with a footprint and no conflicts before it runs.
-//   - An optimistic attempt sends Check with everything it was served about once a second, and stops on
+//   - An optimistic attempt sends Check with everything it was served when it is invalidated, and stops on
 //     CONFLICT. It may also send Check at any time, and on OK move its fork to the reply's head. It should do
 //     so before it is served new keys if its fork is more than a moment old. An attempt that will be
 //     repaired is not stopped early, since its work is kept.
 //   - A reserving attempt starts out holding the footprint of its Retry. It sends Reserve before it is served
 //     any key that it does not hold, several at once where it can. Writing a key that it holds shared needs no
-//     call, nor does a blind write. It sends Check with no keys about once a second, to learn of a kill or a breach.
+//     call, nor does a blind write. It too sends Check when it is invalidated, to learn of a kill or a breach.
 //   - An attempt with the token holds File of each file that it edits, unless it only appends.
 //   - After CONFLICT from any call, send Retry, or Finish with the reason "conflict" if no attempt is left.
 //   - Time spent in a call that waits does not count towards the time limit. Hold no sandbox during Retry,
@@ -155,6 +155,7 @@ type Request struct {
 	//	*Request_Inspect
 	//	*Request_Configure
 	//	*Request_Recall
+	//	*Request_GetChanges
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,6 +345,15 @@ func (x *Request) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Request) GetGetChanges() *GetChanges {
+	if x != nil {
+		if x, ok := x.Call.(*Request_GetChanges); ok {
+			return x.GetChanges
+		}
+	}
+	return nil
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -404,6 +414,10 @@ type Request_Recall struct {
 	Recall *Recall `protobuf:"bytes,16,opt,name=recall,proto3,oneof"`
 }
 
+type Request_GetChanges struct {
+	GetChanges *GetChanges `protobuf:"bytes,40,opt,name=get_changes,json=getChanges,proto3,oneof"`
+}
+
 func (*Request_Accept) isRequest_Call() {}
 
 func (*Request_Check) isRequest_Call() {}
@@ -431,6 +445,8 @@ func (*Request_Inspect) isRequest_Call() {}
 func (*Request_Configure) isRequest_Call() {}
 
 func (*Request_Recall) isRequest_Call() {}
+
+func (*Request_GetChanges) isRequest_Call() {}
 
 // Attempt fences a call: only the logged attempt on the logged incarnation is heard.
 type Attempt struct {
@@ -593,7 +609,8 @@ type Response struct {
 	// Heartbeat: this leader has had one with whole_use from the caller.
 	KnowsUse bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
-	Challenge uint64 `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
 	Incarnation   uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -754,6 +771,13 @@ func (x *Response) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *Response) GetChanges() []*Changes {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
 }
 
 func (x *Response) GetIncarnation() uint64 {
@@ -2407,7 +2431,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\x9d\a\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xe0\a\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -2426,7 +2450,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04kill\x18\r \x01(\v2\x18.branchyard.cluster.KillH\x00R\x04kill\x127\n" +
 	"\ainspect\x18\x0e \x01(\v2\x1b.branchyard.cluster.InspectH\x00R\ainspect\x12=\n" +
 	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigure\x124\n" +
-	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recallB\x06\n" +
+	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12A\n" +
+	"\vget_changes\x18( \x01(\v2\x1e.branchyard.cluster.GetChangesH\x00R\n" +
+	"getChangesB\x06\n" +
 	"\x04call\"m\n" +
 	"\aAttempt\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
@@ -2436,7 +2462,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xce\a\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x85\b\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2458,7 +2484,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
 	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
 	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x1c\n" +
-	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x12 \n" +
+	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
+	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12 \n" +
 	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xac\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
@@ -2655,17 +2682,19 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Kill)(nil),            // 24: branchyard.cluster.Kill
 	(*Inspect)(nil),         // 25: branchyard.cluster.Inspect
 	(*Configure)(nil),       // 26: branchyard.cluster.Configure
-	(*api.Receipt)(nil),     // 27: branchyard.v1.Receipt
-	(*Config)(nil),          // 28: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 29: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 30: branchyard.v1.Reservation
-	(*Entry)(nil),           // 31: branchyard.cluster.Entry
-	(*Commit)(nil),          // 32: branchyard.cluster.Commit
-	(*Body)(nil),            // 33: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 34: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 35: branchyard.cluster.Mutation
-	(*Node)(nil),            // 36: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 37: branchyard.v1.Tenant
+	(*GetChanges)(nil),      // 27: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 28: branchyard.v1.Receipt
+	(*Config)(nil),          // 29: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 30: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 31: branchyard.v1.Reservation
+	(*Changes)(nil),         // 32: branchyard.cluster.Changes
+	(*Entry)(nil),           // 33: branchyard.cluster.Entry
+	(*Commit)(nil),          // 34: branchyard.cluster.Commit
+	(*Body)(nil),            // 35: branchyard.cluster.Body
+	(*api.Conflict)(nil),    // 36: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 37: branchyard.cluster.Mutation
+	(*Node)(nil),            // 38: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 39: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2684,41 +2713,43 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	25, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
 	26, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
 	23, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	0,  // 16: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	5,  // 17: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	6,  // 18: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	27, // 19: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	7,  // 20: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	28, // 21: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	29, // 22: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	30, // 23: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	17, // 24: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	20, // 25: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	31, // 26: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	9,  // 27: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	32, // 28: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	27, // 29: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	33, // 30: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	12, // 31: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	34, // 32: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 33: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	27, // 34: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	33, // 35: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	33, // 36: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 37: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	35, // 38: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 39: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	36, // 40: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	19, // 41: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	20, // 42: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	18, // 43: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	37, // 44: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	37, // 45: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	27, // 16: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	0,  // 17: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	5,  // 18: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	6,  // 19: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	28, // 20: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	7,  // 21: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	29, // 22: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	30, // 23: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	31, // 24: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	17, // 25: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	20, // 26: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	32, // 27: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	33, // 28: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	9,  // 29: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	34, // 30: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	28, // 31: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	35, // 32: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	12, // 33: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	36, // 34: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 35: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	28, // 36: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	35, // 37: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	35, // 38: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 39: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	37, // 40: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 41: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	38, // 42: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	19, // 43: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	20, // 44: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	18, // 45: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	39, // 46: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	39, // 47: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2728,6 +2759,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_config_proto_init()
+	file_branchyard_cluster_invalidation_proto_init()
 	file_branchyard_cluster_store_proto_init()
 	file_branchyard_cluster_sequencer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Accept)(nil),
@@ -2744,6 +2776,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Inspect)(nil),
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
+		(*Request_GetChanges)(nil),
 	}
 	file_branchyard_cluster_sequencer_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
