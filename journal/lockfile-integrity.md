@@ -1,5 +1,7 @@
 # How much of a lockfile may merge
 
+[What a lockfile cannot tell](what-a-lockfile-cannot-tell.md) later tightened these rules.
+
 ## The problem
 
 A merge by entry handles 92 of the 186 real cases in which git conflicts, by the corpus's own rough count, and some

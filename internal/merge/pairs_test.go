@@ -20,12 +20,11 @@ import (
 )
 
 var (
-	toolNames  = flag.String("tools", "go,npm,cargo", "the package managers that judge generated pairs of changes")
-	projects   = flag.Int("projects", 1, "how many projects each of them gets")
-	firstSeed  = flag.Uint64("first-seed", 1, "the seed of the first project")
-	sideCount  = flag.Int("sides", 6, "how many changes are made to each project, and merged in pairs")
-	byFile     = flag.Bool("by-file", false, "merge each file by itself, and validate no reads")
-	withChecks = flag.Bool("checked", false, "merge as under a rule with a check, to see what the check has to catch")
+	toolNames = flag.String("tools", "go,npm,cargo", "the package managers that judge generated pairs of changes")
+	projects  = flag.Int("projects", 1, "how many projects each of them gets")
+	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first project")
+	sideCount = flag.Int("sides", 6, "how many changes are made to each project, and merged in pairs")
+	byFile    = flag.Bool("by-file", false, "merge each file by itself, and validate no reads")
 )
 
 // A packageManager is driven by shell scripts. In them $p is a package, $d one that the project has been given,
@@ -186,7 +185,7 @@ func (files tree) diff(other tree) (patch string) {
 }
 
 // mergeTrees merges as a cluster does when ours commits second, and its tool has read the root's files and every manifest.
-func mergeTrees(base, ours, theirs tree) (tree, error) {
+func mergeTrees(base, ours, theirs tree, checked bool) (tree, error) {
 	merged, further, shared := maps.Clone(ours), false, false
 	for name := range base {
 		if _, kept := theirs[name]; !kept {
@@ -195,7 +194,7 @@ func mergeTrees(base, ours, theirs tree) (tree, error) {
 	}
 	for name, text := range theirs {
 		rule := cmp.Or(policy.Suggest(name), merge.Rule{Kind: merge.Lines})
-		rule.Checked = *withChecks
+		rule.Checked = checked
 		if e, err := merge.Diff(rule, 0, []byte(base[name]), []byte(ours[name])); err == nil && !rule.Checked {
 			further = further || merge.ReachesFurther(e)
 		}
@@ -251,7 +250,7 @@ func (m packageManager) judgePairs(t *testing.T, random *rand.Rand) {
 	var direct []string
 	for _, number := range random.Perm(packageCount)[:6] {
 		p := packageNumbered(number)
-		if grown, err := base.run(t, m.operations[random.IntN(2)], append(env, "p="+p, "v=1.0.0")); err == nil {
+		if grown, err := base.run(t, m.operations[random.IntN(2)]+"\n"+m.verify, append(env, "p="+p, "v=1.0.0")); err == nil {
 			base, direct = grown, append(direct, p)
 		}
 	}
@@ -279,7 +278,7 @@ func (m packageManager) judgePairs(t *testing.T, random *rand.Rand) {
 				continue
 			}
 			pairs++
-			merged, err := mergeTrees(base, ours, theirs)
+			merged, err := mergeTrees(base, ours, theirs, false)
 			if err != nil {
 				t.Log("conflict:", err)
 				continue
@@ -295,4 +294,33 @@ func (m packageManager) judgePairs(t *testing.T, random *rand.Rand) {
 		}
 	}
 	t.Logf("%d ordered pairs, %d merged, %d wrong results", pairs, len(judged), wrong)
+}
+
+// TestCargoRefusesAFeatureThatOneSideTurnsOffAndTheOtherAsksFor is a pair too rare for a quick generated run.
+func TestCargoRefusesAFeatureThatOneSideTurnsOffAndTheOtherAsksFor(t *testing.T) {
+	asks := []dependency{{name: "x", version: "1", asksMore: true}}
+	env := universe{
+		{"a", "1.0.0", asks}, {"b", "1.0.0", asks}, {"x", "1.0.0", []dependency{{name: "y", version: "1"}}},
+		{"y", "1.0.0", nil},
+	}.serveCargo(t, t.TempDir())
+	change := func(files tree, script string) tree {
+		changed, err := files.run(t, script+cargoLocks, env)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return changed
+	}
+	cargo := packageManagers["cargo"]
+	base := change(tree{".keep": ""}, cargo.setUp+"; cargo add a x y")
+	ours, theirs := change(base, "sed -i '/^a =/d' Cargo.toml"), change(base, "cargo add b")
+	if _, err := mergeTrees(base, ours, theirs, false); err == nil {
+		t.Error("the two were merged")
+	}
+	merged, err := mergeTrees(base, ours, theirs, true)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := merged.run(t, cargo.verify, env); err == nil {
+		t.Error("Cargo accepts the merge, so it need not conflict")
+	}
 }

@@ -31,7 +31,7 @@ type release struct {
 // A dependency is on a later package, but for a rare one that closes a cycle.
 type dependency struct {
 	name, version string
-	// optional and peer mean what they can to each tool. To Cargo and uv, an optional one is behind the feature "more".
+	// optional and peer mean what they can to each tool. Every package has a feature or extra called "more".
 	optional, peer, asksMore, backward bool
 }
 
@@ -152,13 +152,10 @@ func (u universe) serveCargo(t *testing.T, dir string) []string {
 			if need.backward {
 				continue
 			}
-			needs += fmt.Sprintf("%s = { version = %q, optional = %v }\n", need.name, need.version, need.optional)
-			switch {
-			case need.asksMore:
-				more += fmt.Sprintf("'%s/more',", need.name)
-			case need.optional:
-				more += fmt.Sprintf("'%s',", need.name)
-			}
+			// Unlike elsewhere, the plain ones are optional, so that which are locked often depends on several users.
+			needs += fmt.Sprintf("%s = { version = %q, optional = %v, features = [%s] }\n",
+				need.name, need.version, !need.optional && !need.asksMore, map[bool]string{true: "'more'"}[need.asksMore])
+			more += fmt.Sprintf("'%s/more',", need.name)
 		}
 		crate := "crates/" + r.name + "-" + r.version
 		files[crate+"/Cargo.toml"] = fmt.Sprintf("[package]\nname = %q\nversion = %q\n[dependencies]\n%s[features]\nmore = [%s]\n", r.name, r.version, needs, more)

@@ -1,0 +1,54 @@
+# What a lockfile cannot tell
+
+## The problem
+
+Merged lockfiles had no dangling references, and still failed their tools. npm left a production package flagged `dev`.
+Cargo had one git repository at two commits. A `go.mod` named a tool whose module was gone, and another did not build
+because an upgrade needed a later version of the other side's new module. The oracle had shared the merger's idea of a
+lockfile. So the judge is now each real tool, on generated registries and random pairs of its own operations.
+
+| tool | before: merged, and distinct wrong results | now |
+| --- | --- | --- |
+| Go, 2,280 pairs | 419, 23 | 18, 0 |
+| plain pins, 364 pairs before and 2,280 now | 214, 2 | 24, 0 |
+| npm, 182 pairs before and 728 now | 46, 1 | 140, 0 |
+
+## What the file does say
+
+- **Flags follow from paths.** A changed entry was excused from reading a dependency if it recorded the same range as
+  before. The range says nothing of flags, so the sort of need and the user's flags are now part of what must be the same.
+- **Two cut paths.** An edit that dropped a need read one remaining user. That user may be `dev`, or be kept only by a
+  cycle. Now both edits write a name for every package below the cut. This is one rule for all flags and formats, and it
+  loses two of the real merges that the witness allowed.
+- **A new package reads its users**, because an optional peer can be needed before it exists.
+- A git repository is claimed by each of its packages, and a workspace member's `version` defines the member.
+
+## What it does not
+
+The hope was that `go.sum` would reveal a clash in `go.mod`, or that two additions were safe. Neither holds: with
+pruning, a module's requirement appears in neither file until something imports it. So all requirement changes clash.
+Plain `requirements.txt` is the same, while a compiled one has its graph in the `# via` comments.
+
+Cargo lists a package's optional dependencies only while some user's feature turns them on. The generated pairs never hit
+that, even with the old rules (831 merges in 1,900 pairs), but a pair made for it fails `--locked`, and is a test.
+
+These clashes are names with one prefix. A rule's `check` removes them from an edit's reads, and leaves them in its
+writes, so that an edit with no check still meets them. The policy alone does not waive them: the branch does, when it
+knows that it can run the check. The first version waived them in the policy, and imports would have merged unchecked.
+
+On the 286 real cases, of the 186 that git refuses and the 100 that it merges:
+
+| | rescued | kept |
+| --- | ---: | ---: |
+| before | 47 | 70 |
+| with no check | 27 | 47 |
+| left to a check | 56 | 75 |
+
+`policy suggest` names no check: in a sandbox that cannot fetch modules, it would abort every change to the file.
+
+## Across two files
+
+An npm override that changes no lockfile clashes with an update that changes no manifest, and no single file shows it.
+Validated reads catch that unless the later run edited both. So an edit of that kind makes its run's reads of every
+edited manifest and lockfile strict. Merging the generated pairs file by file, as `apply` and imports do, gave one wrong
+result of this kind in 116 merges for npm. That remains.
