@@ -98,7 +98,7 @@ func (Mutation_Op) EnumDescriptor() ([]byte, []int) {
 }
 
 // Body names the bytes of a file, a link's target, a run's output or its kept changes.
-// It lives on the shard of whatever refers to it, and only one thing ever does.
+// It lives on the shard of whatever refers to it, and only one run or path ever does.
 type Body struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Size   uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -106,8 +106,10 @@ type Body struct {
 	// A staged body is identified by its run's serial and an ordinal that the run never reuses.
 	Serial  uint64 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`
 	Ordinal uint32 `protobuf:"varint,4,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
-	// A body with no serial travels here.
-	Inline        []byte `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
+	// A body with no serial travels here, unless it has a delta.
+	Inline []byte `protobuf:"bytes,5,opt,name=inline,proto3" json:"inline,omitempty"`
+	// A file's bytes as splices against the staged body under its previous version. Package delta has the encoding.
+	Delta         []byte `protobuf:"bytes,6,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +175,13 @@ func (x *Body) GetOrdinal() uint32 {
 func (x *Body) GetInline() []byte {
 	if x != nil {
 		return x.Inline
+	}
+	return nil
+}
+
+func (x *Body) GetDelta() []byte {
+	if x != nil {
+		return x.Delta
 	}
 	return nil
 }
@@ -590,13 +599,14 @@ var File_branchyard_cluster_commit_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x17branchyard/v1/run.proto\"|\n" +
+	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x17branchyard/v1/run.proto\"\x92\x01\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aordinal\x18\x04 \x01(\rR\aordinal\x12\x16\n" +
-	"\x06inline\x18\x05 \x01(\fR\x06inline\"\xd9\x03\n" +
+	"\x06inline\x18\x05 \x01(\fR\x06inline\x12\x14\n" +
+	"\x05delta\x18\x06 \x01(\fR\x05delta\"\xd9\x03\n" +
 	"\bMutation\x12/\n" +
 	"\x02op\x18\x01 \x01(\x0e2\x1f.branchyard.cluster.Mutation.OpR\x02op\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +

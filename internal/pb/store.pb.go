@@ -602,7 +602,7 @@ type LookupRequest struct {
 	Names   []string               `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
 	// For each name, the version of the entry that the caller has already, or zero. May be empty.
 	Known []uint64 `protobuf:"varint,5,rep,packed,name=known,proto3" json:"known,omitempty"`
-	// Attach the content of small files.
+	// Attach the content of small files, unless it follows from the known version and the body's delta.
 	Content bool `protobuf:"varint,6,opt,name=content,proto3" json:"content,omitempty"`
 	// Fail if the replica knows of a change to any of the names after the version.
 	OnlyCurrent   bool `protobuf:"varint,7,opt,name=only_current,json=onlyCurrent,proto3" json:"only_current,omitempty"`
