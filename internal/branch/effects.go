@@ -36,6 +36,8 @@ type Content struct {
 	Mutation *pb.Mutation
 	Data     []byte
 	Source   io.ReaderAt
+	// Replaced is what the path holds at the fork.
+	Replaced *pb.Entry
 }
 
 // Seal works out the net effects. The branch then refuses every call until it is repaired.
@@ -204,7 +206,7 @@ func (s *sealer) put(e *entry, creates bool) error {
 	f := e.file
 	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, MtimeNs: f.commitTime(), Body: &pb.Body{Size: uint64(f.size())}}
 	m.Retypes = !creates && (f.mode^e.base.Mode)&agent.ModeType != 0
-	content := Content{Mutation: m}
+	content := Content{Mutation: m, Replaced: e.base}
 	if int64(len(f.own.memory)) == f.size() {
 		content.Data = f.own.memory
 		f.own.lent = true

@@ -41,6 +41,9 @@ func (b Base) Body() *pb.Body {
 	return &pb.Body{Serial: b.Serial, Ordinal: uint32(b.Ordinal), Size: b.Size}
 }
 
+// Is reports whether two bases are one body.
+func (b Base) Is(other Base) bool { return b.Serial == other.Serial && b.Ordinal == other.Ordinal }
+
 // BaseOf returns the zero Base for a delta that is empty or has a malformed start.
 func BaseOf(delta []byte) Base {
 	base, _ := split(delta)

@@ -191,7 +191,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
 	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())
 	for _, m := range commit.Mutations {
-		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + m.Edit.SizeVT()
+		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
 	}
 	l.winners.add(commit.Version, r)
 	l.end(r, end)

@@ -26,7 +26,7 @@ func (l *Leader) noteForHandover(commit *pb.Commit) {
 func (l *Leader) handover(held []keys.Key) (files []*pb.Entry) {
 	commit, room := l.lastContested, uint64(handoverBytes)
 	for _, m := range commit.GetMutations() {
-		if m.Op != pb.Mutation_PUT_FILE || m.Body.GetSerial() != 0 || m.Body.GetSize() > room {
+		if m.Op != pb.Mutation_PUT_FILE || m.Body.GetSerial() != 0 || len(m.Body.GetDelta()) > 0 || m.Body.GetSize() > room {
 			continue
 		}
 		if key := keys.File(m.Key); slices.Contains(held, key) && len(l.state.appendStale(nil, commit.Version, key)) == 0 {

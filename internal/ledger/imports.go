@@ -72,6 +72,9 @@ func (s *State) checkChunk(r *run, mutations []*pb.Mutation) error {
 		if m.Op != pb.Mutation_PUT_FILE && m.Op != pb.Mutation_DELETE_FILE {
 			return fmt.Errorf("a chunk can only put and delete files, not %v %q", m.Op, m.Key)
 		}
+		if len(m.Body.GetDelta()) > 0 {
+			return fmt.Errorf("a chunk cannot hold a delta, and %q has one", m.Key)
+		}
 		if m.Op == pb.Mutation_PUT_FILE && s.dirs[m.Key] > 0 {
 			return fileAndDir(m.Key)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
@@ -64,7 +65,7 @@ func checkMutations(serial uint64, mutations []*pb.Mutation) error {
 			return fmt.Errorf("%q: %w", m.GetKey(), err)
 		}
 		logged += int64(len(m.Key) + len(m.Value) + m.Edit.SizeVT())
-		inline += int64(len(m.Body.GetInline()))
+		inline += int64(len(m.Body.GetInline()) + len(m.Body.GetDelta()))
 		written += int64(m.Body.GetSize())
 	}
 	return errors.Join(
@@ -83,6 +84,8 @@ func checkMutation(serial uint64, m *pb.Mutation) error {
 	case pb.Mutation_PUT_FILE:
 		if m.Body == nil {
 			return errors.New("the file has no body")
+		} else if len(m.Body.Delta) > 0 && !m.Creates {
+			return errors.Join(limits.CheckPath(m.Key), delta.Check(m.Body))
 		}
 		return errors.Join(limits.CheckPath(m.Key), checkBody(serial, m.Body))
 	case pb.Mutation_EDIT_FILE:
@@ -107,6 +110,8 @@ func checkBody(serial uint64, body *pb.Body) error {
 	switch {
 	case body == nil:
 		return nil
+	case len(body.Delta) > 0:
+		return errors.New("only a file that is rewritten can have a delta")
 	case body.Serial == 0 && uint64(len(body.Inline)) != body.Size:
 		return fmt.Errorf("a body of %d bytes came with %d", body.Size, len(body.Inline))
 	case body.Serial != 0 && body.Serial != serial:

@@ -50,7 +50,7 @@ func (s *session) logChunk(b *branch.Branch) error {
 	if err != nil {
 		return err
 	}
-	uploads, err := s.placeContents(effects)
+	uploads, err := s.placeContents(effects, false)
 	if err != nil {
 		return err
 	}

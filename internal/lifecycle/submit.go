@@ -54,7 +54,7 @@ func (s *session) submit(staged func()) error {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
 	}
 
-	uploads, err := s.placeContents(effects)
+	uploads, err := s.placeContents(effects, true)
 	if err != nil {
 		return err
 	}
@@ -75,8 +75,8 @@ func (s *session) submit(staged func()) error {
 	return &branch.Conflict{Stale: response.Stale}
 }
 
-// placeContents is place for each file of some effects.
-func (s *session) placeContents(effects *branch.Effects) (uploads []snapshot.Upload, err error) {
+// placeContents is place for each file of some effects. A chunk can hold no deltas.
+func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads []snapshot.Upload, err error) {
 	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
 	if s.attempt.Load().Reserving && effects.FileBytes <= inlineReserved {
 		largest = inlineReserved
@@ -84,6 +84,14 @@ func (s *session) placeContents(effects *branch.Effects) (uploads []snapshot.Upl
 	for _, content := range effects.Contents {
 		body := content.Mutation.Body
 		inline := body.Size == 0 || int64(body.Size) <= min(largest, room)
+		if deltas && (!inline || body.Size > 0 && !s.isHot(content)) {
+			logged, err := placeRewrite(content, room)
+			if room -= logged; err != nil {
+				return nil, err
+			} else if logged > 0 {
+				continue
+			}
+		}
 		if inline {
 			room -= int64(body.Size)
 		}
@@ -106,6 +114,7 @@ func (r *Run) limitedSinceStart() bool {
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
 func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bool) ([]snapshot.Upload, error) {
 	body := upload.Body
+	body.Delta = nil
 	if r.host.Charge != nil {
 		r.host.Charge(time.Duration(body.Size) * byteCost)
 	}

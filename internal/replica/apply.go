@@ -278,6 +278,10 @@ func (a *applier) show() {
 		written.shard.currents.table.Touch(written.hash)
 	}
 	for _, written := range a.cached {
+		if len(written.found.delta()) > 0 {
+			before, _ := written.shard.currents.table.Get(written.hash)
+			written.found.inherit(before)
+		}
 		written.shard.currents.remember(written.hash, written.found)
 	}
 	for _, gone := range a.evicted {

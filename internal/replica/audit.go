@@ -137,6 +137,10 @@ func (a *audit) visitName(key, value []byte) error {
 		if row.Sha256 = storeapi.SumOf(found.Edit); whole {
 			row.WholeSha256, err = a.hashMerged(text, entry)
 		}
+	case len(entry.Body.GetDelta()) > 0:
+		var content []byte
+		content, err = a.readRewritten(a.shard, entry.Body)
+		row.Sha256, a.work = storeapi.Sum(content), a.work+len(content)
 	case entry.Kind == pb.Entry_FILE:
 		row.Sha256, err = a.hashBody(entry.Body, entry.Content)
 	case entry.Kind == pb.Entry_VALUE:

@@ -189,22 +189,28 @@ func (r *Replica) locateIn(table byte, id pieceID) (location, bool, error) {
 
 // readPiece returns the data of a committed piece.
 func (r *Replica) readPiece(id pieceID) ([]byte, error) {
+	data, _, err := r.findPiece(id)
+	return data, err
+}
+
+// findPiece is readPiece, and also returns where the piece is.
+func (r *Replica) findPiece(id pieceID) ([]byte, location, error) {
 	// The second try is for a piece that compaction moved between finding it and reading it.
 	var tried location
 	for range 2 {
 		at, found, err := r.locateIn(tablePieces, id)
 		if err != nil {
-			return nil, err
+			return nil, at, err
 		} else if !found {
-			return nil, fmt.Errorf("%w: it has no piece %d of body %d.%d", ErrBehind, id.number, id.serial, id.ordinal)
+			return nil, at, fmt.Errorf("%w: it has no piece %d of body %d.%d", ErrBehind, id.number, id.serial, id.ordinal)
 		}
 		if data, ok := r.segments.read(id, at, nil); ok {
-			return data, nil
+			return data, at, nil
 		}
 		tried = at
 	}
 	r.noteDamaged(id, tried)
-	return nil, fmt.Errorf("%w: piece %d of body %d.%d", ErrDamagedBody, id.number, id.serial, id.ordinal)
+	return nil, tried, fmt.Errorf("%w: piece %d of body %d.%d", ErrDamagedBody, id.number, id.serial, id.ordinal)
 }
 
 // readBody returns a range that lies inside a staged body.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -31,6 +32,8 @@ type Collection struct {
 	// keepFrom is the oldest version of it to keep, once its newest change at the horizon has been passed.
 	keepFrom uint64
 	passed   bool
+	// A staged body outlives its own row while later ones have deltas against it, and goes with the last of them.
+	kept, freed delta.Base
 
 	// Runs that ended below this version lose their output and kept changes. It is the horizon of the pass
 	// before, which leaves a caller time to read what its run printed, however little is retained.
@@ -165,15 +168,16 @@ func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 		return nil
 	}
 	_ = batch.Delete(key, nil)
-	if row.Entry.Edits == 0 {
-		piecesOf(c.shard.number, row.Entry.Body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
+	if base := delta.Under(row.Entry); !base.Is(c.kept) && !base.Is(c.freed) {
+		c.freed = base
+		piecesOf(c.shard.number, base.Body(), func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
 	}
 	return nil
 }
 
 // keepNewest notes a name's entry at the horizon. A merged file needs its body and every edit since.
 func (c *Collection) keepNewest(batch *pebble.Batch, entry *pb.Entry) error {
-	if c.passed, c.keepFrom = true, entry.Version; entry.Kind == pb.Entry_FILE {
+	if c.passed, c.keepFrom, c.kept = true, entry.Version, delta.Under(entry); entry.Kind == pb.Entry_FILE {
 		c.keepFrom = entry.BaseVersion
 	}
 	number := c.shard.number

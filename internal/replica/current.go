@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
@@ -23,13 +24,13 @@ func (n name) hash() uint64 { return xxhash.Sum64String(n.text) + uint64(n.space
 //
 // A store keeps millions, so each is one block without pointers: a lookup misses the processor's cache
 // once, and the collector does not look inside. The fields below are followed by the name, the encoded
-// Entry less a file's content, and a small file's content if that is inline.
+// Entry less a file's content, and a small file's content if that is inline, or else its delta if it has one.
 type current []byte
 
 // The offsets of a current's fields.
 const (
 	currentVersion  = 0
-	currentSerial   = 8 // with the ordinal, the body's name
+	currentSerial   = 8 // with the ordinal, the name of the staged body that the content starts from
 	currentOrdinal  = 16
 	currentLocation = 20 // of a small file's piece
 	currentNameEnd  = 32
@@ -45,9 +46,12 @@ var neverWritten = []byte{1 << 3, byte(pb.Entry_MISSING)}
 func newCurrent(n name, entry *pb.Entry) current {
 	content, has, small := entry.Content, entry.HasContent, isSmall(entry)
 	var inline []byte
+	base := delta.Under(entry)
 	if entry.Kind == pb.Entry_FILE {
-		if entry.Content, entry.HasContent = nil, false; small {
+		if entry.Content, entry.HasContent = nil, false; small && base.Serial == 0 {
 			inline = content
+		} else if small {
+			inline = entry.Body.Delta
 		}
 	}
 	order, size, nameEnd := binary.LittleEndian, entry.SizeVT(), currentName+len(n.text)
@@ -57,8 +61,8 @@ func newCurrent(n name, entry *pb.Entry) current {
 	}
 	entry.Content, entry.HasContent = content, has
 	order.PutUint64(c[currentVersion:], entry.Version)
-	order.PutUint64(c[currentSerial:], entry.Body.GetSerial())
-	order.PutUint32(c[currentOrdinal:], entry.Body.GetOrdinal())
+	order.PutUint64(c[currentSerial:], base.Serial)
+	order.PutUint32(c[currentOrdinal:], uint32(base.Ordinal))
 	order.PutUint32(c[currentNameEnd:], uint32(nameEnd))
 	order.PutUint32(c[currentEntryEnd:], uint32(len(c)))
 	if c[currentSpace] = byte(n.space); small {
@@ -81,6 +85,21 @@ func (c current) location() location      { return parseLocation(c[currentLocati
 
 // locate is for a current that nobody else has yet.
 func (c current) locate(at location) { at.appendTo(c[:currentLocation]) }
+
+// delta returns a small file's delta, if it has one.
+func (c current) delta() []byte {
+	if _, staged := c.piece(0); !staged {
+		return nil
+	}
+	return c.inline()
+}
+
+// inherit is locate with the location in an earlier current, which may be nil, if that is of the same piece.
+func (c current) inherit(earlier current) {
+	if earlier != nil && string(earlier[currentSerial:currentLocation]) == string(c[currentSerial:currentLocation]) {
+		c.locate(earlier.location())
+	}
+}
 
 // is reports whether c, which may be nil, is about a name.
 func (c current) is(n name) bool {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/branchyard/branchyard/internal/cache"
@@ -47,6 +48,17 @@ func (c *currents) offer(n name, entry current, version uint64) {
 	defer c.Unlock()
 	if _, present := c.table.Get(hash); !present && c.lost <= version {
 		c.remember(hash, entry)
+	}
+}
+
+// relocate corrects where a current's piece is, if that current is still cached.
+func (c *currents) relocate(hash uint64, entry current, at location) {
+	c.Lock()
+	defer c.Unlock()
+	if cached, _ := c.table.Get(hash); cached != nil && &cached[0] == &entry[0] {
+		moved := slices.Clone(entry)
+		moved.locate(at)
+		c.remember(hash, moved)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
@@ -15,6 +16,7 @@ type Scratch struct {
 	reply     pb.LookupReply
 	sightings []sighting
 	record    []byte // as read from a segment
+	rewritten []byte // the same, after a delta
 	contents  []byte // the entries that come with content
 }
 
@@ -43,30 +45,55 @@ func (r *Replica) LookupWith(scratch *Scratch, request *pb.LookupRequest) (*pb.L
 		if err = cmp.Or(s.covers(request.Version, request.Version), err); err != nil {
 			return nil, err
 		}
-		encoded := found.encoded()
-		if i < len(request.Known) && request.Known[i] == found.version() && found.version() != 0 {
+		encoded, known := found.encoded(), uint64(0)
+		if i < len(request.Known) {
+			known = request.Known[i]
+		}
+		if known == found.version() && known != 0 {
 			encoded = nil
-		} else if request.Content && found.small() {
-			encoded = r.withContent(s, found, scratch)
+		} else if request.Content && found.small() && !follows(found, known) {
+			encoded = r.withContent(&sightings[i], found, scratch)
 		}
 		reply.Entries, size = append(reply.Entries, encoded), size+len(encoded)
 	}
 	return reply, nil
 }
 
+// follows reports whether a file's content follows from its delta and an earlier version of it.
+func follows(found current, earlier uint64) bool {
+	base := delta.BaseOf(found.delta())
+	return base.Serial != 0 && base.Version <= earlier && earlier < found.version()
+}
+
+// smallContent returns a small file's content, which lasts until scratch is used again.
+func (r *Replica) smallContent(seen *sighting, found current, scratch *Scratch) (content []byte, err error) {
+	piece, staged := found.piece(seen.shard.number)
+	if !staged {
+		return found.inline(), nil
+	}
+	scratch.record = slices.Grow(scratch.record, headerSize+int(found.location().length))
+	content, sound := r.segments.read(piece, found.location(), scratch.record)
+	if !sound {
+		// The piece has been moved, or the version before this one was not cached.
+		var at location
+		if content, at, err = r.findPiece(piece); err != nil {
+			return nil, err
+		}
+		seen.shard.currents.relocate(seen.hash, found, at)
+	}
+	if len(found.delta()) == 0 {
+		return content, nil
+	}
+	scratch.rewritten, err = delta.Apply(scratch.rewritten[:0], content, found.delta())
+	return scratch.rewritten, err
+}
+
 // withContent returns a small file's encoded entry with its content. It leaves out content that is damaged,
 // and the caller then asks for that by itself, here and at other replicas.
-func (r *Replica) withContent(s *shard, found current, scratch *Scratch) []byte {
-	content := found.inline()
-	if piece, staged := found.piece(s.number); staged {
-		var sound bool
-		var err error
-		scratch.record = slices.Grow(scratch.record, headerSize+int(found.location().length))
-		if content, sound = r.segments.read(piece, found.location(), scratch.record); !sound {
-			if content, err = r.readPiece(piece); err != nil {
-				return found.encoded()
-			}
-		}
+func (r *Replica) withContent(seen *sighting, found current, scratch *Scratch) []byte {
+	content, err := r.smallContent(seen, found, scratch)
+	if err != nil {
+		return found.encoded()
 	}
 	const contentField, hasContentField = 9, 10
 	start := len(scratch.contents)

@@ -50,7 +50,7 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 			}
 			written := sightingOf(s, n)
 			written.found = newCurrent(n, row.Entry)
-			if _, staged := written.found.piece(s.number); staged && m.Op == pb.Mutation_PUT_FILE {
+			if m.Op == pb.Mutation_PUT_FILE && m.Body.GetSerial() != 0 && written.found.small() {
 				written.found.locate(located[0])
 			}
 			a.cached = append(a.cached, written)
@@ -66,7 +66,7 @@ func (a *applier) mutate(s *shard, n name, m *pb.Mutation, inline []byte) (*chan
 		a.usePieces(s, m.Body)
 		*a.row.Entry = pb.Entry{
 			Kind: pb.Entry_FILE, Mode: m.Mode, MtimeNs: m.MtimeNs, Size: m.Body.GetSize(), Body: m.Body,
-			Content: inline, HasContent: m.Body.GetSerial() == 0,
+			Content: inline, HasContent: m.Body.GetSerial() == 0 && len(m.Body.GetDelta()) == 0,
 		}
 		return &a.row, nil
 	case pb.Mutation_ADD_DIR:

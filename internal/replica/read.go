@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/slice"
@@ -95,7 +96,7 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 			if !request.Content {
 				entry.Content, entry.HasContent = nil, false
 			} else if isSmall(entry) && !entry.HasContent {
-				content, err := r.readBody(s.number, entry.Body, 0, entry.Size)
+				content, err := r.readFile(s, "", entry, 0, entry.Size) // only a merged file needs its path
 				entry.Content, entry.HasContent = content, err == nil
 			}
 			reply.Entries, size = append(reply.Entries, entry), size+entry.SizeVT()
@@ -141,12 +142,32 @@ func (r *Replica) readFile(s *shard, path string, file *pb.Entry, offset, length
 			return nil, err
 		}
 		return content.Slice(int64(offset), int64(length)), nil
+	case len(file.Body.GetDelta()) > 0:
+		content, err := r.readRewritten(s, file.Body)
+		if err != nil {
+			return nil, err
+		}
+		return content[offset : offset+length], nil
 	case !file.HasContent:
 		return r.readBody(s.number, file.Body, offset, length)
 	case uint64(len(file.Content)) != file.Size:
 		return nil, fmt.Errorf("%w: %q has %d bytes of %d", ErrDamagedBody, path, len(file.Content), file.Size)
 	}
 	return file.Content[offset : offset+length], nil
+}
+
+// readRewritten returns all of a body that has a delta.
+func (r *Replica) readRewritten(s *shard, body *pb.Body) ([]byte, error) {
+	base := delta.BaseOf(body.Delta).Body()
+	old, err := r.readBody(s.number, base, 0, base.Size)
+	if err != nil {
+		return nil, err
+	}
+	content, err := delta.Apply(nil, old, body.Delta)
+	if err != nil || uint64(len(content)) != body.Size {
+		return nil, fmt.Errorf("%w: a delta does not fit body %d.%d", ErrDamagedBody, base.Serial, base.Ordinal)
+	}
+	return content, nil
 }
 
 // Versions answers a VersionsRequest. Below the horizon it lists what has not been collected.

@@ -27,7 +27,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// Format 1 is format 2 without links, so it opens as it is.
+// Format 1 is format 2 without links or deltas, so it opens as it is.
 const oldestFormat, format = 1, 2
 
 var (

@@ -6,7 +6,9 @@ import (
 	"sync"
 
 	"github.com/branchyard/branchyard/internal/cache"
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
 // A file is an entry with its body and path in one block. A worker caches hundreds of thousands,
@@ -18,14 +20,18 @@ type file struct {
 	body  pb.Body
 }
 
-// decode keeps encoded.
-func (f *file) decode(encoded []byte) error {
+// decode keeps encoded. If the content is left out, it makes it from the known version of the file, where it can.
+func (f *file) decode(encoded []byte, known *file) error {
 	f.entry.Body = &f.body
 	if err := f.entry.UnmarshalVTUnsafe(encoded); err != nil {
 		return err
 	}
 	if f.entry.Kind != pb.Entry_FILE {
 		f.entry.Body = nil
+	}
+	if len(f.body.Delta) > 0 && known != nil && !f.entry.HasContent && f.entry.Edits == 0 && f.entry.Size <= storeapi.SmallFile {
+		content, err := delta.Advance(&known.entry, f.body.Delta)
+		f.entry.Content, f.entry.HasContent = content, err == nil
 	}
 	// A caller that appends must get a copy.
 	f.entry.Content = f.entry.Content[:len(f.entry.Content):len(f.entry.Content)]

@@ -138,7 +138,7 @@ func decodeEntries(encoded [][]byte, into []wanted) error {
 			continue
 		}
 		w.fresh = &file{}
-		if err := w.fresh.decode(encoded[i]); err != nil {
+		if err := w.fresh.decode(encoded[i], w.known); err != nil {
 			return err
 		}
 	}

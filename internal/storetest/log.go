@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/chain"
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
@@ -81,10 +82,12 @@ type Log struct {
 	serial          uint64
 	ordinal         uint32
 	hash            []byte
-	written         map[string]uint64 // the version of each file
+	written         map[string]uint64    // the version of each file
+	stored          map[string]*pb.Entry // the files that were last put whole or as a delta, with their content
 	entry           Entry
 	importing       uint64 // the serial of the pending import, or zero
 	imported        map[string][]byte
+	importedBodies  map[string]*pb.Body
 	chunks          uint32
 	chunksHash      []byte
 	chunkInThisStep bool
@@ -93,7 +96,10 @@ type Log struct {
 // NewLog returns an empty log.
 func NewLog(seed uint64) *Log {
 	empty := Workspace{map[string][]byte{}, map[string][]byte{}, map[string]*big.Int{}, map[string][][]byte{}}
-	return &Log{Versions: []Workspace{empty}, Outputs: map[string][]byte{}, random: rand.New(rand.NewPCG(seed, 0)), written: map[string]uint64{}}
+	return &Log{
+		Versions: []Workspace{empty}, Outputs: map[string][]byte{}, random: rand.New(rand.NewPCG(seed, 0)), written: map[string]uint64{},
+		stored: map[string]*pb.Entry{}, importedBodies: map[string]*pb.Body{},
+	}
 }
 
 // Head returns the newest version.
@@ -133,6 +139,17 @@ func (l *Log) AddEdits(path string, count int) Entry {
 			l.serial++
 			next := l.next()
 			l.commit(l.serial, next, &pb.Commit{Mutations: []*pb.Mutation{l.edit(next, path)}})
+		}
+	})
+}
+
+// AddRewrites appends an entry in which each of count commits changes a little of a file.
+func (l *Log) AddRewrites(path string, count int) Entry {
+	return l.add(func() {
+		for range count {
+			l.serial++
+			next := l.next()
+			l.commit(l.serial, next, &pb.Commit{Mutations: []*pb.Mutation{l.rewrite(next, path)}})
 		}
 	})
 }
@@ -189,6 +206,17 @@ func (l *Log) edit(w Workspace, path string) *pb.Mutation {
 	}
 }
 
+// rewrite replaces a file with nearly the same bytes, as a delta where a worker would.
+func (l *Log) rewrite(w Workspace, path string) *pb.Mutation {
+	l.edit(w, path)
+	content := w.Files[path]
+	splices := delta.Make(l.stored[path], content)
+	if splices == nil {
+		return l.put(l.serial, w.Files, path, content)
+	}
+	return &pb.Mutation{Key: path, Mode: 0o100644, MtimeNs: int64(l.serial), Body: &pb.Body{Size: uint64(len(content)), Sha256: storeapi.Sum(content), Delta: splices}}
+}
+
 func pick(random *rand.Rand, names []string) string { return names[random.IntN(len(names))] }
 
 func (l *Log) commitRandom() {
@@ -201,7 +229,9 @@ func (l *Log) commitRandom() {
 	path := pick(l.random, paths)
 	commit.Reads = []uint64{keys.File(path)}
 	_, exists := w.Files[path]
-	switch choice := l.random.IntN(4); {
+	switch choice := l.random.IntN(7); {
+	case exists && choice > 3:
+		add(l.rewrite(w, path))
 	case exists && choice < 2:
 		add(l.edit(w, path))
 	case exists && choice == 2:
@@ -254,6 +284,7 @@ func (l *Log) stepImport() {
 	if _, taken := l.imported[path]; !taken {
 		chunk := &pb.Chunk{Serial: l.importing, Number: l.chunks, Head: l.Head(), Mutations: []*pb.Mutation{l.put(l.importing, l.imported, path, l.bytes(1000))}}
 		l.entry.Batch.Records = append(l.entry.Batch.Records, &pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
+		l.importedBodies[path] = chunk.Mutations[0].Body
 		l.chunks, l.chunksHash, l.chunkInThisStep = l.chunks+1, new(chain.Hasher).Chunk(l.chunksHash, chunk), true
 		return
 	} else if l.chunkInThisStep {
@@ -265,6 +296,7 @@ func (l *Log) stepImport() {
 		w := l.next()
 		for path, content := range l.imported {
 			w.Files[path], l.written[path] = content, l.Head()+1
+			l.stored[path] = &pb.Entry{Body: l.importedBodies[path], BaseVersion: l.Head() + 1, Content: content}
 		}
 		l.commit(l.importing, w, &pb.Commit{Chunks: l.chunks})
 	}
@@ -275,7 +307,7 @@ func (l *Log) commit(serial uint64, w Workspace, commit *pb.Commit) {
 	commit.Fork, commit.Version = l.Head(), l.Head()+1
 	for _, m := range commit.Mutations {
 		if m.Op <= pb.Mutation_EDIT_FILE {
-			l.written[m.Key] = commit.Version
+			l.written[m.Key], l.stored[m.Key] = commit.Version, &pb.Entry{Body: m.Body, BaseVersion: commit.Version, Content: w.Files[m.Key]}
 		}
 	}
 	directories := func(op pb.Mutation_Op, in, notIn map[string]bool) (mutations []*pb.Mutation) {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/big"
 
+	"github.com/branchyard/branchyard/internal/delta"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -155,6 +156,9 @@ func (m *model) mutate(ctx context.Context, mutation *pb.Mutation) error {
 	switch mutation.Op {
 	case pb.Mutation_PUT_FILE:
 		body := mutation.Body
+		if len(body.GetDelta()) > 0 && (s.entry.Edits > 0 || delta.BaseOf(body.Delta) != delta.Under(s.entry)) {
+			misfit = "has a delta against another body than the last of"
+		}
 		*s = state{entry: &pb.Entry{Kind: pb.Entry_FILE, Mode: mutation.Mode, MtimeNs: mutation.MtimeNs, Size: body.GetSize(), Body: body, BaseVersion: m.version}}
 		if sum = body.GetSha256(); body.GetSize() == 0 {
 			sum = storeapi.Sum(nil)
