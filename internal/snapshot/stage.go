@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,18 +102,24 @@ type transfer struct {
 	next        cursor
 	inFlight    int
 	incarnation uint64
-	failure     error // set until the transfer starts again
+	failure     error // set until the transfer goes on
+	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
+	again     []cursor
+	restarted bool
 }
 
 type stageAnswer struct {
 	transfer    int
+	from        cursor
 	incarnation uint64
 	err         error
 }
 
 func (t *transfer) complete() bool {
-	return t.failure == nil && t.inFlight == 0 && t.next.upload == len(t.uploads)
+	return t.failure == nil && t.inFlight == 0 && !t.hasMore()
 }
+
+func (t *transfer) hasMore() bool { return len(t.again) > 0 || t.next.upload < len(t.uploads) }
 
 // transferTo returns a pointer that lasts until the next call.
 func (s *staging) transferTo(to *store) *transfer {
@@ -154,9 +161,10 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			a := <-s.inbox.answers
 			t := &s.transfers[a.transfer]
 			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
-				a.err = errors.New("it restarted")
+				a.err, t.restarted = errors.New("it restarted"), true
 			}
-			if t.incarnation = a.incarnation; a.err != nil {
+			if t.incarnation = cmp.Or(a.incarnation, t.incarnation); a.err != nil {
+				t.again = append(t.again, a.from)
 				if final := storeapi.Final(a.err); final != nil {
 					return nil, final
 				}
@@ -170,7 +178,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 		for i := range s.transfers {
 			if err := s.send(i); err != nil {
 				return nil, err
-			} else if t := &s.transfers[i]; t.next.upload < len(t.uploads) && t.failure == nil {
+			} else if t := &s.transfers[i]; t.hasMore() && t.failure == nil {
 				awaited = 1
 			}
 		}
@@ -184,8 +192,10 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 				return nil, errMoved
 			}
 			for i, t := range s.transfers {
-				if t.failure != nil && t.inFlight == 0 {
+				if t.restarted && t.inFlight == 0 {
 					s.transfers[i] = transfer{store: t.store, uploads: t.uploads}
+				} else if t.inFlight == 0 {
+					s.transfers[i].failure = nil
 				}
 			}
 		case <-ctx.Done():
@@ -205,15 +215,21 @@ func (s *staging) moved() bool {
 // send fills a transfer's window.
 func (s *staging) send(number int) (err error) {
 	t, in := &s.transfers[number], s.inbox
-	for t.failure == nil && t.inFlight < stageWindow && t.next.upload < len(t.uploads) {
-		if s.last.from != t.next || !slices.Equal(s.last.uploads, t.uploads) {
-			if s.last, err = s.parcelOf(t.uploads, t.next); err != nil {
+	for t.failure == nil && t.inFlight < stageWindow && t.hasMore() {
+		from := t.next
+		if len(t.again) > 0 {
+			from, t.again = t.again[0], t.again[1:]
+		}
+		if s.last.from != from || !slices.Equal(s.last.uploads, t.uploads) {
+			if s.last, err = s.parcelOf(t.uploads, from); err != nil {
 				return err
 			}
 		}
-		t.next, t.inFlight = s.last.to, t.inFlight+1
+		if t.inFlight++; from == t.next {
+			t.next = s.last.to
+		}
 		storeapi.Stage.Go(t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
-			in.put(stageAnswer{number, reply.GetIncarnation(), err})
+			in.put(stageAnswer{number, from, reply.GetIncarnation(), err})
 		})
 	}
 	return nil
