@@ -35,7 +35,8 @@ var gitCases = map[string]string{
 		is 3 eval 'by log --json | grep -o "\"version\"" | wc -l'
 		by import r --rev main; is 1 by cat a
 		by revert one; is 'a b' by ls; is 2 by cat b
-		by import r --rev one; is 'a b c' by ls`,
+		by import r --rev one; is 'a b c' by ls
+		by import r --base one --rev main; is 'a b' by ls`,
 	"modes": `by import r; land 'chmod +x a; echo 1 > b; chmod 640 b'; commit 'echo 2 > a; chmod +x b'; by import r
 		is '755 750 2 1' by run -- sh -c 'stat -c %a a b; cat a b'`,
 	"rules": `rule NEWS append list lines; commit 'echo old > NEWS; seq 5 > list'; by import r
