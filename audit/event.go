@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
 // The kinds of event.
@@ -51,11 +52,7 @@ type event struct {
 	Nodes  []string `json:"nodes,omitempty"`
 	Outage bool     `json:"outage,omitempty"` // too many nodes are out for commits to be promised
 	Gentle bool     `json:"gentle,omitempty"` // it excuses no lost run
-	// Mended is when the fault was undone. The others say what it means for shares.
-	Mended     time.Time `json:"mended,omitzero"`
-	LeaderLost bool      `json:"leader_lost,omitempty"`
-	Slows      bool      `json:"slows,omitempty"`
-	FifthLost  bool      `json:"fifth_lost,omitempty"` // of the workers
+	inject.Allowed
 }
 
 // abridge keeps a short value as it is, and stands for a long one by its length and hash.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/fairness"
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
 // tenants returns every tenant that a load may have, with its weight.
@@ -53,30 +54,15 @@ func (c *checker) checkShares() {
 	c.notes = append(c.notes, verdict.String())
 }
 
-// allowances dates the faults that the promise allows for. An outage is over, at the latest, with the first commit after its mending.
+// allowances dates the faults that the promise allows for.
 func (c *checker) allowances(start time.Time) (faults []fairness.Fault) {
+	var landings []time.Time
+	for _, r := range c.commits {
+		landings = append(landings, r.landed())
+	}
 	for _, e := range c.byKind[kindFault] {
-		add := func(kind fairness.FaultKind, to time.Time) {
-			faults = append(faults, fairness.Fault{Kind: kind, From: e.Sent.Sub(start), To: to.Sub(start)})
-		}
-		if e.Outage && !e.Mended.IsZero() {
-			over := e.Got
-			for _, r := range c.commits {
-				if landed := r.landed(); landed.After(e.Mended) && landed.Before(over) {
-					over = landed
-				}
-			}
-			add(fairness.NoMajority, over)
-		}
-		if e.LeaderLost {
-			add(fairness.LeaderLost, e.Sent)
-		}
-		if e.Slows {
-			add(fairness.Slowed, e.Mended)
-		}
-		if e.FifthLost {
-			add(fairness.WorkersLost, e.Got)
-		}
+		blow := inject.Blow{Outage: e.Outage, Allowed: e.Allowed, Struck: e.Sent, Settled: e.Got}
+		faults = append(faults, blow.Allowances(start, slices.Values(landings))...)
 	}
 	return faults
 }

@@ -2,47 +2,55 @@ package main
 
 import (
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
-	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
-// A fault breaks some hosts, and returns what mends them.
+// A fault breaks some hosts in a way that needs this bed, and returns what mends them.
 type fault func(b *testBed, victims []*host) (mend func())
 
-var faults = map[string]fault{
-	"kill":     onEach(func(_ *testBed, h *host) func() { h.kill(); return func() { h.start() } }),
-	"power":    onEach(powerLoss),
-	"pause":    onEach(pause),
-	"isolate":  func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), true) },
-	"mute":     func(b *testBed, v []*host) func() { return b.sever(v, b.others(v), false) },
-	"deafen":   func(b *testBed, v []*host) func() { return b.sever(b.others(v), v, false) },
-	"half-cut": halfCut,
-	"cut":      func(b *testBed, v []*host) func() { return b.sever(v[:1], v[1:], true) }, // the first victim from the others
-	"loss": onEach(func(b *testBed, h *host) func() {
+var faults = map[string]inject.Action{
+	"kill":     inject.Kill,
+	"power":    onEach(powerLoss).action(),
+	"pause":    inject.Pause,
+	"isolate":  inject.Isolate,
+	"mute":     inject.Mute,
+	"deafen":   inject.Deafen,
+	"half-cut": fault(halfCut).action(),
+	"cut":      fault(func(b *testBed, v []*host) func() { return b.sever(v[:1], v[1:], true) }).action(), // the first victim from the others
+	"loss": slowing(onEach(func(b *testBed, h *host) func() {
 		return h.drop(b.newTable(), fmt.Sprint("numgen random mod 100 < ", 5+b.random.IntN(35)))
-	}),
-	"full-disk":  onEach(fillDisk),
-	"empty-disk": onEach(offline(func(_ *testBed, h *host) { h.run("rm", "-rf", h.data()) })),
-	"old-disk":   onEach(restoreCopy),
-	"damage":     onEach(offline(damage)),
+	}).action()),
+	"full-disk":  onEach(fillDisk).action(),
+	"empty-disk": inject.EmptyDisk,
+	"old-disk":   onEach(restoreCopy).action(),
+	"damage":     inject.Wreck,
 
-	"delay":       onEach(delay),
-	"slow-disk":   onEach(slowSyncs("50ms", "200ms", "500ms")),
-	"slow-power":  thenPowerLoss(slowSyncs("200ms", "350ms", "500ms")), // one quick disk would save what the others lose
-	"failed-sync": thenPowerLoss(failSyncs),
-	"dead-disk":   onEach(deadDisk),
-	"clock-jump":  onEach(clockJump),
+	"delay":       sparing(slowing(onEach(delay).action())),
+	"slow-disk":   sparing(slowing(onEach(slowSyncs("50ms", "200ms", "500ms")).action())),
+	"slow-power":  slowing(thenPowerLoss(slowSyncs("200ms", "350ms", "500ms")).action()), // one quick disk would save what the others lose
+	"failed-sync": thenPowerLoss(failSyncs).action(),
+	"dead-disk":   onEach(deadDisk).action(),
+	"clock-jump":  sparing(onEach(clockJump).action()),
 
 	"restart":      inTurn(restart),
 	"replace":      inTurn(replace),
 	"lose-machine": inTurn(loseMachine),
+}
+
+func slowing(a inject.Action) inject.Action {
+	a.Slows = true
+	return a
+}
+
+func sparing(a inject.Action) inject.Action {
+	a.Spares = true
+	return a
 }
 
 var (
@@ -51,9 +59,6 @@ var (
 	diskLosses = []string{"empty-disk", "old-disk", "damage"}
 	// None of these may cost a run, even on its own worker.
 	gentleFaults = []string{"delay", "slow-disk", "clock-jump", "restart", "replace"}
-	// These are injected slowness, and under these a node stays in service.
-	slowingFaults = []string{"delay", "loss", "slow-disk", "slow-power"}
-	keepingFaults = []string{"delay", "slow-disk", "clock-jump"}
 )
 
 func onEach(one func(*testBed, *host) func()) fault {
@@ -66,23 +71,9 @@ func onEach(one func(*testBed, *host) func()) fault {
 	}
 }
 
-// offline changes a host's disk while its node is down.
-func offline(change func(*testBed, *host)) func(*testBed, *host) func() {
-	return func(b *testBed, h *host) func() {
-		h.kill()
-		change(b, h)
-		return func() { h.start() }
-	}
-}
-
 func powerLoss(_ *testBed, h *host) func() {
 	h.stopDisk(func() { h.signal(syscall.SIGKILL) }) // the disk stops at once, and does not wait for a sync in flight
 	return h.reboot
-}
-
-func pause(_ *testBed, h *host) func() {
-	h.signal(syscall.SIGSTOP)
-	return func() { h.signal(syscall.SIGCONT) }
 }
 
 // sever drops what senders send to receivers, and with both the reverse too. Clients still reach every gateway.
@@ -105,8 +96,8 @@ func halfCut(b *testBed, victims []*host) func() {
 	return b.sever(victims, half, true)
 }
 
-func fillDisk(_ *testBed, h *host) func() {
-	h.mayExit = true
+func fillDisk(b *testBed, h *host) func() {
+	b.injector.MayExit(h.name)
 	filler, err := os.Create(h.outside(h.disk() + "/filler"))
 	must(err)
 	defer filler.Close()
@@ -122,11 +113,11 @@ func fillDisk(_ *testBed, h *host) func() {
 
 // restoreCopy brings a node back with the copy of its data that an earlier call left, and leaves a newer one. The
 // first call takes its copy now, and lets the node go on until it is mended.
-func restoreCopy(b *testBed, h *host) func() {
+func restoreCopy(_ *testBed, h *host) func() {
 	old, newer := h.file(".old"), h.file(".newer")
-	resume := pause(b, h)
+	h.signal(syscall.SIGSTOP)
 	h.run("cp", "-a", h.data(), newer)
-	resume()
+	h.signal(syscall.SIGCONT)
 	return func() {
 		h.kill()
 		h.run("rm", "-rf", h.data())
@@ -137,36 +128,6 @@ func restoreCopy(b *testBed, h *host) func() {
 		}
 		must(os.Rename(newer, old))
 		h.start()
-	}
-}
-
-// damage garbles, shortens or deletes up to three files.
-func damage(b *testBed, h *host) {
-	h.mayExit = true
-	sizes := map[string]int64{}
-	var paths []string
-	must(filepath.Walk(h.outside(h.data()), func(path string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			paths, sizes[path] = append(paths, path), info.Size()
-		}
-		return err
-	}))
-	for _, i := range b.random.Perm(len(paths))[:min(len(paths), 1+b.random.IntN(3))] {
-		path, offset := paths[i], b.random.Int64N(sizes[paths[i]])
-		way := choose(b.random, []string{"garble", "garble", "shorten", "delete"})
-		fmt.Printf("    %s %s at %d of %d\n", way, strings.TrimPrefix(path, h.outside(h.data())), offset, sizes[path])
-		switch way {
-		case "garble":
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			must(err)
-			_, err = file.WriteAt(slices.Repeat([]byte{0xa5}, int(min(512, sizes[path]-offset))), offset)
-			must(err)
-			must(file.Close())
-		case "shorten":
-			must(os.Truncate(path, offset))
-		case "delete":
-			must(os.Remove(path))
-		}
 	}
 }
 

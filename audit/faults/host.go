@@ -28,8 +28,6 @@ type host struct {
 	holder  int
 	process *os.Process
 	exited  chan struct{}
-	// mayExit is set once its disk was full or damaged, for which a node is documented to exit.
-	mayExit bool
 }
 
 // must stops the trial when the test bed itself fails. The namespaces take everything else down with it.

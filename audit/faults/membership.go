@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"slices"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
 // commandPatience is how long a change of membership, or a node's orderly stop, may take.
@@ -30,9 +32,14 @@ func (b *testBed) planChange() []*blow {
 }
 
 // inTurn makes a fault of a procedure from the manual, which is carried out for one victim after another.
-func inTurn(procedure func(*testBed, *host) error) fault {
-	return func(b *testBed, victims []*host) func() {
-		for _, h := range victims {
+func inTurn(procedure func(*testBed, *host) error) inject.Action {
+	return inject.Action{Inject: func(in *inject.Injector, blow *inject.Blow) (func() error, error) {
+		b := in.Bed.(bed).testBed
+		blow.LeaderLost = nil
+		for _, h := range b.named(blow.Nodes...) {
+			if h.name == in.Leader {
+				in.NoteLeader(blow)
+			}
 			if b.failure == nil {
 				b.failure = procedure(b, h)
 			}
@@ -40,8 +47,8 @@ func inTurn(procedure func(*testBed, *host) error) fault {
 				b.failure = b.settle()
 			}
 		}
-		return func() {}
-	}
+		return nil, nil
+	}}
 }
 
 func restart(_ *testBed, h *host) error {

@@ -22,12 +22,12 @@ func (b *testBed) scripted(text string) (blows []*blow, hold time.Duration) {
 		var victims []*host
 		for _, victim := range strings.Split(list, ",") {
 			for _, h := range b.hosts {
-				if victim == h.name || victim == h.role || victim == "all" || victim == "leader" && h.name == b.leader {
+				if victim == h.name || victim == h.role || victim == "all" || victim == "leader" && h.name == b.injector.Leader {
 					victims = append(victims, h)
 				}
 			}
 		}
-		if faults[name] == nil || len(victims) == 0 {
+		if faults[name].Inject == nil || len(victims) == 0 {
 			panic(fmt.Sprintf("-strike: no such fault or victim: %s", word))
 		}
 		if blows = append(blows, newBlow(name, false, victims...)); !slices.Contains(gentleFaults, name) {

@@ -17,17 +17,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
 // A testBed is the hosts, and the bridge between them.
 type testBed struct {
-	hosts   []*host
-	random  *rand.Rand
-	cluster *client.Client
-	web     *http.Client
-	record  *json.Encoder
-	leader  string
-	tables  int
+	hosts    []*host
+	random   *rand.Rand
+	injector *inject.Injector
+	web      *http.Client
+	record   *json.Encoder
+	tables   int
 	// made counts the hosts of each role that there have ever been.
 	made map[string]int
 	// deck holds the changes of membership that are still to be drawn, and failure why one could not be made.
@@ -61,7 +61,8 @@ func newTestBed() *testBed {
 
 	options, err := client.FromFolder(folder)
 	must(err)
-	b.cluster, err = client.New(options)
+	b.injector = &inject.Injector{Bed: bed{b}}
+	b.injector.Client, err = client.New(options)
 	must(err)
 	authority, err := os.ReadFile(filepath.Join(folder, "authority.pem"))
 	must(err)

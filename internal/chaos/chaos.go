@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/checker"
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/inject"
 	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/trace"
 )
@@ -59,7 +60,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &trial{progress: options.Progress, harmed: map[string]bool{}}
+	t := &trial{progress: options.Progress}
 	if t.cluster, err = local.Create(options.Dir, options.Size, folder.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
 		return nil, err
 	}
@@ -73,6 +74,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	defer t.client.Close()
+	t.injector = &inject.Injector{Bed: bed{t}, Client: t.client}
 
 	load := &bench.Bench{Settings: bench.Settings{Name: "chaos", Agents: options.Agents}, Client: t.client, Source: source, Progress: io.Discard}
 	if err := load.Load(ctx); err != nil {
@@ -99,7 +101,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 
 // connect starts the cluster.
 func (t *trial) connect(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, inject.Patience)
 	defer cancel()
 	routed := slices.Clone(t.cluster.Members)
 	if err := t.cluster.Up(ctx); err != nil {
@@ -151,7 +153,7 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, groups [][]*Fault,
 	if err != nil {
 		return nil, nil, err
 	}
-	if recording.Faults = t.allowances(report.Faults, recording.Records); errors.Is(faultErr, errStuck) {
+	if recording.Faults = t.allowances(report.Faults, recording.Records); errors.Is(faultErr, inject.ErrStuck) {
 		return recording, faultErr, nil
 	}
 	return recording, nil, faultErr

@@ -8,12 +8,10 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/inject"
 )
 
 // The targets that are not simply a role.
@@ -25,8 +23,7 @@ const (
 	minority = "minority"
 )
 
-// The actions that other code looks for.
-const oldDisk, delay = "old-disk", "delay"
+const oldDisk = "old-disk"
 
 // longHold outlasts every lease, so that the cluster gives a node up for lost.
 const longHold = 13 * time.Second
@@ -42,38 +39,20 @@ type action struct {
 	targets []string
 	// long makes it last for longHold. So does any action on a worker.
 	long bool
-	// inject starts the failure. Healing is the same for all: mend the network, and wake or start the nodes.
-	inject func(*trial, *Fault) error
+	inject.Action
 }
 
 var actions = []action{
-	{"kill", append([]string{everyone}, anyNode...), false, (*trial).kill},
-	{"pause", anyNode, true, func(t *trial, f *Fault) error { return t.cluster.Signal(f.Nodes[0], syscall.SIGSTOP) }},
-	{"isolate", append([]string{minority}, anyNode...), true, func(t *trial, f *Fault) error {
-		t.network.cut(f.Nodes, t.others(f.Nodes))
-		t.network.cut(t.others(f.Nodes), f.Nodes)
-		return nil
-	}},
-	{"mute", anyNode, false, func(t *trial, f *Fault) error {
-		t.network.cut(f.Nodes, t.others(f.Nodes))
-		return nil
-	}},
-	{"deafen", anyNode, false, func(t *trial, f *Fault) error {
-		t.network.cut(t.others(f.Nodes), f.Nodes)
-		return nil
-	}},
-	{delay, anyNode, false, func(t *trial, f *Fault) error {
-		lag := time.Duration(20+f.random.IntN(280)) * time.Millisecond
-		t.network.slow(f.Nodes, t.others(f.Nodes), lag)
-		f.Detail = "by " + lag.String()
-		return nil
-	}},
-	{"empty-disk", anyNode, false, func(t *trial, f *Fault) error {
-		return errors.Join(t.kill(f), os.RemoveAll(t.cluster.DataDir(f.Nodes[0])))
-	}},
-	{oldDisk, anyNode, false, (*trial).restoreOldDisk},
-	{"damage", withDisk, false, func(t *trial, f *Fault) error { return t.harm(f, invert) }},
-	{"truncate", withDisk, false, func(t *trial, f *Fault) error { return t.harm(f, (*os.File).Truncate) }},
+	{"kill", append([]string{everyone}, anyNode...), false, inject.Kill},
+	{"pause", anyNode, true, inject.Pause},
+	{"isolate", append([]string{minority}, anyNode...), true, inject.Isolate},
+	{"mute", anyNode, false, inject.Mute},
+	{"deafen", anyNode, false, inject.Deafen},
+	{"delay", anyNode, false, inject.Action{Slows: true, Spares: true, Inject: delay}},
+	{"empty-disk", anyNode, false, inject.EmptyDisk},
+	{oldDisk, anyNode, false, inject.Action{Inject: restoreOldDisk}},
+	{"damage", withDisk, false, inject.Damage},
+	{"truncate", withDisk, false, inject.Truncate},
 }
 
 // Kinds lists every kind of fault, as "action:target".
@@ -101,8 +80,7 @@ type Fault struct {
 	action action
 	target string
 	random *rand.Rand
-	// leaderLost has the times at which it struck the leader.
-	leaderLost []time.Duration
+	blow   *inject.Blow
 }
 
 // plan draws count faults from the kinds that match only, using each once before any twice.
@@ -191,60 +169,36 @@ func (t *trial) choose(f *Fault, leading string) []string {
 	case minority:
 		return []string{leading, one(folder.Store), one(folder.Gateway), one(folder.Worker)}
 	case everyone:
-		return t.others(nil)
+		return t.injector.Nodes()
 	}
 	return []string{one(f.target)}
 }
 
-// others names every node but some.
-func (t *trial) others(some []string) (names []string) {
-	for _, member := range t.cluster.Members {
-		if !slices.Contains(some, member.Name) {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
-
-func (t *trial) kill(f *Fault) error {
-	var kills errgroup.Group
-	for _, name := range f.Nodes {
-		kills.Go(func() error { return t.cluster.Kill(name) })
-	}
-	return kills.Wait()
-}
-
-func (t *trial) harm(f *Fault, how func(*os.File, int64) error) (err error) {
-	if err := t.kill(f); err != nil {
-		return err
-	}
-	t.harmed[f.Nodes[0]] = true
-	f.Detail, err = harmFiles(t.cluster.DataDir(f.Nodes[0]), f.random, how)
-	return err
+func delay(in *inject.Injector, blow *inject.Blow) (func() error, error) {
+	lag, network := time.Duration(20+blow.Random.IntN(280))*time.Millisecond, in.Bed.(bed).network
+	network.slow(blow.Nodes, in.Others(blow.Nodes), lag)
+	blow.Detail = "by " + lag.String()
+	return func() error { network.heal(); return nil }, nil
 }
 
 // restoreOldDisk copies a node's disk, lets the node take part in more commits, and puts the copy back.
-func (t *trial) restoreOldDisk(f *Fault) error {
-	name := f.Nodes[0]
-	disk := t.cluster.DataDir(name)
-	if err := t.kill(f); err != nil {
-		return err
+func restoreOldDisk(in *inject.Injector, blow *inject.Blow) (func() error, error) {
+	t, node := in.Bed.(bed).trial, blow.Nodes[0]
+	disk, start := in.DataDir(node), func() error { return in.Start(node) }
+	for _, step := range []func() error{
+		func() error { return in.Kill(node) },
+		func() error { return inject.CopyDisk(disk, disk+".copy") },
+		start,
+		t.settle,
+		func() error { return t.sleep(time.Second) },
+		func() error {
+			in.NoteLeader(blow)
+			return errors.Join(in.Kill(node), os.RemoveAll(disk), os.Rename(disk+".copy", disk))
+		},
+	} {
+		if err := step(); err != nil {
+			return start, err
+		}
 	}
-	if err := copyDisk(disk, disk+".copy"); err != nil {
-		return err
-	}
-	if err := t.heal(f); err != nil {
-		return err
-	}
-	if err := t.settle(); err != nil {
-		return err
-	}
-	if err := t.sleep(time.Second); err != nil {
-		return err
-	}
-	t.noteLeader(f)
-	if err := errors.Join(t.kill(f), os.RemoveAll(disk)); err != nil {
-		return err
-	}
-	return os.Rename(disk+".copy", disk)
+	return start, nil
 }

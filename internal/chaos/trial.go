@@ -7,24 +7,18 @@ import (
 	"io"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/fairness"
+	"github.com/branchyard/branchyard/internal/inject"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
-const (
-	// patience is how long the cluster has to commit again or to settle. It bounds a wait, and is not a target.
-	patience  = 90 * time.Second
-	pollEvery = 50 * time.Millisecond
-	// calm separates the effects of one fault from the next.
-	calm = time.Second
-)
-
-// errStuck marks a cluster that did not get over a fault.
-var errStuck = errors.New("the cluster did not recover")
+// calm separates the effects of one fault from the next.
+const calm = time.Second
 
 // trial is a cluster under load and faults.
 type trial struct {
@@ -37,10 +31,7 @@ type trial struct {
 
 	// newestSentUs is when the newest run to have committed was sent.
 	newestSentUs atomic.Int64
-	// leading is the leader when the cluster last settled.
-	leading string
-	// harmed holds the nodes whose files were damaged. One may stop itself on finding that, and is then started again.
-	harmed map[string]bool
+	injector     *inject.Injector
 }
 
 func (t *trial) now() time.Duration { return time.Since(t.start) }
@@ -54,25 +45,9 @@ func (t *trial) sleep(d time.Duration) error {
 	}
 }
 
-// await polls until obstacle returns nothing.
-func (t *trial) await(obstacle func() (string, error)) error {
-	for deadline := t.now() + patience; ; {
-		why, err := obstacle()
-		if why == "" || err != nil {
-			return err
-		}
-		if t.now() > deadline {
-			return fmt.Errorf("%w in %s: %s", errStuck, patience, why)
-		}
-		if err := t.sleep(pollEvery); err != nil {
-			return err
-		}
-	}
-}
-
 // awaitCommit waits for the commit of a run that was sent after a time.
 func (t *trial) awaitCommit(after time.Duration) error {
-	return t.await(func() (string, error) {
+	return inject.Await(t.ctx, func() (string, error) {
 		if t.newestSentUs.Load() <= after.Microseconds() {
 			return "nothing commits", nil
 		}
@@ -84,11 +59,11 @@ func (t *trial) awaitCommit(after time.Duration) error {
 func (t *trial) strike(faults []*Fault) (err error) {
 	var hold time.Duration
 	for _, f := range faults {
-		f.Nodes, f.StartedS = t.choose(f, t.leading), t.now().Seconds()
+		f.Nodes, f.StartedS = t.choose(f, t.injector.Leader), t.now().Seconds()
 		fmt.Fprintf(t.progress, "%.0fs: %s %s\n", f.StartedS, f.Kind, strings.Join(f.Nodes, " "))
-		t.noteLeader(f)
-		err = errors.Join(err, f.action.inject(t, f))
-		hold = max(hold, f.hold())
+		f.blow = &inject.Blow{Fault: f.action.name, Nodes: f.Nodes, Outage: f.target == everyone, Random: f.random}
+		err = errors.Join(err, t.injector.Strike(f.blow, f.action.Action))
+		f.Detail, hold = f.blow.Detail, max(hold, f.hold())
 	}
 	injected := t.now()
 	if err == nil {
@@ -99,7 +74,7 @@ func (t *trial) strike(faults []*Fault) (err error) {
 	}
 	for _, f := range faults {
 		f.HealedS = t.now().Seconds()
-		err = errors.Join(err, t.heal(f))
+		err = errors.Join(err, t.injector.Mend(f.blow))
 	}
 	if err == nil {
 		err = t.settle()
@@ -113,78 +88,24 @@ func (t *trial) strike(faults []*Fault) (err error) {
 	return t.sleep(calm)
 }
 
-func (t *trial) heal(f *Fault) error {
-	t.network.heal()
-	for _, name := range f.Nodes {
-		if err := t.cluster.Signal(name, syscall.SIGCONT); err != nil {
-			return err
-		}
-		if _, err := t.cluster.Launch(name); err != nil {
-			return err
-		}
-		// A node has no process id until it has locked its folder.
-		if err := t.await(func() (string, error) { return t.notRunning(name), nil }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (t *trial) notRunning(name string) string {
-	if t.cluster.PID(name) != 0 {
-		return ""
-	}
-	return name + " is not running; see " + t.cluster.LogPath(name)
-}
-
 // settle waits until runs commit, every node serves, and every replica holds those commits.
 func (t *trial) settle() error {
 	if err := t.awaitCommit(t.now()); err != nil {
 		return err
 	}
-	var version uint64
-	return t.await(func() (string, error) {
-		for _, member := range t.cluster.Members {
-			if why := t.notRunning(member.Name); why != "" && !t.harmed[member.Name] {
-				return "", fmt.Errorf("%w: %s", errStuck, why)
-			} else if why != "" {
-				_, err := t.cluster.Launch(member.Name)
-				return why, err
-			}
-			if health, err := t.cluster.Health(t.ctx, member.Name); !health.Ready || err != nil {
-				return fmt.Sprintf("%s does not serve (%s, %v)", member.Name, health.Note, err), nil
-			}
-		}
-		status, err := t.client.Status(t.ctx)
-		if status == nil {
-			return fmt.Sprintf("there is no status: %v", err), nil
-		}
-		if version == 0 && status.Note == "" {
-			version = status.Head
-		}
-		return t.unsettled(status, version), nil
-	})
+	return t.injector.Settle(t.ctx)
 }
 
-func (t *trial) unsettled(status *api.Status, version uint64) string {
-	t.leading = ""
-	for _, node := range status.Nodes {
-		if node.State != "up" {
-			return node.Name + " is " + node.State
-		}
-		if node.Leader {
-			t.leading = node.Name
-		}
-	}
-	if t.leading == "" || status.Note != "" {
-		return "no sequencer leads: " + status.Note
-	}
-	for _, shard := range status.Shards {
-		for _, replica := range shard.Replicas {
-			if replica.State != "serving" || replica.AppliedVersion < version {
-				return fmt.Sprintf("shard %d on %s is %s at version %d of %d", shard.Shard, replica.Node, replica.State, replica.AppliedVersion, version)
+// allowances tells the judge of shares about the faults that the promise allows for.
+func (t *trial) allowances(faults []*Fault, records []*checker.Record) (allowed []fairness.Fault) {
+	for _, f := range faults {
+		allowed = append(allowed, f.blow.Allowances(t.start, func(yield func(time.Time) bool) {
+			for _, r := range records {
+				if r.Outcome == api.Committed && !yield(t.start.Add(time.Duration(r.EndedUs)*time.Microsecond)) {
+					return
+				}
 			}
-		}
+		})...)
 	}
-	return ""
+	return allowed
 }

@@ -1,4 +1,4 @@
-package chaos
+package inject
 
 import (
 	"errors"
@@ -31,8 +31,8 @@ func eachFile(dir string, visit func(name string, info fs.FileInfo) error) error
 	})
 }
 
-// copyDisk copies a stopped node's files. Unlike os.CopyFS, it passes over the sockets that a crash leaves.
-func copyDisk(from, to string) error {
+// CopyDisk copies a stopped node's files. Unlike os.CopyFS, it passes over the sockets that a crash leaves.
+func CopyDisk(from, to string) error {
 	if err := os.Mkdir(to, 0o700); err != nil {
 		return err
 	}
@@ -54,8 +54,20 @@ func copyDisk(from, to string) error {
 	})
 }
 
-// harmFiles applies harm to a few of a stopped node's files, each at a random offset, and says where.
-func harmFiles(dir string, random *rand.Rand, harm func(file *os.File, offset int64) error) (string, error) {
+// harm is one thing that can happen to a file at an offset.
+type harm struct {
+	name string
+	do   func(file *os.File, offset int64) error
+}
+
+var (
+	invert  = harm{"inverted", invertSector}
+	shorten = harm{"cut", (*os.File).Truncate}
+	remove  = harm{"deleted", func(file *os.File, _ int64) error { return os.Remove(file.Name()) }}
+)
+
+// harmFiles harms a few of a stopped node's files, or up to a few, each in one of some ways at a random offset. It says where.
+func harmFiles(dir string, random *rand.Rand, upTo bool, ways []harm) (string, error) {
 	var names []string
 	sizes := map[string]int64{}
 	err := eachFile(dir, func(name string, info fs.FileInfo) error {
@@ -68,22 +80,29 @@ func harmFiles(dir string, random *rand.Rand, harm func(file *os.File, offset in
 		return "", err
 	}
 	var places []string
-	for _, i := range random.Perm(len(names))[:min(filesHarmed, len(names))] {
+	order, count := random.Perm(len(names)), filesHarmed
+	if upTo {
+		count = 1 + random.IntN(filesHarmed)
+	}
+	for _, i := range order[:min(count, len(names))] {
 		file, err := os.OpenFile(filepath.Join(dir, names[i]), os.O_RDWR, 0)
 		if err != nil {
 			return "", err
 		}
-		offset := random.Int64N(sizes[names[i]])
-		if err := errors.Join(harm(file, offset), file.Close()); err != nil {
+		offset, way := random.Int64N(sizes[names[i]]), ways[0]
+		if len(ways) > 1 {
+			way = ways[random.IntN(len(ways))]
+		}
+		if err := errors.Join(way.do(file, offset), file.Close()); err != nil {
 			return "", err
 		}
-		places = append(places, fmt.Sprintf("%s at %d of %d", names[i], offset, sizes[names[i]]))
+		places = append(places, fmt.Sprintf("%s %s at %d of %d", names[i], way.name, offset, sizes[names[i]]))
 	}
 	return strings.Join(places, ", "), nil
 }
 
-// invert flips every bit of up to a sector.
-func invert(file *os.File, offset int64) error {
+// invertSector flips every bit of up to a sector.
+func invertSector(file *os.File, offset int64) error {
 	sector := make([]byte, 512)
 	size, err := file.ReadAt(sector, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
