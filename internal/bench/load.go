@@ -149,7 +149,10 @@ func (b *Bench) deleteStrays(ctx context.Context) error {
 		return err
 	}
 	result, err := b.Client.Import(ctx, &api.ImportHeader{Message: commitMessage}, func(yield func(client.File, error) bool) {
-		for i := 0; i < len(strays) && yield(client.File{Path: strays[i], Delete: true}, nil); i++ {
+		for _, path := range strays {
+			if !yield(client.File{Path: path, Delete: true}, nil) {
+				return
+			}
 		}
 	})
 	return landed(result.GetReceipt(), err)
@@ -162,7 +165,10 @@ func (b *Bench) importTrees(ctx context.Context) error {
 		size := cmp.Or(filesPerImport/tree.PerDir*tree.PerDir, filesPerImport)
 		for first := int64(0); first < tree.Count; first += size {
 			pieces = append(pieces, func(yield func(trace.File) bool) {
-				for i := first; i < min(first+size, tree.Count) && yield(tree.File(i)); i++ {
+				for i := first; i < min(first+size, tree.Count); i++ {
+					if !yield(tree.File(i)) {
+						return
+					}
 				}
 			})
 		}

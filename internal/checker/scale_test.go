@@ -45,8 +45,8 @@ func (e *echo) Messages(version uint64, mailbox string) ([]string, error) {
 // so only the cost of checking them means anything.
 func ownAnswers(source trace.Source) (*History, *echo) {
 	history := &History{DurationUs: source.Header().Duration().Microseconds()}
-	for run := range source.Runs() {
-		if run.Label != "crash" && run.Label != "hang" {
+	for run, err := range source.Runs() {
+		if err == nil && run.Label != "crash" && run.Label != "hang" {
 			at := 1000 * run.AtMs
 			history.Records = append(history.Records, &Record{
 				ID: run.ID, Ref: run.Ref, Tenant: run.Tenant, Outcome: api.Committed, ArrivalUs: at, SentUs: at, EndedUs: at + 5000,

@@ -13,9 +13,9 @@ var (
 	flooder  = customer{weight: 1, rate: 900}
 )
 
-// worstOf returns the worst window of some seeds.
+// worstOf returns the worst window of three seeds, or of those up to the first that falls short.
 func worstOf(c toy, allowed allowances) (worst *Portion) {
-	for seed := range uint64(3) {
+	for seed := uint64(0); seed < 3 && (worst == nil || worst.Ratio >= Promised); seed++ {
 		trial := c.play(seed)
 		worst = worse(worst, newBooks(trial, newSurvey(trial), allowed).judge().Worst)
 	}
@@ -88,13 +88,8 @@ func TestBadSchedulersFail(t *testing.T) {
 				t.Error("it must fail")
 			}
 			// A real cluster's capacities are seldom known.
-			var blind *Portion
-			for seed := range uint64(3) {
-				trial := c.play(seed)
-				trial.Capacity = Capacity{}
-				blind = worse(blind, Judge(trial).Worst)
-			}
-			if blind.Ratio >= Promised {
+			c.unmeasured = true
+			if blind := worstOf(c, allAllowances); blind.Ratio >= Promised {
 				t.Errorf("it must fail with unknown capacities too: %v", blind)
 			}
 		})

@@ -53,6 +53,8 @@ type toy struct {
 	ticks int
 	// losses is how often each of the victim's runs loses to another tenant.
 	losses int
+	// unmeasured keeps its capacities from the judge.
+	unmeasured bool
 }
 
 const troubleBegins = 200
@@ -206,6 +208,9 @@ func (c *toy) describe(played []*toyRun) *Trial {
 	trial := &Trial{Duration: ticks(c.ticks), Capacity: Capacity{Cores: c.cpu / 1000, Commits: c.commits}}
 	for i, x := range c.customers {
 		trial.Tenants = append(trial.Tenants, Tenant{strconv.Itoa(i), x.weight})
+	}
+	if c.unmeasured {
+		trial.Capacity = Capacity{}
 	}
 	if c.fault != "" {
 		trial.Faults = []Fault{{Kind: c.fault, From: ticks(troubleBegins), To: ticks(troubleBegins + c.lasts)}}

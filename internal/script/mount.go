@@ -33,7 +33,7 @@ func (m mounted) ReadFiles(paths []string) ([]agent.File, error) {
 	for i, file := range paths {
 		read := os.ReadFile
 		if m.hasRule(file) {
-			read = m.Calls.ReadFile
+			read = m.ReadFile
 		}
 		data, err := read(file)
 		if unlessMissing(err) != nil {
@@ -50,7 +50,7 @@ func (m mounted) Stat(file string) (agent.Info, error) {
 		return m.Calls.Stat(file)
 	}
 	err := syscall.Lstat(file, &stat)
-	return agent.Info{Mode: uint32(stat.Mode), Size: stat.Size}, err //nolint:unconvert // It has 16 bits on macOS.
+	return agent.Info{Mode: stat.Mode, Size: stat.Size}, err
 }
 
 func (m mounted) List(dir string) ([]agent.DirEntry, error) {
