@@ -33,7 +33,9 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	var held bool
 	m.kernel.answerQueued(queued, func() {
 		if held = slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
-			changed = apply()
+			if changed = apply(); !m.asked {
+				changed = nil
+			}
 		}
 	})
 	for _, path := range changed {

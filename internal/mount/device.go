@@ -35,13 +35,13 @@ type Options struct {
 
 // Device is a sandbox's FUSE connection, which serves one branch after another.
 //
-// Making and removing a FUSE file system takes locks that the whole machine shares, so a sandbox keeps one.
-// No program can reach its top folder. That holds one name, which the kernel may never cache, and which stands for
-// the root of the branch being served. The sandbox binds it to the workspace for each command.
+// Every mount and unmount takes locks that the whole machine shares, so a sandbox keeps one FUSE file system, and binds
+// it to the workspace once. No program can reach its top folder. That holds one name, which stands for the root of
+// whichever branch is being served.
 //
 // The kernel keeps names, attributes, pages and locks by inode, and knows an inode by its node id. Each branch's ids,
-// its root's included, are of a new generation. So nothing that is left of one branch can be found from the next,
-// and a descriptor that has outlived its command leads to no later branch.
+// but for its root's, are of a new generation, and Sweep empties the root. So nothing that is left of one branch can be
+// found from the next.
 type Device struct {
 	// RawFileSystem and serving are the same Mount, which is vacant between commands. The connection's lock guards them.
 	fuse.RawFileSystem
@@ -51,6 +51,8 @@ type Device struct {
 	kernel     *connection
 	top        *os.File
 	generation uint64
+	// last is the Mount that was served last.
+	last *Mount
 }
 
 // top is the folder above the branch.
@@ -84,23 +86,17 @@ func Open(device int, options Options) (*Device, error) {
 
 func (d *Device) use(m *Mount) { d.RawFileSystem, d.serving = m, m }
 
-// Serve makes the top folder's name stand for a branch, until the Mount is closed.
+// Serve makes the top folder's name stand for a branch, until the Mount is closed. The last one must have been swept.
 func (d *Device) Serve(b *branch.Branch) *Mount {
 	d.generation++
 	m := newMount(d, b, d.generation)
+	d.last = m
 	b.SetMirror(m)
 	d.kernel.between(func() { d.use(m) })
 	return m
 }
 
 func (d *Device) vacate() { d.kernel.between(func() { d.use(d.vacant) }) }
-
-// Sweep frees the kernel's memory of the last branch. That takes as long as it has files, which is charged.
-func (d *Device) Sweep() {
-	start := time.Now()
-	d.kernel.dropEntry(top, d.options.Name)
-	d.options.Charge(time.Since(start))
-}
 
 // KeepTop takes over a descriptor of the top folder. It must be called before Serve.
 func (d *Device) KeepTop(folder int) { d.top = os.NewFile(uintptr(folder), "top folder") }
@@ -126,21 +122,27 @@ func (d *Device) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name stri
 	if header.NodeId != top.id {
 		return d.serving.Lookup(cancel, header, name, out)
 	}
-	if d.serving == d.vacant || name != d.options.Name {
+	if name != d.options.Name {
 		return fuse.ENOENT
 	}
-	header.NodeId = d.serving.nodes.root.kernelID()
-	var root fuse.AttrOut
-	status := d.serving.GetAttr(cancel, &fuse.GetAttrIn{InHeader: *header}, &root)
-	*out = fuse.EntryOut{NodeId: header.NodeId, AttrValid: root.AttrValid, Attr: root.Attr}
-	return status
+	root := newRoot()
+	*out = fuse.EntryOut{NodeId: root.kernelID(), Attr: d.bareFolder(root)} // the attributes have already expired
+	return fuse.OK
 }
 
-// GetAttr does the same.
+func (d *Device) bareFolder(n *node) fuse.Attr {
+	return fuse.Attr{Ino: n.id, Mode: agent.ModeDir | 0o555, Nlink: 1, Owner: d.owner()}
+}
+
+// GetAttr does the same. It also answers for the root of no branch, which init enters.
 func (d *Device) GetAttr(cancel <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	if in.NodeId != top.id {
+	switch root := newRoot(); {
+	case in.NodeId == top.id:
+		*out = fuse.AttrOut{AttrValid: forever, Attr: d.bareFolder(top)}
+	case in.NodeId == root.kernelID() && d.serving == d.vacant:
+		*out = fuse.AttrOut{Attr: d.bareFolder(root)}
+	default:
 		return d.serving.GetAttr(cancel, in, out)
 	}
-	*out = fuse.AttrOut{AttrValid: forever, Attr: fuse.Attr{Ino: top.id, Mode: agent.ModeDir | 0o555, Nlink: 1, Owner: d.owner()}}
 	return fuse.OK
 }

@@ -115,8 +115,7 @@ func (m *Mount) Rename(_ <-chan struct{}, in *fuse.RenameIn, fromName, toName st
 		if err != nil {
 			return err
 		}
-		to := request{fs: from.fs}
-		to.node, to.path, to.removed = m.nodes.resolve(in.Newdir)
+		to := m.locate(from, in.Newdir)
 		if err := m.displace(to, toName, func(target string) error { return to.fs.Rename(source, target) }); err != nil {
 			return err
 		}

@@ -1,6 +1,6 @@
 // Package mount serves a branch as a FUSE file system.
 //
-// Each command gets inodes of its own, so the kernel's caches start empty and the first lookup of every
+// The kernel's caches start empty for each command (see Device), so the first lookup of every
 // name, a miss included, reaches the branch and is recorded there. A lookup reads the whole file, content
 // and all. After it the kernel may therefore cache the entry, the attributes and the pages for good, and
 // need not tell of opens, closes or syncs. Listings carry only names and types, never attributes
@@ -43,12 +43,16 @@ type Mount struct {
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
 	alias    atomic.Pointer[alias]
+	// asked is set by the first request. Until then the kernel has nothing of the branch. The connection's lock guards
+	// it, and rootNames.
+	asked     bool
+	rootNames rootNames
 }
 
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 	return &Mount{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, fs: branch.FS{Branch: b}, kernel: d.kernel,
-		nodes: newTree(generation), scouts: newScouts(),
+		nodes: newTree(generation), scouts: newScouts(), rootNames: rootNames{},
 	}
 }
 
@@ -71,22 +75,35 @@ type request struct {
 	// path is the node's. It means nothing if the node is removed.
 	path    string
 	removed bool
+	// rootNames is nil unless the node is the root.
+	rootNames rootNames
 }
 
 // dispatch finds a request's node, and turns the outcome of serving it into a status.
 func (m *Mount) dispatch(header *fuse.InHeader, serve func(request) error) fuse.Status {
 	pid := header.Pid
 	r := request{fs: branch.FS{Branch: m.fs.Branch, Program: func() string { return m.device.options.Program(pid) }}}
-	if r.node, r.path, r.removed = m.nodes.resolve(header.NodeId); r.node == nil {
+	if r = m.locate(r, header.NodeId); r.node == nil {
 		return fuse.Status(syscall.ESTALE)
 	}
+	m.asked = true
 	return fuse.Status(branch.Errno(serve(r)))
 }
 
-// child returns the path of a name in the request's directory.
+// locate returns a request that is about another node.
+func (m *Mount) locate(r request, id uint64) request {
+	r.node, r.path, r.removed = m.nodes.resolve(id)
+	if r.rootNames = nil; r.node == m.nodes.root {
+		r.rootNames = m.rootNames
+	}
+	return r
+}
+
+// child returns the path of a name in the request's directory. Every name that the kernel asks about passes through here.
 func (r request) child(name string) (string, error) {
 	if r.removed {
 		return "", syscall.ENOENT
 	}
+	r.rootNames.add(name)
 	return keys.Child(r.path, name), nil
 }

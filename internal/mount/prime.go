@@ -1,10 +1,6 @@
 package mount
 
-import (
-	"syscall"
-
-	"github.com/branchyard/branchyard/internal/keys"
-)
+import "syscall"
 
 // Priming takes all the work out of a lookup's round trip. After a reply the server has nothing to do until the
 // program has woken, read the file and asked for the next. So while lookups follow a listing's order, it uses that
@@ -22,7 +18,11 @@ func (m *Mount) primeAfter(dir request, n *node) {
 	if m.nextInOrder = next; !inOrder || next == nil || m.appetite.left <= 0 {
 		return
 	}
-	forecast := m.fs.Forecast(keys.Child(dir.path, name))
+	path, err := dir.child(name)
+	if err != nil {
+		return
+	}
+	forecast := m.fs.Forecast(path)
 	if forecast == nil || !pushable(forecast.Info) {
 		return
 	}

@@ -17,14 +17,19 @@ type tree struct {
 	root   *node
 	byID   map[uint64]*node // by kernelID
 	lastID uint64
+	// generation is that of every node but the root.
+	generation uint64
 	// earned counts the directories that may be fetched ahead at their first lookup.
 	earned int
 }
 
+// newRoot returns the one node that is the same inode for every branch.
+func newRoot() *node { return &node{id: 1, generation: 1, kind: agent.ModeDir, references: 1} }
+
 func newTree(generation uint64) *tree {
-	root := &node{id: 1, generation: generation, kind: agent.ModeDir, references: 1}
+	root := newRoot()
 	// Ids serve as offsets in listings too, where 1 and 2 stand for "." and "..".
-	return &tree{root: root, byID: map[uint64]*node{root.kernelID(): root}, lastID: 2}
+	return &tree{root: root, byID: map[uint64]*node{root.kernelID(): root}, lastID: 2, generation: generation}
 }
 
 // resolve returns a node and its path.
@@ -108,7 +113,7 @@ func (t *tree) child(dir *node, name string, kind uint32) *node {
 	n := dir.children[name]
 	if n == nil || n.kind != kind {
 		t.lastID++
-		n = &node{id: t.lastID, generation: dir.generation, kind: kind}
+		n = &node{id: t.lastID, generation: t.generation, kind: kind}
 		dir.attach(name, n)
 	}
 	return n

@@ -265,12 +265,12 @@ func TestNothingPassesToTheNextCommand(t *testing.T) {
 	runner := newRunner(t, Options{})
 	expect(t, runner, shell(`
 		touch /tmp/a "$HOME/a" /dev/shm/a; chmod 0 /tmp "$HOME"; ulimit -n 20; umask 777
-		ipcmk -Q >/dev/null; setsid sleep 1000 &`), "")
+		setsid sleep 1000 &`), "")
 	if settle(runner) != 1 {
 		t.Fatal("the sandbox was not kept")
 	}
 	expect(t, runner, shell(`
-		find /tmp "$HOME" /dev/shm/ -mindepth 1; tail -n +2 /proc/sysvipc/msg; umask; test "$(ulimit -n)" -gt 20 || echo limited
+		find /tmp "$HOME" /dev/shm/ -mindepth 1; umask; test "$(ulimit -n)" -gt 20 || echo limited
 		for p in /proc/[0-9]*; do read -r name <$p/comm; echo $name; done`), "0022\nsh")
 	if settle(runner) != 1 {
 		t.Fatal("the sandbox was not used again")

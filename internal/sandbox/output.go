@@ -27,7 +27,7 @@ func newOutput(pipe *os.File, to io.Writer) *output {
 	return &output{pipe: raw, to: to, buffer: make([]byte, smallestBuffer)}
 }
 
-// drain copies until the pipe ends, is closed or passes its deadline.
+// drain copies until the pipe ends or is closed.
 func (o *output) drain() {
 	count := 0
 	read := func(fd uintptr) bool {

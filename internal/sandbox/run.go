@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
@@ -14,16 +15,12 @@ var killed = Result{ExitCode: 128 + int(syscall.SIGKILL), Killed: true}
 
 // run runs one command in a ready sandbox.
 func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
-	services, err := s.serve(ctx, command)
-	defer services.stop()
+	defer s.serve(ctx, command).stop()
+	streams, err := openStreams(command, s.initPID)
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
 	}
-	streams, err := openStreams(command, s.init)
-	if err != nil {
-		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
-	}
-	defer streams.finish(ctx)
+	defer streams.finish()
 	if command.Streaming != nil {
 		command.Streaming(streams.catchUp)
 	}
@@ -43,45 +40,51 @@ func (s *sandbox) run(ctx context.Context, command *Command) (Result, error) {
 	return result, errors.Join(err, groupErr)
 }
 
+// stopPatience is how long init has to kill a command, before the whole sandbox is killed.
+const stopPatience = 2 * time.Second
+
 // execute has init start the program, and waits until all of its processes are gone.
 func (s *sandbox) execute(ctx context.Context, command *Command, streams []int) (Result, error) {
-	// Until the program has started, the only way to stop it is to give up the sandbox.
-	spare := context.AfterFunc(ctx, s.init.kill)
-	fds, err := s.start(command, streams)
-	if !spare() && err == nil {
-		confine.CloseAll(fds...)
-		err = ctx.Err()
-	}
-	if err != nil {
-		return Result{}, fmt.Errorf("%w: %w", ErrCannotStart, err)
-	}
-	program := openProcess(fds[0])
-	defer program.Close()
-	spare = context.AfterFunc(ctx, program.kill)
-	exited, _, err := s.control.Receive(0)
-	result := Result{ExitCode: exited.Status.ExitStatus(), CPU: exited.CPU, Killed: !spare()}
-	if exited.Status.Signaled() {
-		result.ExitCode = 128 + int(exited.Status.Signal())
-	}
-	return result, err
-}
-
-// start returns the descriptors of the Started message.
-func (s *sandbox) start(command *Command, streams []int) (fds []int, err error) {
 	name, env := command.Argv[0], environment(command)
 	programs, search := []string{name}, ""
 	searched := !strings.Contains(name, "/")
 	if searched {
 		search, programs = searchPath(name, env)
 	}
-	if err = s.control.Start(programs, command.Argv, env, streams); err == nil {
-		_, fds, err = s.control.Receive(1)
-	}
-	if failure, ok := errors.AsType[confine.Failure](err); ok && searched && failure.NoProgram() {
-		err = fmt.Errorf("no such program on the sandbox's PATH (%s)", search)
+	// Until init has the whole message, the only way to stop it is to give up the sandbox.
+	spare := context.AfterFunc(ctx, s.init.kill)
+	err := s.control.Start(programs, command.Argv, env, streams)
+	if !spare() && err == nil {
+		err = ctx.Err()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%q: %w", name, err)
+		return Result{}, fmt.Errorf("%w: %q: %w", ErrCannotStart, name, err)
 	}
-	return fds, nil
+	result, err := s.await(ctx)
+	if failure, ok := errors.AsType[confine.Failure](err); ok {
+		if searched && failure.NoProgram() {
+			err = fmt.Errorf("no such program on the sandbox's PATH (%s)", search)
+		}
+		return Result{}, fmt.Errorf("%w: %q: %w", ErrCannotStart, name, err)
+	}
+	return result, err
+}
+
+// await returns the command's end, which it brings about if ctx ends first.
+func (s *sandbox) await(ctx context.Context) (result Result, err error) {
+	stopping := make(chan *time.Timer, 1)
+	spare := context.AfterFunc(ctx, func() {
+		impatience := time.AfterFunc(stopPatience, s.init.kill)
+		_ = s.control.Stop() // if init is gone, Receive says so
+		stopping <- impatience
+	})
+	s.exited, _, err = s.control.Receive(0)
+	result = Result{ExitCode: s.exited.Status.ExitStatus(), CPU: s.exited.CPU, Killed: !spare()}
+	if s.exited.Status.Signaled() {
+		result.ExitCode = 128 + int(s.exited.Status.Signal())
+	}
+	if result.Killed && !(<-stopping).Stop() && err == nil {
+		err = ctx.Err()
+	}
+	return result, err
 }

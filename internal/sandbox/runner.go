@@ -1,9 +1,10 @@
 // Package sandbox runs untrusted programs in Linux namespaces.
 //
 // A sandbox belongs to one tenant and runs one command at a time. Its namespaces, root and cgroups are made
-// once and kept in a pool. Each command gets new scratch space, a new IPC namespace, a new socket and new
-// inodes for its workspace, and ends with every process dead. A sandbox whose network was used, or that ran out of memory or still
-// holds much, is thrown away. Package confine holds the half that runs inside; docs/security.md has the threat model.
+// once and kept in a pool. Each command gets new inodes for its workspace, and ends with every process dead. If it
+// changed its scratch space, the next gets a new one. A sandbox whose network was used, that has IPC objects left, or that ran
+// out of memory or still holds much, is thrown away. Package confine holds the half that runs inside; docs/security.md
+// has the threat model.
 package sandbox
 
 import (
@@ -159,12 +160,11 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 	}
 }
 
-// release puts a sandbox back in the pool once its init has cleaned it. Sockets outlive their processes,
-// so a network that was used is never used again.
+// release puts a sandbox back in the pool once it is clean.
 func (r *Runner) release(s *sandbox, reusable bool) {
 	defer r.pool.busy.Done()
 	r.pool.giveBack(s, func() bool {
-		return reusable && !s.expired(time.Now()) && s.networkUnused() && s.clean() == nil && !s.group.HoldsMemory()
+		return reusable && !s.expired(time.Now()) && s.clean() == nil && !s.group.HoldsMemory()
 	})
 }
 

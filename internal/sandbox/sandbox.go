@@ -47,9 +47,11 @@ type sandbox struct {
 	init    *process
 	// device is nil in a sandbox that has no mount.
 	device *mount.Device
-	// furnishings are the descriptors for the next command, in the order of the Ready message.
-	furnishings []int
-	createdAt   time.Time
+	// sockets are in the order of the Ready message.
+	sockets   []listeningSocket
+	createdAt time.Time
+	// exited is how the last command ended.
+	exited confine.Report
 }
 
 // create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
@@ -165,27 +167,45 @@ func (s *sandbox) setUp() (err error) {
 }
 
 // clean makes a used sandbox ready again.
-func (s *sandbox) clean() error {
-	err := s.control.Proceed()
-	if err == nil {
-		err = s.awaitReady()
+func (s *sandbox) clean() (err error) {
+	if s.exited.UsedNamespaces {
+		return errors.New("the sandbox's network or IPC namespace was used")
 	}
-	if err == nil && s.device != nil {
-		s.device.Sweep()
+	if s.device != nil {
+		if err := s.device.Sweep(); err != nil {
+			return err
+		}
+	}
+	if !s.exited.UsedScratch {
+		for _, socket := range s.sockets {
+			err = errors.Join(err, makeReady(socket))
+		}
+		return err
+	}
+	s.closeSockets()
+	if err := s.control.Proceed(); err != nil {
+		return err
+	}
+	return s.awaitReady()
+}
+
+func (s *sandbox) awaitReady() error {
+	_, fds, err := s.control.Receive(s.setup.Furnishings())
+	for _, fd := range fds {
+		if socket, openErr := openListeningSocket(fd); openErr != nil {
+			err = openErr
+		} else {
+			s.sockets = append(s.sockets, socket)
+		}
 	}
 	return err
 }
 
-func (s *sandbox) awaitReady() (err error) {
-	_, s.furnishings, err = s.control.Receive(s.setup.Furnishings())
-	return err
-}
-
-// networkUnused reports whether the loopback interface has never carried a byte.
-func (s *sandbox) networkUnused() bool {
-	table, _ := os.ReadFile(fmt.Sprintf("/proc/%d/net/dev", s.initPID)) // without it, the answer is no
-	_, counters, _ := strings.Cut(string(table), " lo:")
-	return strings.HasPrefix(strings.TrimLeft(counters, " "), "0 ")
+func (s *sandbox) closeSockets() {
+	for _, socket := range s.sockets {
+		socket.Close()
+	}
+	s.sockets = nil
 }
 
 func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
@@ -207,7 +227,7 @@ func (s *sandbox) program(pid uint32) string {
 
 // destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.
 func (s *sandbox) destroy() error {
-	confine.CloseAll(s.furnishings...)
+	s.closeSockets()
 	s.init.kill()
 	if s.device != nil {
 		s.device.Close()

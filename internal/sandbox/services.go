@@ -13,8 +13,8 @@ type services struct {
 	mount     *mount.Mount
 }
 
-// serve takes over the sandbox's furnishings. The caller must stop the services, even after an error.
-func (s *sandbox) serve(ctx context.Context, command *Command) (*services, error) {
+// serve starts the services, which the caller must stop.
+func (s *sandbox) serve(ctx context.Context, command *Command) *services {
 	handlers := []func(context.Context, net.Conn){func(_ context.Context, conn net.Conn) {
 		if command.Socket != nil {
 			command.Socket(conn)
@@ -24,23 +24,13 @@ func (s *sandbox) serve(ctx context.Context, command *Command) (*services, error
 		handlers = append(handlers, command.Proxy)
 	}
 	running := &services{}
-	for _, handle := range handlers {
-		l, err := startListener(ctx, s.takeFurnishing(), handle)
-		if err != nil {
-			return running, err
-		}
-		running.listeners = append(running.listeners, l)
+	for i, handle := range handlers {
+		running.listeners = append(running.listeners, startListener(ctx, s.sockets[i], handle))
 	}
 	if s.device != nil {
 		running.mount = s.device.Serve(command.Branch)
 	}
-	return running, nil
-}
-
-func (s *sandbox) takeFurnishing() int {
-	fd := s.furnishings[0]
-	s.furnishings = s.furnishings[1:]
-	return fd
+	return running
 }
 
 func (s *services) stop() {

@@ -1,47 +1,39 @@
 package sandbox
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"sync"
 	"syscall"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
-// drainTime is how long a killed command's output may take to end.
-const drainTime = time.Second
-
 // streams carries a command's standard input, output and error through pipes.
 type streams struct {
 	// remote are the program's ends, which the caller must close.
-	remote []int
-	local  []*os.File
-	// input is among the local ends, unless it is nil because all has been written.
-	input   *os.File
+	remote  []int
+	local   []*os.File
 	outputs []*output
 	copying sync.WaitGroup
 }
 
-func openStreams(command *Command, init *process) (*streams, error) {
+func openStreams(command *Command, initPID int) (*streams, error) {
 	s := &streams{}
-	if err := errors.Join(s.addInput(command.Stdin, init), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
+	if err := errors.Join(s.addInput(command.Stdin, initPID), s.addOutput(command.Stdout), s.addOutput(command.Stderr)); err != nil {
 		confine.CloseAll(s.remote...)
 		s.close()
-		s.copying.Wait()
 		return nil, fmt.Errorf("opening standard streams: %w", err)
 	}
 	return s, nil
 }
 
 // addInput needs a goroutine only for what the pipe cannot hold.
-func (s *streams) addInput(input []byte, init *process) error {
+func (s *streams) addInput(input []byte, initPID int) error {
 	if input == nil {
-		return s.addNull(init)
+		return s.addNull(initPID)
 	}
 	fd, err := s.addPipe(1)
 	if err != nil {
@@ -51,22 +43,18 @@ func (s *streams) addInput(input []byte, init *process) error {
 	if input = input[max(written, 0):]; len(input) == 0 {
 		return syscall.Close(fd)
 	}
-	s.input = os.NewFile(uintptr(fd), "pipe")
-	s.local = append(s.local, s.input)
+	pipe := os.NewFile(uintptr(fd), "pipe")
+	s.local = append(s.local, pipe)
 	s.copying.Go(func() {
-		_, _ = s.input.Write(input) // a program need not read its input
-		s.input.Close()
+		_, _ = pipe.Write(input) // a program need not read its input
+		pipe.Close()
 	})
 	return nil
 }
 
 // addNull opens the sandbox's own /dev/null. Through the host's, a program could set the device's times for others to see.
-func (s *streams) addNull(init *process) error {
-	pid, err := init.id()
-	if err != nil {
-		return err
-	}
-	fd, err := syscall.Open(fmt.Sprintf("/proc/%d/root/dev/null", pid), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+func (s *streams) addNull(initPID int) error {
+	fd, err := syscall.Open(fmt.Sprintf("/proc/%d/root/dev/null", initPID), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
 	if err == nil {
 		s.remote = append(s.remote, fd)
 	}
@@ -106,17 +94,9 @@ func (s *streams) catchUp() {
 	}
 }
 
-// finish waits for the end of the output. That comes at once unless the command passed a pipe to
-// another of its tenant's sandboxes, so the wait is bounded by ctx.
-func (s *streams) finish(ctx context.Context) {
-	s.input.Close()
-	stop := context.AfterFunc(ctx, func() {
-		for _, pipe := range s.local {
-			_ = pipe.SetDeadline(time.Now().Add(drainTime)) // it may be closed already
-		}
-	})
-	s.copying.Wait()
-	stop()
+// finish passes on the last of the output. The command's processes must be gone.
+func (s *streams) finish() {
+	s.catchUp()
 	s.close()
 }
 
@@ -124,4 +104,5 @@ func (s *streams) close() {
 	for _, pipe := range s.local {
 		pipe.Close()
 	}
+	s.copying.Wait()
 }

@@ -12,12 +12,12 @@
 //	                                    <-   Opened, with the FUSE file system's top folder
 //	                                    <-   Ready, with the listeners
 //	Start, with the standard streams    ->
-//	                                    <-   Started, with a pidfd of the program
+//	Stop, if it is to be killed         ->
 //	                                    <-   Exited, once every process is gone
-//	Proceed, once the mount is closed   ->
+//	Proceed, if the scratch was used    ->
 //	                                    <-   Ready again
 //
-// Init waits for that second Proceed so that the writes of mapped pages reach the branch before it is unmounted.
+// So a command that leaves nothing behind costs one message each way, and no mount or namespace.
 //
 // Nothing outlives the worker: the launcher exits when the worker dies, and it is process 1 of a namespace
 // that holds every sandbox. Mounts exist only in those namespaces.
@@ -46,7 +46,7 @@ const (
 	proxyPort    = 3128
 )
 
-// BranchName is what a command's branch is called in the top folder of its sandbox's FUSE file system.
+// BranchName is what the branch's root is called in the top folder of its sandbox's FUSE file system.
 const BranchName = "branch"
 
 // AgentID is the user and group id of programs in a sandbox.

@@ -20,11 +20,8 @@ const workspaceType = "fuse.branchyard"
 const fuseAdvice = "load the fuse module and let the worker's user open the device (chmod 666 /dev/fuse, or " +
 	"--device /dev/fuse for a container), or run the agent socket-only"
 
-// furnish makes what belongs to a single command. It opens the socket's listener as descriptor 0, then the
-// proxy's if the sandbox has one.
+// furnish makes new scratch space. It opens the socket's listener as descriptor 0, then the proxy's if the sandbox has one.
 func (p *plan) furnish(features *Features) {
-	p.add("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
-	p.advise(namespaceLimits)
 	p.mountScratch(features.ScratchBytes)
 	p.listen(0, unix.AF_UNIX, []byte(SocketPath))
 	p.giveToAgent(SocketPath)
@@ -33,25 +30,21 @@ func (p *plan) furnish(features *Features) {
 	}
 }
 
-// attach covers the FUSE file system's top folder with the branch that the worker now serves in it.
-func (p *plan) attach(features *Features) {
-	if features.Mount {
-		p.mount(mounting{Workspace + "/" + BranchName, Workspace, "", unix.MS_BIND, ""})
-	}
+// attachWorkspace opens the FUSE file system's top folder as descriptor 0, and covers it with the branch's root.
+// The kernel lets no process outside the sandbox open anything there.
+func (p *plan) attachWorkspace() {
+	p.add("open "+Workspace, unix.SYS_OPENAT, unix.AT_FDCWD, Workspace, unix.O_RDONLY|unix.O_DIRECTORY)
+	p.mount(mounting{Workspace + "/" + BranchName, Workspace, "", unix.MS_BIND, ""})
 }
 
-// used holds a place for each of a command's mounts. Every unmount interrupts all of the machine's busy CPUs and
+// used holds a place for each mount of the scratch space. Every unmount interrupts all of the machine's busy CPUs and
 // waits for them, so the mounts are moved under one and go together.
 const used = "/.branchyard/used"
 
-// clear undoes furnish and attach.
-func (p *plan) clear(features *Features) {
-	mounts := []string{"/tmp", scratch}
-	if features.Mount {
-		mounts = append(mounts, Workspace)
-	}
+// clear undoes furnish.
+func (p *plan) clear() {
 	p.mount(mounting{used, used, "", unix.MS_BIND, ""})
-	for _, path := range mounts {
+	for _, path := range []string{"/tmp", scratch} {
 		p.mount(mounting{path, used + path, "", unix.MS_MOVE, ""})
 	}
 	p.add("unmount "+used, unix.SYS_UMOUNT2, used, unix.MNT_DETACH)
@@ -59,7 +52,7 @@ func (p *plan) clear(features *Features) {
 
 func (p *plan) mountScratch(bytes uint64) {
 	const bytesPerInode, spareInodes = 4096, 16
-	p.mount(mounting{"scratch", scratch, "tmpfs", inert, fmt.Sprintf("mode=755,size=%d,nr_inodes=%d", bytes, bytes/bytesPerInode+spareInodes)})
+	p.mount(mounting{"scratch", scratch, "tmpfs", inert | unix.MS_NOATIME, fmt.Sprintf("mode=755,size=%d,nr_inodes=%d", bytes, bytes/bytesPerInode+spareInodes)})
 	for _, folder := range []string{Home, temporary, sharedMemory} {
 		p.add("mkdir "+folder, unix.SYS_MKDIRAT, unix.AT_FDCWD, folder, 0o700)
 		p.giveToAgent(folder)

@@ -14,21 +14,25 @@ import (
 // The runtime's other threads do not exist there, and its locks may be held for good. The code in this file
 // therefore keeps to the rules of package syscall's own child: it does not allocate, grow its stack, write a
 // pointer or call anything that might. The linker checks the stack. Whatever can be decided beforehand is
-// decided by ordinary code, and arrives as a plan.
+// decided by ordinary code, and arrives as a plan. Init keeps nothing of the launcher's memory but its arena and its
+// stack, so it must not read a global variable either.
 //
 // Between commands init keeps descriptors 0 to 2 closed. The kernel always gives out the lowest free number,
 // so that is where the furnishings are opened, and then where the program's standard streams arrive.
 
-// initProcess is everything that an init knows.
+// initProcess is everything that an init knows. It lies in the arena.
 type initProcess struct {
-	socket               uintptr
+	// waiting has the worker's socket, and then the signalfd that tells of children.
+	waiting              [2]unix.PollFd
 	devices, furnishings int
 	// start is a buffer for Start messages.
-	start []uintptr
+	start            []uintptr
+	arena, pageBytes uintptr
 
-	// Init carries out detach, setUp and open once, and furnish, attach and clear around each command.
+	// Init carries out detach, setUp and open once, furnish for new scratch space, and clear to be rid of it.
 	// Each program's process carries out enter.
-	detach, setUp, open, furnish, attach, enter, clear plan
+	detach, setUp, open, furnish, enter, clear []step
+	scratch, namespaces                        probe
 
 	// The rest is here because the stack has no room for it.
 	birth   cloneArguments
@@ -41,6 +45,7 @@ type initProcess struct {
 	status  uint32
 	usage   syscall.Rusage
 	signals [2]uint64
+	signal  unix.SignalfdSiginfo
 }
 
 // These are struct clone_args, struct msghdr, struct iovec and an SCM_RIGHTS message, with no pointers for the collector to see.
@@ -98,60 +103,100 @@ func (n *initProcess) fork() int {
 //go:nosplit
 //go:norace
 func (n *initProcess) live() {
-	n.carryOut(&n.detach)
+	n.shed()
+	n.carryOut(n.detach)
 	n.receive()
-	n.carryOut(&n.setUp)
+	n.carryOut(n.setUp)
 	n.rights.fds[0] = 0
 	n.send(n.devices, "")
 	closeStreams()
-	n.carryOut(&n.open)
+	n.carryOut(n.open)
 	n.send(n.devices, "")
 	closeStreams()
+	n.remember(&n.namespaces)
 	for {
-		n.carryOut(&n.furnish)
+		n.carryOut(n.furnish)
+		n.remember(&n.scratch)
 		n.rights.fds[0], n.rights.fds[1] = 0, 1
 		n.send(n.furnishings, "")
 		closeStreams()
-
-		n.receive()
-		n.carryOut(&n.attach)
-		program := n.spawn()
-		n.rights.fds[0] = n.pidfd
-		n.send(1, "")
-		call(unix.SYS_CLOSE, uintptr(n.pidfd), 0, 0, 0, 0, 0)
-		closeStreams()
-
-		n.reap(program)
-		n.send(0, "")
-		n.receive()
-		n.carryOut(&n.clear)
+		for n.receive(); n.length != proceedBytes; n.receive() {
+			if n.length == stopBytes {
+				continue // its command had ended by itself
+			}
+			n.reap(n.spawn())
+			n.report.usedScratch, n.report.usedNamespaces = n.scratch.changed(), n.namespaces.changed()
+			n.send(0, "")
+			// Only now, or the end of each pipe would wake the worker too.
+			closeStreams()
+		}
+		n.carryOut(n.clear)
 	}
+}
+
+// shed drops init's share of the launcher's memory, apart from the arena and the stack. Each page that the launcher
+// then wrote would otherwise stay with init, and the kernel would search every init for it whenever it looked at that page.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) shed() {
+	const stackBytes, end = 2 << 10, 1 << 56
+	var here byte
+	stack, page := uintptr(unsafe.Pointer(&here)), n.pageBytes-1
+	low, lowEnd := (stack-stackBytes)&^page, (stack+stackBytes+page)&^page
+	high, highEnd := n.arena, n.arena+arenaBytes
+	if high < low {
+		low, lowEnd, high, highEnd = high, highEnd, low, lowEnd
+	}
+	// Each call reports the gaps that it passed, or the kernel's own pages at which it stopped.
+	call(unix.SYS_MADVISE, 0, low, unix.MADV_DONTNEED, 0, 0, 0)
+	call(unix.SYS_MADVISE, lowEnd, high-lowEnd, unix.MADV_DONTNEED, 0, 0, 0)
+	call(unix.SYS_MADVISE, highEnd, end-highEnd, unix.MADV_DONTNEED, 0, 0, 0)
 }
 
 //go:nosplit
 //go:norace
-func (n *initProcess) carryOut(p *plan) {
-	for i := range p.steps {
-		s := &p.steps[i]
+func (n *initProcess) carryOut(steps []step) {
+	if failed, errno := perform(steps); failed != nil {
+		n.fail(failed.failure, errno)
+	}
+}
+
+// perform stops at the first step that fails, and returns it.
+//
+//go:nosplit
+//go:norace
+func perform(steps []step) (*step, syscall.Errno) {
+	for i := range steps {
+		s := &steps[i]
 		result := call(s.number, s.arguments[0], s.arguments[1], s.arguments[2], s.arguments[3], s.arguments[4], s.arguments[5])
 		if result < 0 {
-			n.fail(s.failure, syscall.Errno(-result))
+			return s, syscall.Errno(-result)
 		}
 	}
+	return nil, 0
 }
 
 // spawn starts the program that the Start message describes. It returns once that has called exec, or given up.
 //
 //go:nosplit
 //go:norace
+//go:noinline
 func (n *initProcess) spawn() (pid int) {
-	const flags = unix.CLONE_VM | unix.CLONE_VFORK | unix.CLONE_PIDFD | uintptr(unix.SIGCHLD)
-	if pid = call(unix.SYS_CLONE, flags, 0, uintptr(unsafe.Pointer(&n.pidfd)), 0, 0, 0); pid == 0 {
-		n.carryOut(&n.enter)
+	bytes := uintptr(n.length)
+	if pid = call(unix.SYS_CLONE, unix.CLONE_VM|unix.CLONE_VFORK|uintptr(unix.SIGCHLD), 0, 0, 0, 0, 0); pid == 0 {
+		n.carryOut(n.enter)
 		n.execute()
 	}
 	if pid < 0 {
 		n.fail("fork: "+errnoMark, syscall.Errno(-pid))
+	}
+	// The environment may have held secrets. Giving pages back interrupts other CPUs, so the first is only wiped.
+	for word := uintptr(0); word*wordBytes < min(bytes, n.pageBytes); word++ {
+		n.start[word] = 0
+	}
+	if bytes > n.pageBytes {
+		call(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&n.start[0]))+n.pageBytes, bytes-n.pageBytes, unix.MADV_DONTNEED, 0, 0, 0)
 	}
 	return pid
 }
@@ -184,29 +229,37 @@ func passedOver(errno syscall.Errno) bool {
 	return errno == unix.ENOENT || errno == unix.ENOTDIR || errno == unix.EACCES
 }
 
-// reap collects children until there are none. Once the program has ended, it kills any others.
+// reap collects children until there are none. It kills the program if the worker says so, and any others once that has ended.
 //
 //go:nosplit
 //go:norace
 func (n *initProcess) reap(program int) {
 	const everyone = ^uintptr(0)
-	for options := uintptr(unix.WALL); ; {
+	for options := uintptr(unix.WALL | unix.WNOHANG); ; {
 		pid := call(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&n.status)), options, uintptr(unsafe.Pointer(&n.usage)), 0, 0)
 		switch errno := syscall.Errno(-pid); {
 		case errno == unix.ECHILD:
 			return
 		case pid < 0:
-			n.fail("wait4: "+errnoMark, errno)
+			quit()
+		case pid == 0 && program != 0:
+			call(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&n.waiting)), uintptr(len(n.waiting)), 0, 0, 0, 0)
+			call(unix.SYS_READ, uintptr(n.waiting[1].Fd), uintptr(unsafe.Pointer(&n.signal)), unsafe.Sizeof(n.signal), 0, 0, 0)
+			if n.waiting[0].Revents != 0 {
+				n.receive()
+				call(unix.SYS_KILL, uintptr(program), uintptr(unix.SIGKILL), 0, 0, 0, 0)
+			}
+			continue
 		case pid == 0:
 			// This visits every process on the machine, so it is made only when some are left.
 			// One call is enough: the kernel fails any fork that races with it.
 			if errno = syscall.Errno(-call(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)); errno != 0 && errno != unix.ESRCH {
-				n.fail("kill: "+errnoMark, errno)
+				quit()
 			}
 			options = unix.WALL
 			continue
 		case pid == program:
-			program, n.report.status, options = 0, n.status, unix.WALL|unix.WNOHANG
+			program, n.report.status = 0, n.status
 		}
 		n.report.cpu += time.Duration(n.usage.Utime.Sec+n.usage.Stime.Sec)*time.Second +
 			time.Duration(n.usage.Utime.Usec+n.usage.Stime.Usec)*time.Microsecond
@@ -249,7 +302,7 @@ func (n *initProcess) send(count int, failure string) {
 func (n *initProcess) exchange(number, pieceCount, rightsBytes, flags uintptr) int {
 	n.header.pieces, n.header.pieceCount = uintptr(unsafe.Pointer(&n.pieces)), pieceCount
 	n.header.rights, n.header.rightsBytes = uintptr(unsafe.Pointer(&n.rights)), rightsBytes
-	return call(number, n.socket, uintptr(unsafe.Pointer(&n.header)), flags, 0, 0, 0)
+	return call(number, uintptr(n.waiting[0].Fd), uintptr(unsafe.Pointer(&n.header)), flags, 0, 0, 0)
 }
 
 //go:nosplit

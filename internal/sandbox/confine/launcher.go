@@ -18,7 +18,7 @@ import (
 // lazy timers, and programs get five times the kernel's default, which spares a short Go program most of that polling.
 const launcherTimerSlack, programTimerSlack = 5 * time.Millisecond, 250 * time.Microsecond
 
-// The launcher is one small thread of control. Each init keeps its heap as it was at the fork, so that stays small too.
+// The launcher is one small thread of control. A fork takes longer the larger its heap, so that stays small too.
 var launcherEnvironment = []string{"GOMAXPROCS=1", "GOGC=50", "GODEBUG=containermaxprocs=0,updatemaxprocs=0"}
 
 // workerDeathSignal comes even if the worker's socket stays open.
@@ -65,6 +65,7 @@ type launcher struct {
 	// start is never touched here, so each init gets it empty.
 	start   []uintptr
 	planned map[planKey]*initProcess
+	arenas  []*arena
 }
 
 // launch starts an init for each socket that the worker sends, until the worker is gone.
@@ -108,13 +109,13 @@ func newLauncher() (*launcher, error) {
 	if err := unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(launcherTimerSlack), 0, 0, 0); err != nil {
 		return nil, os.NewSyscallError("prctl", err)
 	}
-	buffer, err := unix.Mmap(-1, 0, maxStartBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	buffer, err := mapMemory(maxStartBytes)
 	if err != nil {
-		return nil, os.NewSyscallError("mmap", err)
+		return nil, err
 	}
-	_ = unix.Madvise(buffer, unix.MADV_NOHUGEPAGE) // it fails on a kernel that has none
 	roots, err := openRoots()
-	return &launcher{roots, unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes), map[planKey]*initProcess{}}, err
+	start := unsafe.Slice((*uintptr)(unsafe.Pointer(&buffer[0])), maxStartBytes/wordBytes)
+	return &launcher{roots: roots, start: start, planned: map[planKey]*initProcess{}}, err
 }
 
 func (l *launcher) forkInit(setup *Setup, socket int) (pidfd int, err error) {
@@ -147,16 +148,25 @@ type planKey struct {
 	inherited inheritance
 }
 
-// plan uses a plan again if it can. Every page that the launcher writes between two forks stays with one init.
+// plan uses a plan again if it can. The inits that have one plan share its pages.
 func (l *launcher) plan(key planKey) (*initProcess, error) {
 	const maxPlans = 32
 	if n := l.planned[key]; n != nil {
 		return n, nil
 	}
-	if len(l.planned) == maxPlans {
+	if len(l.arenas) == maxPlans {
+		for _, a := range l.arenas {
+			a.free()
+		}
 		clear(l.planned)
+		l.arenas = nil
 	}
-	n, err := planInit(&key.features, &key.inherited, l.start)
+	a, err := newArena()
+	if err != nil {
+		return nil, err
+	}
+	l.arenas = append(l.arenas, a)
+	n, err := planInit(a, &key.features, &key.inherited, l.start)
 	if err == nil {
 		l.planned[key] = n
 	}

@@ -57,8 +57,14 @@ func (c Channel) Launch(setup *Setup, socket int) error {
 	return c.send(body, socket)
 }
 
-// Proceed tells init to make ready for a command.
-func (c Channel) Proceed() error { return c.send(nil) }
+// Init tells the worker's messages apart by their length. Any other is a Start.
+const proceedBytes, stopBytes = 0, 1
+
+// Proceed tells init to make new scratch space. The listeners of the old one must be closed.
+func (c Channel) Proceed() error { return c.send(make([]byte, proceedBytes)) }
+
+// Stop tells init to kill the command, unless it has ended.
+func (c Channel) Stop() error { return c.send(make([]byte, stopBytes)) }
 
 // A Start message is laid out for execve, so that init has only to add its address to each offset. It has
 // three words, then three lists of offsets that each end in 0 (programs, arguments, environment), then the strings.
@@ -99,9 +105,11 @@ func (c Channel) Start(programs, argv, env []string, streams []int) error {
 
 // Report is every message to the worker. The package's documentation gives their order.
 type Report struct {
-	// Status and CPU are set in Exited.
+	// All are set only in Exited.
 	Status syscall.WaitStatus
 	CPU    time.Duration
+	// UsedScratch says that the next command needs new scratch space, and UsedNamespaces that it needs a new sandbox.
+	UsedScratch, UsedNamespaces bool
 }
 
 // A report of a failure is followed by its text, in which errnoMark stands for the errno's.
@@ -109,11 +117,12 @@ const errnoMark = "\x00"
 
 // rawReport is the start of a report, as init writes it.
 type rawReport struct {
-	errno, status uint32
-	cpu           time.Duration
+	errno, status               uint32
+	cpu                         time.Duration
+	usedScratch, usedNamespaces bool
 }
 
-const rawReportBytes = 16
+const rawReportBytes = 18
 
 // Failure is a report that a step failed. If no program could be executed, it is just the last one's errno.
 type Failure struct {
@@ -141,7 +150,8 @@ func (c Channel) Receive(count int) (Report, []int, error) {
 	case len(fds) != count:
 		err = fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
 	default:
-		return Report{syscall.WaitStatus(binary.NativeEndian.Uint32(body[4:])), time.Duration(binary.NativeEndian.Uint64(body[8:]))}, fds, nil
+		status, cpu := binary.NativeEndian.Uint32(body[4:]), binary.NativeEndian.Uint64(body[8:])
+		return Report{syscall.WaitStatus(status), time.Duration(cpu), body[16] != 0, body[17] != 0}, fds, nil
 	}
 	CloseAll(fds...)
 	return Report{}, nil, err

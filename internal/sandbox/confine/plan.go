@@ -2,6 +2,7 @@ package confine
 
 import (
 	"reflect"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,16 +15,16 @@ type step struct {
 	failure string
 }
 
-// A plan is a list of system calls that the launcher writes and init makes. A forked process has its parent's
-// memory at the same addresses, so arguments may point to anything that the plan keeps alive.
+// A plan is a list of system calls that the launcher writes and init makes.
 type plan struct {
+	arena *arena
 	steps []step
-	kept  []any
 	// password is what the seccomp filter asks of the calls that only init may make.
 	password uintptr
 }
 
-// add appends a call. Each argument is an integer, a pointer, or a string, which is passed as C has it.
+// add appends a call. Each argument is an integer; a string, which is passed as C has it; or a pointer or slice, whose
+// content is copied and must hold no pointers. Memory that init itself reads is passed by its address.
 func (p *plan) add(what string, number uintptr, arguments ...any) {
 	s := step{number: number, arguments: [6]uintptr{5: p.password}, failure: what + ": " + errnoMark}
 	for i, argument := range arguments {
@@ -36,7 +37,11 @@ func (p *plan) add(what string, number uintptr, arguments ...any) {
 		case value.CanUint():
 			s.arguments[i] = uintptr(value.Uint())
 		default:
-			p.kept, s.arguments[i] = append(p.kept, argument), value.Pointer()
+			size := int(value.Type().Elem().Size())
+			if value.Kind() == reflect.Slice {
+				size *= value.Len()
+			}
+			s.arguments[i] = address(&keep(p.arena, unsafe.Slice((*byte)(value.UnsafePointer()), size))[0])
 		}
 	}
 	p.steps = append(p.steps, s)
@@ -51,4 +56,19 @@ func (p *plan) mount(m mounting) {
 
 func (p *plan) closeRange(first, last int) {
 	p.add("close_range", unix.SYS_CLOSE_RANGE, first, last, 0)
+}
+
+// renumber moves the descriptor that was just opened to a number where it stays.
+func (p *plan) renumber(from, to int) {
+	p.add("dup3", unix.SYS_DUP3, from, to, unix.O_CLOEXEC)
+	p.closeRange(0, from)
+}
+
+// finish moves the steps into the arena.
+func (p *plan) finish() []step {
+	for i := range p.steps {
+		text := keep(p.arena, []byte(p.steps[i].failure))
+		p.steps[i].failure = unsafe.String(&text[0], len(text))
+	}
+	return keep(p.arena, p.steps)
 }

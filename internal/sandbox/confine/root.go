@@ -144,7 +144,7 @@ func addRootfs(rootfs string) error {
 }
 
 func addOwn(binary string) error {
-	for _, folder := range append(ownFolders, "/dev/pts", used+"/tmp", used+scratch, used+Workspace) {
+	for _, folder := range append(ownFolders, "/dev/pts", used+"/tmp", used+scratch) {
 		if err := os.MkdirAll(folder, 0o755); err != nil {
 			return err
 		}

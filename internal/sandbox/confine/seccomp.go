@@ -9,7 +9,7 @@ import (
 // forbidden calls fail with EPERM. Most need a capability anyway; the filter keeps their code out of reach.
 var forbidden = []uint32{
 	// Namespaces and mounts.
-	unix.SYS_SETNS, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT,
+	unix.SYS_UNSHARE, unix.SYS_SETNS, unix.SYS_PIVOT_ROOT, unix.SYS_CHROOT,
 	unix.SYS_OPEN_TREE, unix.SYS_MOVE_MOUNT, unix.SYS_FSOPEN, unix.SYS_FSCONFIG, unix.SYS_FSMOUNT, unix.SYS_FSPICK,
 	unix.SYS_MOUNT_SETATTR, unix.SYS_NAME_TO_HANDLE_AT, unix.SYS_OPEN_BY_HANDLE_AT,
 	// Other processes.
@@ -29,7 +29,7 @@ var forbidden = []uint32{
 // compiling one for each program would cost more than starting it. So the filter lets these through if their
 // sixth argument, which none of them uses, is a random 64-bit password. No program can read init's memory
 // or the filter, and one that guessed the password would still lack the capability that each call needs.
-var initsCalls = []uint32{unix.SYS_MOUNT, unix.SYS_UMOUNT2, unix.SYS_UNSHARE}
+var initsCalls = []uint32{unix.SYS_MOUNT, unix.SYS_UMOUNT2}
 
 // newestCall is the last system call that the lists here were checked against. Later ones get ENOSYS, as on
 // an older kernel, and so do those of the x32 ABI.

@@ -38,31 +38,54 @@ func opened(fds []int) []int {
 	return slices.DeleteFunc(slices.Clone(fds), func(fd int) bool { return fd <= 0 })
 }
 
+// ownDescriptors are those that an init opens and keeps. Their numbers are above all that it inherits.
+type ownDescriptors struct{ children, interfaces, queues int }
+
 // planInit plans a sandbox's whole life.
-func planInit(features *Features, inherited *inheritance, start []uintptr) (*initProcess, error) {
+func planInit(a *arena, features *Features, inherited *inheritance, start []uintptr) (*initProcess, error) {
 	var password uint64
 	if _, err := unix.Getrandom(unsafe.Slice((*byte)(unsafe.Pointer(&password)), 8), 0); err != nil {
 		return nil, os.NewSyscallError("getrandom", err)
 	}
-	n := &initProcess{socket: uintptr(inherited.socket), devices: features.Devices(), furnishings: features.Furnishings(), start: start}
-	n.furnish.password, n.attach.password, n.clear.password = uintptr(password), uintptr(password), uintptr(password)
-	n.birth.cgroup = uintptr(inherited.birthplace)
-	n.detach.leaveLauncher(opened(append(inherited.groups[:], inherited.cache, inherited.fuse, inherited.socket)))
-	n.setUp.joinGroups(opened(inherited.groups[:]))
-	err := errors.Join(n.setUp.completeRoot(inherited.cache), n.setUp.raiseLoopback(), n.setUp.setLimits(features))
+	needed := opened(append(inherited.groups[:], inherited.cache, inherited.fuse, inherited.socket))
+	last := slices.Max(needed)
+	own := &ownDescriptors{last + 1, last + 2, last + 3}
+	detach, setUp, open, enter := plan{arena: a}, plan{arena: a}, plan{arena: a}, plan{arena: a}
+	furnish, remove := plan{arena: a, password: uintptr(password)}, plan{arena: a, password: uintptr(password)}
+
+	detach.leaveLauncher(needed)
+	setUp.joinGroups(opened(inherited.groups[:]))
+	setUp.watchChildren(own)
+	err := errors.Join(setUp.completeRoot(inherited.cache), setUp.raiseLoopback())
+	setUp.openProbed(own)
 	if features.Mount {
-		n.setUp.mountWorkspace(inherited.fuse)
-		// The kernel lets no process outside the sandbox open anything there.
-		n.open.add("open "+Workspace, unix.SYS_OPENAT, unix.AT_FDCWD, Workspace, unix.O_RDONLY|unix.O_DIRECTORY)
+		setUp.mountWorkspace(inherited.fuse)
+		open.attachWorkspace()
 	}
-	n.setUp.restrictPrograms(password)
-	n.furnish.furnish(features)
-	n.attach.attach(features)
-	n.enter.becomeAgent()
-	n.clear.clear(features)
-	// The environment may have held secrets.
-	n.clear.add("madvise", unix.SYS_MADVISE, start, maxStartBytes, unix.MADV_DONTNEED)
+	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
+	err = errors.Join(err, open.setLimits(features))
+	open.restrictPrograms(password)
+	furnish.furnish(features)
+	enter.becomeAgent()
+	remove.clear()
+
+	// What an init writes comes first and together, so that it has few pages of its own.
+	n := &keep(a, []initProcess{{}})[0]
+	n.scratch, n.namespaces = probeScratch(a), probeNamespaces(a, own)
+	n.waiting = [2]unix.PollFd{{Fd: int32(inherited.socket), Events: unix.POLLIN}, {Fd: int32(own.children), Events: unix.POLLIN}}
+	n.devices, n.furnishings, n.start = features.Devices(), features.Furnishings(), start
+	n.arena, n.pageBytes, n.birth.cgroup = address(&a.memory[0]), uintptr(os.Getpagesize()), uintptr(inherited.birthplace)
+	n.detach, n.setUp, n.open, n.furnish = detach.finish(), setUp.finish(), open.finish(), furnish.finish()
+	n.enter, n.clear = enter.finish(), remove.finish()
 	return n, err
+}
+
+// watchChildren lets init wait for a child and for the worker at once.
+func (p *plan) watchChildren(own *ownDescriptors) {
+	children := uint64(1) << (unix.SIGCHLD - 1)
+	p.add("sigprocmask", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, &children, 0, signalSetBytes)
+	p.add("signalfd", unix.SYS_SIGNALFD4, -1, &children, signalSetBytes, unix.SFD_NONBLOCK)
+	p.renumber(0, own.children)
 }
 
 // leaveLauncher undoes what a fork inherits. With no handlers, process 1 gets no signal from its own namespace.
@@ -74,7 +97,6 @@ func (p *plan) leaveLauncher(keep []int) {
 			p.add("sigaction", unix.SYS_RT_SIGACTION, signal, nothing, 0, signalSetBytes)
 		}
 	}
-	p.add("sigprocmask", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, nothing, 0, signalSetBytes)
 	first := 0
 	for _, fd := range slices.Sorted(slices.Values(keep)) {
 		if first < fd {
@@ -85,6 +107,7 @@ func (p *plan) leaveLauncher(keep []int) {
 	p.closeRange(first, math.MaxInt32)
 	p.add("name init", unix.SYS_PRCTL, unix.PR_SET_NAME, initName)
 	p.add("set the timer slack", unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, programTimerSlack)
+	p.add("setsid", unix.SYS_SETSID)
 	p.add("umask", unix.SYS_UMASK, 0o022)
 }
 
@@ -94,7 +117,7 @@ func (p *plan) joinGroups(groups []int) {
 		p.add("join a cgroup", unix.SYS_WRITE, fd, "0", 1)
 		p.closeRange(fd, fd)
 	}
-	p.add("create a sandbox's namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWUTS|unix.CLONE_NEWCGROUP)
+	p.add("create a sandbox's namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWIPC|unix.CLONE_NEWUTS|unix.CLONE_NEWCGROUP)
 	p.advise(namespaceLimits)
 	p.add("sethostname", unix.SYS_SETHOSTNAME, hostname, len(hostname))
 }
@@ -158,19 +181,21 @@ func (p *plan) restrictPrograms(password uint64) {
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := buildFilter(password)
-	p.add("install the seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, &unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
+	code := keep(p.arena, buildFilter(password))
+	program := &[2]uintptr{uintptr(len(code)), address(&code[0])} // struct sock_fprog, on a little-endian machine
+	p.add("install the seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, program)
 	p.advise("the kernel needs CONFIG_SECCOMP_FILTER")
 }
 
-// becomeAgent is what a program's process does before exec.
+// becomeAgent is what a program's process does before exec. It stays in init's session, since for a new one the
+// kernel would make a scheduling group, with a part for every CPU.
 func (p *plan) becomeAgent() {
-	p.add("setsid", unix.SYS_SETSID)
+	p.add("setpgid", unix.SYS_SETPGID, 0, 0)
+	p.add("sigprocmask", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, new(uint64), 0, signalSetBytes)
 	if os.Geteuid() != AgentID {
 		p.add("setgroups", unix.SYS_SETGROUPS, 0, 0)
 		p.add("setgid", unix.SYS_SETGID, AgentID)
 		p.add("setuid", unix.SYS_SETUID, AgentID)
 	}
 	p.add("drop capabilities", unix.SYS_CAPSET, &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, new([2]unix.CapUserData))
-	p.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
 }
