@@ -25,7 +25,6 @@ import (
 	"github.com/branchyard/branchyard/internal/codec"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pki"
-	"github.com/branchyard/branchyard/internal/tune"
 )
 
 // Options says where a cluster is and how to treat its failures.
@@ -67,7 +66,7 @@ func New(options Options) (*Client, error) {
 	protocols.SetUnencryptedHTTP2(true)
 	c := &Client{options: options, transport: &http.Transport{
 		Protocols:           &protocols,
-		DialContext:         dial,
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		TLSClientConfig:     options.TLS,
 		TLSHandshakeTimeout: 3 * time.Second,
 		DisableCompression:  true,
@@ -80,11 +79,6 @@ func New(options Options) (*Client, error) {
 	}
 	c.current.Store(mathrand.Uint64N(uint64(len(c.gateways))))
 	return c, nil
-}
-
-func dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, address)
-	return tune.Socket(conn), err
 }
 
 // Close drops the client's idle connections.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/operate"
-	_ "github.com/branchyard/branchyard/internal/early/clients" // runs the small jobs before other packages start
+	_ "github.com/branchyard/branchyard/internal/reexec/shims" // does the small jobs before other packages start
 )
 
 func main() { os.Exit(cli.Main(operate.NewRoot(), os.Args[1:])) }

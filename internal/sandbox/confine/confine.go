@@ -22,7 +22,7 @@
 // Nothing outlives the worker: the launcher exits when the worker dies, and it is process 1 of a namespace
 // that holds every sandbox. Mounts exist only in those namespaces.
 //
-// Keep the imports few and early in the alphabet (path/filepath is too late): see package early.
+// Keep the imports few and early in the alphabet (path/filepath is too late): see package reexec.
 package confine
 
 import (

@@ -1,0 +1,17 @@
+// Package shims is the part of package reexec that stands in for other programs, which in a sandbox are links to this
+// binary. It stands apart because what it imports would add a third to every scripted agent's start.
+package shims
+
+import (
+	"os"
+	"path"
+
+	"github.com/branchyard/branchyard/internal/gitshim"
+	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
+)
+
+func init() {
+	if path.Base(os.Args[0]) == "git" {
+		os.Exit(gitshim.Main(os.Args[1:]))
+	}
+}
