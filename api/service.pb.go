@@ -1595,7 +1595,9 @@ type ImportHeader struct {
 	// Conflict if a context key with one of these prefixes was changed after the base.
 	ContextReads []string `protobuf:"bytes,6,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
 	// Paths that the caller could not merge. Nothing lands, and the receipt names who last changed each.
-	Conflicts     []string `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts []string `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// Conflict if one of these files was changed after the base, even by a change that merges.
+	FileReads     []string `protobuf:"bytes,8,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1675,6 +1677,13 @@ func (x *ImportHeader) GetContextReads() []string {
 func (x *ImportHeader) GetConflicts() []string {
 	if x != nil {
 		return x.Conflicts
+	}
+	return nil
+}
+
+func (x *ImportHeader) GetFileReads() []string {
+	if x != nil {
+		return x.FileReads
 	}
 	return nil
 }
@@ -4008,7 +4017,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rImportRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.branchyard.v1.ImportHeaderR\x06header\x12/\n" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xec\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x8b\x02\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -4016,7 +4025,9 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04base\x18\x04 \x01(\x04H\x00R\x04base\x88\x01\x01\x125\n" +
 	"\acontext\x18\x05 \x03(\v2\x1b.branchyard.v1.ContextEntryR\acontext\x12#\n" +
 	"\rcontext_reads\x18\x06 \x03(\tR\fcontextReads\x12\x1c\n" +
-	"\tconflicts\x18\a \x03(\tR\tconflictsB\a\n" +
+	"\tconflicts\x18\a \x03(\tR\tconflicts\x12\x1d\n" +
+	"\n" +
+	"file_reads\x18\b \x03(\tR\tfileReadsB\a\n" +
 	"\x05_base\"\xc6\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +

@@ -603,6 +603,11 @@ func (m *ImportHeader) CloneVT() *ImportHeader {
 		copy(tmpContainer, rhs)
 		r.Conflicts = tmpContainer
 	}
+	if rhs := m.FileReads; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FileReads = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2200,6 +2205,15 @@ func (this *ImportHeader) EqualVT(that *ImportHeader) bool {
 	}
 	for i, vx := range this.Conflicts {
 		vy := that.Conflicts[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.FileReads) != len(that.FileReads) {
+		return false
+	}
+	for i, vx := range this.FileReads {
+		vy := that.FileReads[i]
 		if vx != vy {
 			return false
 		}
@@ -4702,6 +4716,15 @@ func (m *ImportHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FileReads) > 0 {
+		for iNdEx := len(m.FileReads) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FileReads[iNdEx])
+			copy(dAtA[i:], m.FileReads[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FileReads[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if len(m.Conflicts) > 0 {
 		for iNdEx := len(m.Conflicts) - 1; iNdEx >= 0; iNdEx-- {
@@ -7292,6 +7315,12 @@ func (m *ImportHeader) SizeVT() (n int) {
 	}
 	if len(m.Conflicts) > 0 {
 		for _, s := range m.Conflicts {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FileReads) > 0 {
+		for _, s := range m.FileReads {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -11552,6 +11581,38 @@ func (m *ImportHeader) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Conflicts = append(m.Conflicts, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileReads", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileReads = append(m.FileReads, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -20098,6 +20159,42 @@ func (m *ImportHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Conflicts = append(m.Conflicts, stringValue)
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileReads", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FileReads = append(m.FileReads, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -70,7 +70,7 @@ type Options struct {
 	Tenants map[string]*api.Tenant
 	// DryRun says that the branch will not be submitted.
 	DryRun bool
-	// RunsChecks says that the checks of merge rules will be run. Otherwise files merge as if the rules had none.
+	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.
 	RunsChecks bool
 	// MaxReads is how many keys the attempt may read. Zero means no quota.
 	MaxReads int

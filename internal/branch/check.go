@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -126,11 +127,9 @@ func (b *Branch) dropEmptiedDirs() error {
 	dirs := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return e.path == "" || e.changed || len(e.children) == 0 })
 	slices.SortStableFunc(dirs, func(x, y *entry) int { return len(y.path) - len(x.path) })
 	for _, dir := range dirs {
-		listing, err := b.snapshot.List(b.ctx, dir.path, false)
-		if err != nil {
-			return b.fail(err)
-		}
-		if slices.ContainsFunc(listing, func(e *pb.Entry) bool { return dir.children[e.Name] == nil || !dir.children[e.Name].changed }) {
+		if stays, err := b.proveStays(dir); err != nil {
+			return err
+		} else if stays {
 			continue
 		}
 		names, err := b.names(dir.path)
@@ -144,6 +143,40 @@ func (b *Branch) dropEmptiedDirs() error {
 		}
 	}
 	return nil
+}
+
+// proveStays reports whether the commit leaves something in a directory. If that is not the branch's own doing, it
+// records a read of one such name, since a rival could remove it. It takes the one that has been left alone longest.
+func (b *Branch) proveStays(dir *entry) (bool, error) {
+	for _, child := range dir.children {
+		if child.changed && child.exists() {
+			return true, nil
+		}
+	}
+	for {
+		version := b.version
+		listing, err := b.snapshot.List(b.ctx, dir.path, false)
+		if err != nil {
+			return false, b.fail(err)
+		}
+		var witness *pb.Entry
+		for _, e := range listing {
+			if child := dir.children[e.Name]; (child == nil || !child.changed) && (witness == nil || e.Version < witness.Version) {
+				witness = e
+			}
+		}
+		if witness == nil {
+			return false, nil
+		}
+		key := keys.Base
+		if witness.Kind == pb.Entry_DIRECTORY {
+			key = keys.Dir
+		}
+		// Recording the read may move the snapshot, to where the witness has gone.
+		if err := b.read(key(keys.Child(dir.path, witness.Name)), dir.path+"/"); err != nil || b.version == version {
+			return true, err
+		}
+	}
 }
 
 // lent stands in for the snapshot of an origin whose bytes are those of another branch's file.

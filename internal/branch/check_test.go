@@ -82,6 +82,25 @@ func TestACheckSeesNoScratchAndNoEmptyDirectory(t *testing.T) {
 	}
 }
 
+func TestACheckLosesIfARivalEmptiesADirectoryThatItSaw(t *testing.T) {
+	for _, other := range []string{"a/b/other", "a/b/deep/other", "a/other"} {
+		w := workspace(t)
+		land(t, w, all(write("a/b/ours", ""), write(other, "")))
+		b := w.Branch(branch.Options{})
+		must(t, remove("a/b/ours")(b))
+		_, err := b.Seal()
+		must(t, err)
+		c, err := forCheck(t, w, b)
+		must(t, err)
+		_, err = branch.FS{Branch: c}.Stat("a")
+		must(t, err)
+		land(t, w, remove(other))
+		if w.Commit(c) == nil {
+			t.Errorf("a check saw a directory that went with %s", other)
+		}
+	}
+}
+
 func TestNoRuleExcusesACheck(t *testing.T) {
 	for path, rival := range map[string]doing{
 		"NEWS": add("NEWS", "y"), "text": sed("text", "e", "E"), "easy.lock": setEntry("easy.lock", "b", "2"),

@@ -59,12 +59,14 @@ func (b *Branch) Seal() (*Effects, error) {
 	if s.scratch, s.effects.Ignored, err = b.findScratch(); err != nil {
 		return nil, err
 	}
-	for _, e := range b.entries {
-		if err := s.settle(e); err != nil {
-			return nil, err
+	for again := true; again; again = s.limitMerges(checking) {
+		s.effects, s.removals, s.created = &Effects{Mutations: s.effects.Mutations[:0], Ignored: s.effects.Ignored}, nil, nil
+		for _, e := range b.entries {
+			if err := s.settle(e); err != nil {
+				return nil, err
+			}
 		}
 	}
-	s.limitMerges(checking)
 	effects := s.effects
 	effects.Mutations = append(s.removals, effects.Mutations...)
 	for _, m := range b.data.mutations {

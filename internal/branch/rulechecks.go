@@ -1,12 +1,12 @@
 package branch
 
 import (
-	"path"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/policy"
 )
 
 // RuleChecks returns the checks that the policy names for the files that the branch rewrote, sorted.
@@ -33,6 +33,13 @@ func (b *Branch) hasRuleCheck(e *entry) bool {
 	return e.changed && e.file != nil && e.wasFile() && b.guess(e.path).Rule.Checked
 }
 
+// RuleOf returns what the policy says about a file. Nothing may be merged on its word.
+func (b *Branch) RuleOf(path string) policy.Match {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.guess(path)
+}
+
 // MergedUnder returns the rewritten files that have this check, and that others have changed since the agent began.
 func (b *Branch) MergedUnder(check string) (stale []*pb.Stale) {
 	b.mu.Lock()
@@ -46,25 +53,40 @@ func (b *Branch) MergedUnder(check string) (stale []*pb.Stale) {
 }
 
 // limitMerges keeps edits from merging where no name of an entry would show the harm: under a rule whose check
-// has run, and between a manifest and its lockfile when one changed in a way that may clash with the other.
-func (s *sealer) limitMerges(checked bool) {
-	var packaging []*entry
-	further := false
+// has run or cannot run, and between a manifest and its lockfile when one changed in a way that may clash with the other.
+// It reports whether it has marked any edit to be a replacement, after which the branch must be settled again.
+func (s *sealer) limitMerges(checked bool) (again bool) {
+	var commit []merge.ProjectEdit
+	changed, further := map[string]bool{}, map[string]bool{}
 	for _, m := range s.effects.Mutations {
-		if m.Op != pb.Mutation_EDIT_FILE && (m.Op != pb.Mutation_PUT_FILE || m.Creates) {
+		e, match := s.paths[m.Key], s.guess(m.Key)
+		if m.Edit != nil && match.Check != "" && (checked || !match.Rule.Checked) {
+			s.rely(e, strict)
+		}
+		if ecosystem := merge.RoleOf(m.Key, match.Rule).Ecosystem; ecosystem != "" {
+			c := merge.ProjectEdit{Path: m.Key, Rule: match.Rule, Edit: m.Edit}
+			commit, changed[ecosystem] = append(commit, c), true
+			further[ecosystem] = further[ecosystem] || !m.Creates && !match.Rule.Checked && c.ReachesFurther()
+		}
+	}
+	if len(commit) == 0 {
+		return false
+	}
+	for _, c := range commit {
+		if !c.Rule.Checked && c.Edit != nil && c.Unlocked(commit) {
+			s.paths[c.Path].replaced, again = true, true
+		}
+	}
+	for _, e := range s.entries {
+		if !s.effects.spared[e] {
 			continue
 		}
-		switch e, rule := s.paths[m.Key], s.guess(m.Key).Rule; {
-		case rule.Checked && checked:
+		// The tool's verdict on one file rests on its reads of the others, so those are not tolerated.
+		rule := s.guess(e.path).Rule
+		if ecosystem := merge.RoleOf(e.path, rule).Ecosystem; e.changed && further[ecosystem] && !rule.Checked ||
+			!e.changed && changed[ecosystem] && e.reliance == excusable {
 			s.rely(e, strict)
-		case rule.Checked:
-		case m.Edit == nil:
-			further = further || merge.FormatOf(path.Base(m.Key)) != merge.KeyValue
-		case rule.Kind == merge.Keys && rule.Format != merge.KeyValue:
-			packaging, further = append(packaging, e), further || merge.ReachesFurther(m.Edit)
 		}
 	}
-	for i := 0; further && i < len(packaging); i++ {
-		s.rely(packaging[i], strict)
-	}
+	return again
 }

@@ -3,6 +3,7 @@ package branch
 import (
 	"bytes"
 	"errors"
+	"math"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -93,7 +94,7 @@ func (b *Branch) transplant(path string, before, after *file) error {
 	switch {
 	case err != nil:
 		return err
-	case match.Rule.Kind == merge.None:
+	case match.Rule.Kind == merge.None, match.Check != "" && !match.Rule.Checked:
 		return ErrDiverged
 	case match.Rule.Kind == merge.Append:
 		return b.transplantUnderAppend(e, before, after)
@@ -210,4 +211,21 @@ func (b *Branch) place(path string, blob *file) error {
 	b.set(e, f, false).tracked = true
 	b.notice(path)
 	return nil
+}
+
+// StoredVersion reads all of a file, as far as validation goes, and returns the version that last changed it:
+// 0 if there is no file, and the greatest number if the branch has changed it. It uses up no read quota.
+func (b *Branch) StoredVersion(path string) (uint64, error) {
+	return call(b, nil, "read", path, func() (uint64, error) {
+		defer b.liftQuota()()
+		switch e, err := b.find(path, strict); {
+		case err != nil:
+			return 0, err
+		case e.changed:
+			return math.MaxUint64, nil
+		case e.wasFile():
+			return e.base.Version, nil
+		}
+		return 0, nil
+	})
 }

@@ -7,7 +7,9 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/rope"
 )
 
 // KeptFormat is the version of pb.Kept that this build writes and reads.
@@ -48,6 +50,13 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	}
 	fork := j.History.At(j.Tenant.Name, kept.Fork)
 	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
+	projects := j.newProjects(ctx, fork)
+	for _, m := range files {
+		projects.add(m.Key, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
+	}
+	if err := projects.judge(&diverged); err != nil {
+		return err
+	}
 	for group := range slices.Chunk(files, lookupGroup) {
 		if err := j.redoFiles(ctx, fork, group, &diverged); err != nil {
 			return err
@@ -59,6 +68,18 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		}
 	}
 	return diverged.orNil()
+}
+
+// contentAfter returns what a kept change makes of a file, or nil if it removes it.
+func contentAfter(m *pb.Mutation, base []byte) ([]byte, error) {
+	switch m.Op {
+	case pb.Mutation_DELETE_FILE:
+		return nil, nil
+	case pb.Mutation_PUT_FILE:
+		return append([]byte{}, m.Body.GetInline()...), nil
+	}
+	edited, err := edit.Apply(rope.New(base), m.Edit)
+	return edited.Bytes(), err
 }
 
 func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {

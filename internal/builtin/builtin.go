@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/branch"
@@ -61,7 +62,9 @@ func (d *Diverged) Error() string {
 // note adds name if err says that it diverged, and returns any other error.
 func (d *Diverged) note(name string, err error) error {
 	if errors.Is(err, branch.ErrDiverged) {
-		d.Names = append(d.Names, name)
+		if !slices.Contains(d.Names[:min(len(d.Names), lookupGroup)], name) { // a project's files may be among the first
+			d.Names = append(d.Names, name)
+		}
 		return nil
 	}
 	return err

@@ -101,12 +101,23 @@ type undoer struct {
 }
 
 // undoCommit removes the commit's new files first, since they may stand where others come back.
-// It goes through the commit twice for that, because an import's list of changes may not fit in memory.
+// It goes through the commit again for each step, because an import's list of changes may not fit in memory.
 func (u *undoer) undoCommit(end *pb.End) error {
 	version := end.Receipt.Version
 	u.before, u.after = u.History.At(u.Tenant.Name, version-1), u.History.At(u.Tenant.Name, version)
 	if end.Commit.Policy != nil {
 		fmt.Fprintf(u.Stdout, "The policy that version %d set stays; use `branchyard policy set` to change it.\n", version)
+	}
+	projects := u.newProjects(u.ctx, u.after)
+	for m, err := range u.History.Mutations(u.ctx, u.Tenant.Name, end) {
+		if err != nil {
+			return err
+		} else if path := m.Key; changesFile(m) {
+			projects.add(path, func([]byte) ([]byte, error) { return projects.read(u.before, path) })
+		}
+	}
+	if err := projects.judge(&u.diverged); err != nil {
+		return err
 	}
 	for _, creations := range []bool{true, false} {
 		var paths []string

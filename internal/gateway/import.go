@@ -108,6 +108,9 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if err := i.holdContext(ctx, values, header.ContextReads, rules); err != nil {
 			return err
 		}
+		if err := i.holdFiles(ctx, header.FileReads, rules); err != nil {
+			return err
+		}
 		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir})
 	})
 	if result.Receipt.GetOutcome() == api.Committed {

@@ -33,7 +33,8 @@ func (i *importer) editOf(ctx context.Context, file *uploaded, seen, present *pb
 	}
 	rules, err := i.policy()
 	rule := rules.Lookup(file.path).RuleWithoutChecks()
-	if err != nil || rule.Kind == merge.None {
+	// A manifest or lockfile cannot be judged by itself.
+	if err != nil || rule.Kind == merge.None || merge.RoleOf(file.path, rule) != (merge.Role{}) {
 		return nil, err
 	}
 	current, err := content(ctx, i.base, file.path, present)

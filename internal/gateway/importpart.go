@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"maps"
@@ -105,27 +106,60 @@ func (i *importer) lookupSeen(ctx context.Context, files []*uploaded, present []
 	}
 	seen, err := lookup(ctx, *i.seen, paths, false)
 	for n, entry := range seen {
-		if entry.GetKind() == present[n].GetKind() && (entry.GetKind() != pb.Entry_FILE || entry.Version == present[n].Version) {
+		if unchanged(entry, present[n]) {
 			seen[n] = present[n]
 		}
 	}
 	return seen, err
 }
 
+func unchanged(seen, present *pb.Entry) bool {
+	return seen.GetKind() == present.GetKind() && (seen.GetKind() != pb.Entry_FILE || seen.Version == present.Version)
+}
+
+// holdFiles makes the commit depend on files that the client has read.
+func (i *importer) holdFiles(ctx context.Context, quoted []string, rules access.Rules) error {
+	paths, err := i.readablePaths(quoted, rules)
+	for _, path := range paths {
+		i.reads = append(i.reads, keys.File(path))
+	}
+	if len(paths) == 0 || i.seen == nil {
+		return err
+	}
+	seen, errSeen := lookup(ctx, *i.seen, paths, false)
+	present, errPresent := lookup(ctx, i.base, paths, false)
+	if err := cmp.Or(errSeen, errPresent); err != nil {
+		return err
+	}
+	for n := range paths {
+		if !unchanged(seen[n], present[n]) {
+			return i.nameLastWriters(ctx, paths[n:n+1])
+		}
+	}
+	return nil
+}
+
 // nameGivenConflicts ends an import whose client could not merge some paths.
 func (i *importer) nameGivenConflicts(ctx context.Context, quoted []string, rules access.Rules) error {
-	var paths []string
-	for _, text := range quoted[:min(len(quoted), namedConflicts)] {
+	paths, err := i.readablePaths(quoted[:min(len(quoted), namedConflicts)], rules)
+	if err != nil {
+		return err
+	}
+	return i.nameLastWriters(ctx, paths)
+}
+
+func (i *importer) readablePaths(quoted []string, rules access.Rules) (paths []string, err error) {
+	for _, text := range quoted {
 		path, err := parsePath(text)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if path == "" || !rules.CanRead(path) {
-			return denied("the tenant %q may not read %q", i.tenant, path)
+			return nil, denied("the tenant %q may not read %q", i.tenant, path)
 		}
 		paths = append(paths, path)
 	}
-	return i.nameLastWriters(ctx, paths)
+	return paths, nil
 }
 
 // nameLastWriters makes conflicts of paths that do not have the content that the client expects.

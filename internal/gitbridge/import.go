@@ -176,6 +176,9 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	for _, path := range p.conflicts {
 		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))
 	}
+	for _, path := range p.read {
+		header.FileReads = append(header.FileReads, api.QuotePath(within(dir, path)))
+	}
 	if len(p.conflicts) > 0 || slices.Contains(bases, i.revision) && i.options.Base == "" {
 		return header, nil
 	}

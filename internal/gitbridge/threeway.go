@@ -75,7 +75,7 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 }
 
 func (i *importer) rule(path string) merge.Rule {
-	return i.policy.Lookup(within(i.options.Prefix, path)).RuleWithoutChecks()
+	return i.match(path).RuleWithoutChecks()
 }
 
 // addOneLine reports whether both sides add the same line, blank ones apart.
@@ -136,6 +136,8 @@ type plan struct {
 	before, after map[string]entry
 	conflicts     []string
 	unchanged     uint64
+	// read has the manifests and lockfiles on which the outcome rests.
+	read []string
 }
 
 func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) {
@@ -163,7 +165,11 @@ func (i *importer) mergeTrees(bases []string, base, theirs tree) (*plan, error) 
 		}
 	}
 	renamed, err := i.renamedApart(goneFromBoth, bases, base, theirs, p)
-	p.conflicts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.conflicts, renamed, i.collisions(p)))))
+	if err != nil {
+		return nil, err
+	}
+	clashing, err := i.judgeProjects(base, theirs, p)
+	p.conflicts = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.conflicts, renamed, clashing, i.collisions(p)))))
 	return p, err
 }
 

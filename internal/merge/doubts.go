@@ -16,6 +16,7 @@ const (
 	requirements = doubt + "what each requirement needs of the others"
 	removals     = doubt + "whether a removed entry is still needed"
 	reliances    = doubt + "which entries a change relies on"
+	libraries    = doubt + "which native library each new package links"
 )
 
 func featuresOf(name string) string { return doubt + "which features of " + name + " are on offer" }
@@ -41,6 +42,9 @@ func (c *comparison) addDoubts(before, after *graph) {
 	for _, ch := range c.changes {
 		if ch.any(func(n *format.Node) bool { return n.Opaque }) {
 			ch.clash(requirements, requirements)
+		}
+		if c.before.root.Links && ch.new != nil && len(ch.new.Provides) > 0 && (ch.old == nil || !after.owners[ch.new].Own) {
+			ch.clash(libraries, libraries)
 		}
 	}
 	if c.before.root.Unstated {
@@ -114,12 +118,4 @@ func waiveDoubts(splices []*pb.Splice) {
 	for _, s := range splices {
 		s.Reads = slices.DeleteFunc(s.Reads, func(name string) bool { return strings.HasPrefix(name, doubt) })
 	}
-}
-
-// ReachesFurther reports whether an edit to a manifest or lockfile can clash with a change that shows only in the
-// other of the two. Then neither file may be merged, unless a check decides.
-func ReachesFurther(e *pb.Edit) bool {
-	return slices.ContainsFunc(e.Splices, func(s *pb.Splice) bool {
-		return slices.Contains(s.Writes, settings) || slices.Contains(s.Writes, removals)
-	})
 }

@@ -24,7 +24,6 @@ var (
 	projects  = flag.Int("projects", 1, "how many projects each of them gets")
 	firstSeed = flag.Uint64("first-seed", 1, "the seed of the first project")
 	sideCount = flag.Int("sides", 6, "how many changes are made to each project, and merged in pairs")
-	byFile    = flag.Bool("by-file", false, "merge each file by itself, and validate no reads")
 )
 
 // A packageManager is driven by shell scripts. In them $p is a package, $d one that the project has been given,
@@ -101,6 +100,7 @@ var packageManagers = map[string]packageManager{
 			"cargo add $p@$v" + cargoLocks + "; cargo update -p $p --precise $v || :", "cargo add $p@$v -F more" + cargoLocks,
 			"cargo add --dev $p@$v" + cargoLocks, "cargo add -p lib $p@$v -F more" + cargoLocks, "cargo add $d -F more" + cargoLocks,
 			"sed -i /^$d/d Cargo.toml" + cargoLocks, "sed -i /^$d/d Cargo.toml" + cargoLocks, "cargo add $d@$v" + cargoLocks, "cargo update -p $d",
+			"cargo add $d@~$v" + cargoLocks, "cargo update -p $d --precise $v",
 			"cargo update -p $p --precise $v", "cargo add --path lib" + cargoLocks, "sed -i s/0.1.0/0.2.0/ lib/Cargo.toml" + cargoLocks,
 		},
 	},
@@ -184,36 +184,34 @@ func (files tree) diff(other tree) (patch string) {
 	return patch
 }
 
-// mergeTrees merges as a cluster does when ours commits second, and its tool has read the root's files and every manifest.
+// mergeTrees merges as apply, revert and import do. A run merges no more, since its tool's reads are validated as well.
 func mergeTrees(base, ours, theirs tree, checked bool) (tree, error) {
-	merged, further, shared := maps.Clone(ours), false, false
+	merged := maps.Clone(ours)
 	for name := range base {
 		if _, kept := theirs[name]; !kept {
 			delete(merged, name)
 		}
 	}
+	var project []merge.Versions
 	for name, text := range theirs {
 		rule := cmp.Or(policy.Suggest(name), merge.Rule{Kind: merge.Lines})
 		rule.Checked = checked
-		if e, err := merge.Diff(rule, 0, []byte(base[name]), []byte(ours[name])); err == nil && !rule.Checked {
-			further = further || merge.ReachesFurther(e)
+		v := merge.Versions{Path: name, Rule: rule, Base: []byte(base[name]), Ours: []byte(ours[name]), Theirs: []byte(text)}
+		if merge.RoleOf(name, rule) != (merge.Role{}) {
+			project = append(project, v)
 		}
-		if text == base[name] {
-			continue
-		}
-		if shared = shared || rule.Kind == merge.Keys; rule.Kind == merge.Keys && ours[name] == base[name] && !*byFile {
-			return nil, fmt.Errorf("the read of %s is stale", name)
-		}
-		content, err := merge.Files(rule, []byte(base[name]), []byte(ours[name]), []byte(text))
+		content, err := merge.Files(rule, v.Base, v.Ours, v.Theirs)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
-		merged[name] = string(content)
+		if text != base[name] {
+			merged[name] = string(content)
+		}
 	}
 	switch {
-	case !shared:
+	case merge.Meeting(project) == nil:
 		return nil, errors.New("no manifest or lockfile is merged")
-	case further && !*byFile:
+	case !checked && !merge.Separable(project):
 		return nil, errors.New("a change reaches further than its file")
 	}
 	return merged, nil

@@ -69,7 +69,7 @@ func TestTheRealToolsAgree(t *testing.T) {
 				}
 				for _, sides := range [][2]string{{"ours", "theirs"}, {"theirs", "ours"}} {
 					rule := policy.Suggest(file)
-					rule.Checked = file == "go.mod" // which cannot tell by itself
+					rule.Checked = file == "go.mod" || file == "Cargo.lock" // which cannot tell by themselves
 					merged, err := merge.Files(rule, read("base"), read(sides[0]), read(sides[1]))
 					if !bytes.Equal(merged, read("both")) {
 						t.Errorf("%s: %v\n%s", file, err, merge.Unified("the tool's", "merged", read("both"), merged))

@@ -114,6 +114,16 @@ func TestStarterCoversWhatItFinds(t *testing.T) {
 	}
 }
 
+func TestStarterOffersChecksAndTurnsNoneOn(t *testing.T) {
+	files := []string{"go.mod", "go.sum", "Cargo.lock", "requirements-dev.txt"}
+	offered, taken := mustParse(t, Starter(files)), mustParse(t, strings.ReplaceAll(Starter(files), "# check =", "check ="))
+	for _, file := range files {
+		if offered.Lookup(file).Check != "" || taken.Lookup(file).Check == "" {
+			t.Errorf("%s: got %v, and uncommented %v", file, offered.Lookup(file), taken.Lookup(file))
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	f.Add("[[merge]]\npath = 'a/**/[b]*'\nrule = 'keys'\n", "a/c/b")
 	f.Fuzz(func(t *testing.T, text, file string) {

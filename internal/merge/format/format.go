@@ -69,6 +69,8 @@ type Node struct {
 	Offers []string
 	// Features, on the root, says that a package's Needs depend on features which its users ask for unseen.
 	Features bool
+	// Links, on the root, says that a package may claim a native library unseen, which only one may do.
+	Links bool
 }
 
 // A Need is a reference to a package.

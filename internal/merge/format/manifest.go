@@ -118,18 +118,27 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 		field.elements = lines[1 : len(lines)-1]
 		node = field.references(soleRequirement)
 	case len(path) == 2 && path[0] == "features":
-		node.Provides = path[1:]
-		for _, l := range lines {
-			for _, found := range quotedName().FindAllStringSubmatch(l.text, -1) {
-				node.Needs = append(node.Needs, Need{Package: found[1]})
-			}
-		}
+		node.Provides, node.Needs = path[1:], quotedNames(lines)
 	case len(table) > 0 && strings.HasSuffix(table[len(table)-1], "dependencies"):
 		node.Provides = s.path[:1]
+	case len(table) > 1 && strings.HasSuffix(table[len(table)-2], "dependencies"):
+		node.Needs = []Need{{Package: table[len(table)-1]}}
+	}
+	if len(node.Children) == 0 && requirementList().MatchString(strings.Join(path, ".")) {
+		node.Needs = quotedNames(lines)
 	}
 	steer(node, path, lines)
 	node.Count, node.Claims = s.isNumber || field.key == "version", definitions(path, len(table)+1)
 	return node
+}
+
+func quotedNames(lines []line) (needs []Need) {
+	for _, l := range lines {
+		for _, found := range quotedName().FindAllStringSubmatch(l.text, -1) {
+			needs = append(needs, Need{Package: found[1]})
+		}
+	}
+	return needs
 }
 
 var (
