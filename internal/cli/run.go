@@ -100,9 +100,9 @@ or merge under its rule. What else it read is checked only through --depends. Th
 func newRevert() *cobra.Command {
 	revert := &api.Revert{}
 	command := &cobra.Command{
-		Use:     "revert (ID | --all-of TENANT --since VERSION)",
-		Short:   "Undo a commit, or a tenant's commits since a version",
-		Long:    "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" +
+		Use:   "revert (ID | --all-of TENANT --since VERSION)",
+		Short: "Undo a commit, or a tenant's commits since a version",
+		Long: "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" +
 			"A commit is undone at most once.\n" + runExitCodes,
 		Example: "  branchyard revert fix-parser\n  branchyard revert --all-of red --since 1200",
 		Args:    cobra.MaximumNArgs(1),

@@ -29,7 +29,7 @@ const (
 // BenchmarkDecidingThread times what the leader's one thread does for each run, with about 200,000 live:
 // Take, Flush, and encoding the batch. Use -benchtime 600000x or more.
 func BenchmarkDecidingThread(b *testing.B) {
-	tune.Memory()
+	tune.HugePages()
 	c := newCluster(b, Options{})
 	for i := range threadTenants {
 		c.send(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: "t" + strconv.Itoa(i), Weight: 1}}}}).ok()

@@ -2,4 +2,5 @@
 
 package tune
 
-func adviseHugePages() {}
+// HugePages does nothing here.
+func HugePages() {}

@@ -1,34 +1,30 @@
 package tune
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
-func TestProcessorsAreGivenUpSlowlyAndTakenAtOnce(t *testing.T) {
-	f := fit{least: 2, most: 16, processors: 16}
+func TestAProcessRestsSlowlyAndWakesAtOnce(t *testing.T) {
+	var idle idleness
 	for _, step := range []struct {
-		what  string
-		looks int
-		used  float64
-		late  bool
-		want  int
+		what      string
+		looks     int
+		cpu       time.Duration
+		lateWaits uint64
+		rests     bool
 	}{
-		{"idle", 50, 0.01, false, 16},
-		{"a light load that has only begun", steadyLooks - 1, 0.5, false, 16},
-		{"a steady light load", 1, 0.5, false, 2},
-		{"its processors are full", 1, 2, false, 3},
-		{"those are full too", 1, 3, false, 5},
-		{"a lull", steadyLooks - 2, 0.5, false, 5},
-		{"a peak at the lull's end", 1, 2.5, false, 5},
-		{"the lull again", 1, 0.5, false, 4},
-		{"goroutines wait though little is used, as on a crowded machine", 1, 0.5, true, 16},
-		{"a heavy load", 50, 15, false, 16},
-		{"a steady light load again", steadyLooks, 0.5, false, 2},
-		{"idle again", 1, 0.01, false, 16},
+		{"a lull", idleLooks - 1, time.Millisecond, 0, false},
+		{"idle", 1, time.Millisecond, 0, true},
+		{"work comes", 1, lookEvery / 2, 0, false},
+		{"idle again", 50, time.Millisecond, 1, true},
+		{"goroutines wait though little is used", 1, time.Millisecond, 20, false},
 	} {
 		for range step.looks {
-			f.next(step.used, step.late)
+			idle.look(reading{}, reading{time.Time{}.Add(lookEvery), step.cpu, 100, step.lateWaits})
 		}
-		if f.processors != step.want {
-			t.Errorf("%s: %d processors, not %d", step.what, f.processors, step.want)
+		if idle.rests() != step.rests {
+			t.Errorf("%s: it rests: %v", step.what, idle.rests())
 		}
 	}
 }

@@ -2,5 +2,5 @@
 
 package tune
 
-// Timers does nothing on this system.
-func Timers() {}
+// LazyTimers does nothing on this system.
+func LazyTimers(bool) {}

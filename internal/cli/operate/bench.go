@@ -2,7 +2,6 @@ package operate
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -106,7 +105,7 @@ func scenarioHelp() string {
 }
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
-	tune.Memory()
+	tune.HugePages()
 	tune.FitMachine()
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
@@ -247,9 +246,6 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if recording == nil {
 		// The file is made first, so that a bad name does not cost a whole benchmark.
 		err = writeTo(cmp.Or(f.history, os.DevNull), func(out io.Writer) (err error) {
-			offering, offered := context.WithCancel(c.Context())
-			defer offered()
-			go tune.FitThreads(offering, 1)
 			if recording, err = offer(c.Context()); err != nil || f.history == "" {
 				return err
 			}

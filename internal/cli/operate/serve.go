@@ -52,12 +52,12 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
-			tune.Memory()
-			if settings.Role == folder.Worker {
-				tune.Timers()
-			}
-			if least := leastThreads[settings.Role]; least > 0 {
-				go tune.FitThreads(command.Context(), least)
+			tune.HugePages()
+			switch settings.Role {
+			case folder.Worker:
+				tune.LazyTimers(true)
+			case folder.Sequencer:
+				go tune.RestWhenIdle(command.Context())
 			}
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {
@@ -88,7 +88,3 @@ func require(command *cobra.Command, flags ...string) {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
 	}
 }
-
-// leastThreads lists the roles that mostly pass messages on. With fewer threads, messages wait behind
-// a sync, a collection or a store's background work.
-var leastThreads = map[string]int{folder.Gateway: 3, folder.Sequencer: 3, folder.Store: 3}
