@@ -23,7 +23,7 @@ func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
 	}
 	reply, size := &pb.CopyReply{State: at.state(s.number)}, 0
 	err = r.scan(later(tableKey(s.number, 0), request.Page), tableKey(s.number, tablePieces+1), func(key, value []byte) (bool, error) {
-		if size >= storeapi.PageSize {
+		if size >= r.copyBytes {
 			reply.NextPage = bytes.Clone(key)
 			return false, nil
 		}

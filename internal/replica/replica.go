@@ -25,6 +25,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
 // Format 1 is format 2 without links or deltas, so it opens as it is.
@@ -55,6 +56,8 @@ type Options struct {
 	MemoryBytes int64
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes uint32
+	// CopyBytes is about the size of a page that a peer copies.
+	CopyBytes int
 	// Seed keeps the layout of the caches from those who choose names.
 	Seed uint64
 	// Incarnation is the replica's first. It must be random, and new each time.
@@ -75,6 +78,7 @@ type Replica struct {
 
 	incarnation atomic.Uint64
 
+	copyBytes   int
 	deferLimit  int64 // bytes, for each shard
 	filterWords int64 // the most for each shard
 
@@ -128,6 +132,7 @@ type shard struct {
 func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	memory := cmp.Or(options.MemoryBytes, 1<<30)
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
+	r.copyBytes = cmp.Or(options.CopyBytes, storeapi.PageSize)
 	r.incarnation.Store(options.Incarnation)
 	share := memory / int64(options.Shards)
 	r.deferLimit, r.filterWords, r.listed = share/32, share/8/8, make([]rowList, options.Shards)

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/branchyard/branchyard/internal/consensus"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
@@ -29,6 +31,18 @@ const (
 	VoteAfterRestore Bug = "voting straight after a restore"
 	// UnfencedOrders has gateways leave the fence off an operator's calls.
 	UnfencedOrders Bug = "applying an operator's call late"
+	// LateFirstHeartbeat lets any first heartbeat displace whoever has the name.
+	LateFirstHeartbeat Bug = "applying a first heartbeat late"
+	// ProofsOutliveSetAside has a store keep its incarnation when it sets its data aside.
+	ProofsOutliveSetAside Bug = "proofs that outlive setting data aside"
+	// ProofsOutliveDamage has it keep its incarnation when it finds damaged pieces.
+	ProofsOutliveDamage Bug = "proofs that outlive damage"
+	// ProofsOutliveMove has it keep its incarnation when it drops a shard.
+	ProofsOutliveMove Bug = "proofs that outlive a move"
+	// CopyOutlivesDrop has a copy go on from its page after its shard was dropped and given back.
+	CopyOutlivesDrop Bug = "a copy that outlives a drop"
+	// LeaverCountsForStayer has a voter that is being removed make up for one that stays.
+	LeaverCountsForStayer Bug = "removing a voter before the others have caught up"
 )
 
 func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {
@@ -43,6 +57,31 @@ func (b Bug) unfence(request *pb.Request) *pb.Request {
 		request.Fence = nil
 	}
 	return request
+}
+
+func (b Bug) displace(request *pb.Request, a *auditor) {
+	if beat := request.GetHeartbeat(); b == LateFirstHeartbeat && beat != nil {
+		beat.Replaces = a.registered[beat.Node.Name].incarnation
+	}
+}
+
+// forge repeats the leaver's answers to the leader in the stayer's name, until the removal is applied.
+func (r *removal) forge(from, to *sequencerNode, envelope consensus.Envelope) {
+	switch {
+	case to != r.leader:
+	case from == r.stayer:
+		if r.stamp = envelope.Stamp; len(envelope.Messages) > 0 {
+			r.stayerID = envelope.Messages[0].From
+		}
+	case from == r.leaver && r.asked && r.stayerID != nil && slices.ContainsFunc(to.core.Group().Membership().GetMembers(), from.is):
+		forged := consensus.Envelope{Stamp: r.stamp.CloneVT()}
+		forged.Stamp.ToRound = envelope.Stamp.ToRound
+		for _, message := range envelope.Messages {
+			message = proto.CloneOf(message)
+			message.From, forged.Messages = r.stayerID, append(forged.Messages, message)
+		}
+		to.core.Group().Receive(forged)
+	}
 }
 
 type lateFS struct{ vfs.FS }

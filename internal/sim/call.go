@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sim/world"
 	"github.com/branchyard/branchyard/internal/wire"
 )
@@ -62,6 +63,9 @@ func callFor[Request message[Request], Reply message[Reply]](timeout time.Durati
 	var reply Reply
 	err, answered := errUnreachable, false
 	l.sim.Await(timeout, func(wake func()) {
+		if copyLate(l, to, request, handle) && l.sim.Chance(0.5) {
+			return // the late one is the only one
+		}
 		send(l.machine, to, request, handle, func(r Reply, e error) {
 			if !answered {
 				reply, err, answered = r, e, true
@@ -70,6 +74,24 @@ func callFor[Request message[Request], Reply message[Reply]](timeout time.Durati
 		})
 	})
 	return reply, err
+}
+
+// copyLate now and then delivers a copy of a call much later, as a paused gateway does. It reports whether it will.
+func copyLate[Request message[Request], Reply any](l *link, to *world.Machine, request Request, handle func(Request, func(Reply, error))) bool {
+	s := l.sim
+	chance := s.shape.lateCopies
+	if rare, _ := any(request).(*pb.Request); chance > 0 && (rare.GetFence() != nil || rare.GetHeartbeat().GetFirst()) {
+		chance = 0.3
+	}
+	if s.faults.over || !l.machine.Reaches(to) || !s.Chance(chance) {
+		return false
+	}
+	request = request.CloneVT()
+	s.After(s.awhile(), func() {
+		s.Events[LateCopy]++
+		to.After(0, func() { handle(request, func(Reply, error) {}) })
+	})
+	return true
 }
 
 // waiters are calls that a node holds until something changes.

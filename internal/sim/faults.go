@@ -7,12 +7,11 @@ import (
 
 	"github.com/branchyard/branchyard/internal/consensus"
 	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sim/world"
 )
 
 // Any number of faults may overlap, on any nodes. The one limit is on losing data that was synced, which
-// no cluster survives everywhere at once: in each simulation that befalls one sequencer and one store.
+// no cluster survives everywhere at once: in each simulation that befalls one sequencer, and one store at a time.
 
 // Step is a moment in a commit at which a crash can be aimed.
 type Step string
@@ -41,6 +40,9 @@ type faults struct {
 	images    [][]world.Image
 	lost      []string // machines that never come back
 	trap      Step
+	inStory   bool
+	regrouped bool // the sequencers' group has been told to change
+	removal   removal
 	meddling  int // tasks of the operator's that have not ended
 }
 
@@ -49,7 +51,14 @@ type fault struct {
 	inject func(*simulation)
 }
 
-const wideCrash Event = "crash in an 800-file commit"
+const (
+	wideCrash Event = "crash in an 800-file commit"
+	// These may have a sequencer lose what it synced.
+	emptyDisk   Event = "empty disk"
+	oldDisk     Event = "old disk"
+	oldWitness  Event = "old disk that holds the only other copy"
+	damagedFile Event = "damaged file"
+)
 
 var faultKinds = []fault{
 	{"kill", (*simulation).kill},
@@ -66,10 +75,12 @@ var faultKinds = []fault{
 	{"one-way partition", func(s *simulation) { s.partition(false) }},
 	{"loss and delay", (*simulation).badNetwork},
 	{"clock jump", (*simulation).jumpClock},
-	{"empty disk", func(s *simulation) { s.forget(func(m *world.Machine, _ world.Image) { m.Disk.Erase() }) }},
-	{"old disk", func(s *simulation) { s.forget(func(m *world.Machine, old world.Image) { m.Disk.Restore(old) }) }},
-	{"old disk that holds the only other copy", (*simulation).restoreWitness},
-	{"damaged file", func(s *simulation) { s.forget(s.damage) }},
+	{emptyDisk, func(s *simulation) { s.forget(func(m *world.Machine, _ world.Image) { m.Disk.Erase() }) }},
+	{oldDisk, func(s *simulation) { s.forget(func(m *world.Machine, old world.Image) { m.Disk.Restore(old) }) }},
+	{oldWitness, (*simulation).restoreWitness},
+	{damagedFile, func(s *simulation) { s.forget(s.damage) }},
+	{"bits rot under a running store", func(s *simulation) { s.forgetfulStore().rot() }},
+	{"store sets its data aside", func(s *simulation) { s.forgetfulStore().setAside() }},
 	{wideCrash, (*simulation).setTrap},
 	{"an operator's order", (*simulation).changeOnesMind},
 	{"store replaced", (*simulation).replaceStore},
@@ -86,6 +97,11 @@ func (s *simulation) startFaults() {
 		kinds[i] = world.Pick(s.World, faultKinds...)
 	}
 	gap := world.Pick(s.World, time.Second, 2*time.Second, 6*time.Second)
+	if storyOf(s.Seed) < storyCount {
+		// Each new leader waits afresh for a silent store, so some stories need a quiet stretch.
+		gap *= world.Pick[time.Duration](s.World, 1, 10, 30, 100)
+		s.startStory()
+	}
 	s.client.Spawn(func() {
 		for {
 			for i, machine := range f.forgetful {
@@ -114,7 +130,7 @@ func (s *simulation) endFaults() {
 	s.Note("healing")
 	s.faults.over, s.Network = true, world.Network{Delay: time.Millisecond}
 	// The permanent loss of one machine. Of three sequencers, a restarted one would wait for it for ever.
-	if machine := s.faults.forgetful[s.IntN(2)]; s.Chance(0.2) && len(s.sequencers) == s.shape.sequencers && (s.shape.sequencers == 5 || machine != s.faults.forgetful[0]) {
+	if machine := s.faults.forgetful[s.IntN(2)]; s.Chance(0.2) && !s.faults.regrouped && (s.shape.sequencers == 5 || machine != s.faults.forgetful[0]) {
 		s.retire(machine)
 	}
 	for _, machine := range s.machines {
@@ -319,16 +335,35 @@ func (s *simulation) replaceStore() {
 
 // replaceSequencer adds a voter, and then removes another and turns it off.
 func (s *simulation) replaceSequencer() {
-	if len(s.sequencers) > s.shape.sequencers {
+	if s.faults.regrouped {
 		return
 	}
+	s.faults.regrouped = true
 	old, fresh := world.Pick(s.World, s.sequencers...), s.addSequencer(false)
 	fresh.Start()
 	s.client.Spawn(func() {
 		s.changeGroup(fresh, true)
 		s.changeGroup(old, false)
-		s.retire(old.Machine)
+		s.retireVoter(old)
 	})
+}
+
+// retireVoter turns a removed sequencer off, once a majority of those that stay knows of its removal.
+func (s *simulation) retireVoter(old *sequencerNode) {
+	for knowing := 0; knowing <= (len(s.sequencers)-1)/2; s.Sleep(200 * time.Millisecond) {
+		knowing = 0
+		for _, n := range s.sequencers {
+			if n != old && n.Up() && n.knowsRemoved(old) {
+				knowing++
+			}
+		}
+	}
+	s.retire(old.Machine)
+}
+
+func (n *sequencerNode) knowsRemoved(old *sequencerNode) bool {
+	members := n.core.Group().Status().Membership.GetMembers()
+	return len(members) > 0 && !slices.ContainsFunc(members, old.is)
 }
 
 // changeGroup asks the leader until a sequencer is a voter, or until it is no member.
@@ -339,7 +374,7 @@ func (s *simulation) changeGroup(n *sequencerNode, add bool) {
 			continue
 		}
 		members := leader.core.Group().Status().Membership.GetMembers()
-		at := slices.IndexFunc(members, func(m *pb.Member) bool { return m.Name == n.Name })
+		at := slices.IndexFunc(members, n.is)
 		if add && at >= 0 && !members[at].Learner || !add && at < 0 {
 			s.Events[GroupChanged]++
 			s.Note("the group has %d members", len(members))

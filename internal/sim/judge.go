@@ -19,14 +19,35 @@ type auditor struct {
 	index, head uint64
 	hashes      map[uint64]uint64 // of each index's batch
 	ended       map[string]bool
+	births      map[uint64]int          // the order in which incarnations first sent a heartbeat
+	registered  map[string]registration // by name
+}
+
+type registration struct{ index, incarnation uint64 }
+
+func newAuditor() auditor {
+	return auditor{hashes: map[uint64]uint64{}, ended: map[string]bool{}, births: map[uint64]int{}, registered: map[string]registration{}}
+}
+
+func (a *auditor) noteBirth(incarnation uint64) {
+	if _, known := a.births[incarnation]; !known {
+		a.births[incarnation] = len(a.births)
+	}
+}
+
+// auditNode checks that a name never goes back to an earlier incarnation.
+func (s *simulation) auditNode(index uint64, node *pb.Node) {
+	a := &s.auditor
+	if last, known := a.registered[node.Name]; index >= last.index {
+		if known && a.births[node.Incarnation] < a.births[last.incarnation] {
+			s.failf("a call took effect late: entry %d gives %s back to an earlier incarnation", index, node.Name)
+		}
+		a.registered[node.Name] = registration{index, node.Incarnation}
+	}
 }
 
 // audit checks that a sequencer's newly committed entries are those that every other committed.
 func (s *simulation) audit(n *sequencerNode) {
-	a := &s.auditor
-	if a.hashes == nil {
-		a.hashes, a.ended = map[uint64]uint64{}, map[string]bool{}
-	}
 	request := &pb.FeedRequest{}
 	for shard := range uint32(s.shape.shards) {
 		request.Shards = append(request.Shards, shard)
@@ -65,6 +86,9 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	s.Note("entry %d is committed at %s: %016x", index, n.Name, hash)
 	for _, record := range batch.Records {
 		s.operator.noteEffect(index, record)
+		if node := record.GetReconfigured().GetSetNode(); node != nil {
+			s.auditNode(index, node)
+		}
 		if end := record.GetEnd(); end != nil {
 			if a.ended[end.Receipt.Id] {
 				s.failf("%s got a second receipt", end.Receipt.Id)
@@ -78,7 +102,7 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	s.reached(Journaled, n.Machine, len(encoded))
 }
 
-// caughtUp reports whether every sequencer that is a member, and every replica of every shard, has reached an index.
+// caughtUp reports whether every sequencer that is a member, and every replica of every shard, has synced up to an index.
 func (s *simulation) caughtUp(index uint64) bool {
 	for _, n := range s.sequencers {
 		if !s.lostForGood(n.Name) && (!n.Up() || n.core.Group().Applied() < index) {
@@ -95,7 +119,7 @@ func (s *simulation) caughtUp(index uint64) bool {
 		progress := n.replica.Progress()
 		for number, shard := range s.link.config.Shards {
 			if slices.Contains(storeapi.Holders(shard), n.Name) &&
-				!slices.ContainsFunc(progress, func(p *pb.ShardProgress) bool { return int(p.Shard) == number && p.AppliedIndex >= index }) {
+				!slices.ContainsFunc(progress, func(p *pb.ShardProgress) bool { return int(p.Shard) == number && p.DurableIndex >= index }) {
 				return false
 			}
 		}
@@ -116,6 +140,9 @@ func (s *simulation) describe() string {
 	for _, n := range s.stores {
 		if fmt.Fprintf(&text, "%s: up %t, %v\n", n.Name, n.Up(), n.Stopped); n.Up() {
 			fmt.Fprintf(&text, "  %v\n", n.replica.Progress())
+		}
+		if n.lacking != nil && !slices.ContainsFunc(s.stores, func(peer *storeNode) bool { return peer.has(n.lacking) }) {
+			fmt.Fprintf(&text, "  no store has the body that it lacks: %v\n", n.lacking)
 		}
 	}
 	fmt.Fprintf(&text, "shards: %v\n", s.link.config.Shards)

@@ -46,6 +46,7 @@ func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 	beat := &pb.Heartbeat{Node: &pb.Node{Name: name, Role: role, Address: name, Incarnation: l.incarnation}, ConfigEpoch: l.config.Epoch}
 	report(beat)
 	l.registration.Claim(beat)
+	l.sim.auditor.noteBirth(beat.Node.Incarnation)
 	response := l.try(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
 	if response == nil {
 		return false
@@ -70,7 +71,9 @@ func (l *link) try(request *pb.Request) *pb.Response {
 	target := l.target
 	response, err := call(l, target.Machine, request, target.sequence)
 	if err == nil && response.Status != pb.Response_NOT_LEADER {
-		l.target = target
+		if l.target = target; response.Status == pb.Response_STAGE_AGAIN {
+			l.sim.Events[StagedAgain]++
+		}
 		return response
 	}
 	if hinted := l.sim.sequencerAt(response.GetLeaderAddress()); hinted != nil {

@@ -35,6 +35,8 @@ func (s *simulation) addSequencer(bootstrap bool) *sequencerNode {
 
 func (n *sequencerNode) member() *pb.Member { return &pb.Member{Name: n.Name, Address: n.Name} }
 
+func (n *sequencerNode) is(member *pb.Member) bool { return member.Name == n.Name }
+
 func (n *sequencerNode) boot() (err error) {
 	s := n.sim
 	config := sequencer.Config{
@@ -74,6 +76,7 @@ func (n *sequencerNode) leads() bool {
 }
 
 func (n *sequencerNode) sequence(request *pb.Request, reply func(*pb.Response, error)) {
+	n.sim.Bug.displace(request, &n.sim.auditor)
 	n.core.Handle(n.Now(), ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) }))
 }
 
@@ -100,7 +103,12 @@ func (n *sequencerNode) serveFeed(request *pb.FeedRequest, reply func(*pb.FeedRe
 // Send implements sequencer.Host.
 func (n *sequencerNode) Send(address string, envelope consensus.Envelope) {
 	to := n.sim.sequencerAt(address)
-	n.Machine.Send(to.Machine, func() { to.core.Group().Receive(envelope) })
+	n.Machine.Send(to.Machine, func() {
+		to.core.Group().Receive(envelope)
+		if n.sim.Bug == LeaverCountsForStayer {
+			n.sim.faults.removal.forge(n, to, envelope)
+		}
+	})
 }
 
 // Transfer implements sequencer.Host.

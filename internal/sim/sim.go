@@ -51,6 +51,12 @@ const (
 	ShardRebuilt  Event = "shard rebuilt from a peer"
 	ShardMoved    Event = "shard moved"
 	StoreSetAside Event = "damaged store set aside"
+	LateCopy      Event = "call delivered late"
+	StagedAgain   Event = "stale proof refused"
+	LostInTurn    Event = "second store lost its disk once the first had healed"
+	ShardReturned Event = "shard moved away and back"
+	CopyOutlived  Event = "copy ended by a drop of its shard"
+	GroupShrank   Event = "leader lost its disk after a removal"
 )
 
 // Events returns all that a simulation can count.
@@ -58,6 +64,7 @@ func Events() []Event {
 	events := []Event{
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
+		LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -82,6 +89,8 @@ type shape struct {
 	inlineBytes, snapshotBytes          int
 	keptLogBytes                        int64
 	keptVersions                        uint64
+	copyBytes                           int
+	lateCopies                          float64
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
@@ -121,7 +130,7 @@ type simulation struct {
 
 // Run simulates one seed. An error is a broken promise, a panic or a stall.
 func Run(options Options) (result Result, err error) {
-	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}}
+	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -145,6 +154,7 @@ func (s *simulation) build() {
 		inlineBytes: world.Pick(w, 0, 0, 100, 4096), snapshotBytes: world.Pick(w, 8<<10, 64<<10, 1<<20), keptLogBytes: world.Pick[int64](w, 0, 0, 64<<10),
 		keptVersions: world.Pick[uint64](w, 0, 0, 5), lateReservations: w.Chance(0.25), runs: 20 + w.IntN(80), faultyFor: w.Between(3*time.Second, world.Pick(w, 15*time.Second, 15*time.Second, 60*time.Second)),
 	}
+	s.shape.copyBytes, s.shape.lateCopies = world.Pick(w, 256, 4096, 0), world.Pick(w, 0, 0, 0.005, 0.05)
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
 		s.addSequencer(true)
@@ -204,6 +214,10 @@ func (s *simulation) offerRunsAndFaults() {
 	}
 	s.startFaults()
 	s.RunUntil(s.shape.faultyFor, func() bool { return s.failure != nil })
+	// A story takes longer, and has a little work beside it.
+	for end := s.Elapsed() + longestStory; s.faults.inStory && s.failure == nil && s.Elapsed() < end; s.Run(s.Between(0, 5*time.Second)) {
+		world.Pick(s.World, mix...)()
+	}
 }
 
 // heal ends the faults, and checks progress: every run ends, a new one commits, and every replica catches up.

@@ -86,18 +86,37 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if *seeds < enoughSeeds {
 		t.Skip("too few seeds")
 	}
-	for bug, symptom := range map[Bug]string{
-		AcknowledgeBeforeSync: "the log forked|now it has no receipt",
-		ReadPastApplied:       "is not the replay's|what it saw is not the state",
-		IgnoreListings:        "what it saw is not the state",
-		UnfencedWorker:        "got a second receipt",
-		VoteAfterRestore:      "the log forked|now it has no receipt",
+	const (
+		anyStory = storyCycle
+		forked   = "the log forked|now it has no receipt"
+		bodyLost = "no store has the body"
+	)
+	for bug, sought := range map[Bug]struct {
+		in      story
+		symptom string
+	}{
+		AcknowledgeBeforeSync: {anyStory, forked},
+		ReadPastApplied:       {anyStory, "is not the replay's|what it saw is not the state"},
+		IgnoreListings:        {anyStory, "what it saw is not the state"},
+		UnfencedWorker:        {anyStory, "got a second receipt"},
+		VoteAfterRestore:      {anyStory, forked},
+		LateFirstHeartbeat:    {anyStory, "took effect late: .* earlier incarnation"},
+		UnfencedOrders:        {ordersUndone, "took effect late: .* no such call"},
+		ProofsOutliveDamage:   {rotThenLoss, bodyLost},
+		ProofsOutliveSetAside: {setAsideThenLoss, bodyLost},
+		ProofsOutliveMove:     {moveThenLoss, bodyLost},
+		CopyOutlivesDrop:      {copyCutOff, "checking the history|it has no receipt|second receipt"},
+		LeaverCountsForStayer: {groupShrinks, forked},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
-				if _, err := Run(Options{Seed: seed, Bug: bug}); err != nil && regexp.MustCompile(symptom).MatchString(err.Error()) {
-					t.Logf("seed %d: %.200s", seed, err)
+			for seed, tried := *firstSeed, 0; tried < enoughSeeds; seed++ {
+				if sought.in != anyStory && storyOf(seed) != sought.in {
+					continue
+				}
+				tried++
+				if _, err := Run(Options{Seed: seed, Bug: bug}); err != nil && regexp.MustCompile(sought.symptom).MatchString(err.Error()) {
+					t.Logf("seed %d, try %d: %.200s", seed, tried, err)
 					return
 				}
 			}

@@ -197,6 +197,7 @@ func (l *link) stage(ctx context.Context, pieces []*pb.Piece) (proofs []*pb.Stag
 				if len(request.Pieces) == 0 {
 					continue
 				}
+				copyLate(l, store.Machine, request, store.stage)
 				send(l.machine, store.Machine, request, store.stage, func(reply *pb.StageReply, err error) {
 					if err == nil && !enough {
 						synced[store.Name] = reply.Incarnation

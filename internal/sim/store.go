@@ -27,8 +27,17 @@ type storeNode struct {
 	replica  *replica.Replica
 	link     *link
 	reading  waiters
-	placedBy uint64
-	copied   time.Duration // when a peer last asked for rows
+	placedBy uint64 // the epoch of the last configuration that it acted on
+	// incarnation follows the replica's, which was last seen to be followed, except where a bug is planted.
+	incarnation, followed uint64
+	// These count across lives: its starts and damage, its syncs, and the syncs before the last harm and the last whole scrub.
+	harms, syncs, harmedAt, scrubbedAt int
+	// A copy that has kept something waits at some page, for as long as stallCopies is set.
+	stallCopies bool
+	stalled     []uint32 // the shards of those
+	copying     map[uint32]bool
+	lacking     *pb.Piece     // the last that it needed and got from nobody
+	copied      time.Duration // when a peer last asked for rows
 }
 
 func (s *simulation) addStore() *storeNode {
@@ -40,7 +49,7 @@ func (s *simulation) addStore() *storeNode {
 }
 
 func (n *storeNode) boot() error {
-	fs, options := n.Disk.FS(), replica.Options{Shards: n.sim.shape.shards, MemoryBytes: 512 << 20, SegmentBytes: 64 << 10, Incarnation: n.sim.Uint64() | 1}
+	fs, options := n.Disk.FS(), replica.Options{Shards: n.sim.shape.shards, MemoryBytes: 512 << 20, SegmentBytes: 64 << 10, CopyBytes: n.sim.shape.copyBytes, Incarnation: n.sim.Uint64() | 1}
 	r, err := replica.Open(fs, storeDir, options)
 	if errors.Is(err, replica.ErrDamagedRows) {
 		n.sim.Events[StoreSetAside]++
@@ -51,13 +60,19 @@ func (n *storeNode) boot() error {
 	if err != nil {
 		return err
 	}
-	n.replica, n.reading, n.placedBy = r, nil, 0
+	n.replica, n.reading, n.placedBy, n.copying = r, nil, 0, map[uint32]bool{}
+	n.incarnation, n.followed = r.Incarnation(), r.Incarnation()
+	n.noteHarm()
 	n.AtDeath = func() { _ = r.Close() } // its disk may be failing
 	n.link = n.sim.startLink(n.Machine, folder.Store, func(beat *pb.Heartbeat) {
-		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), r.Incarnation()
+		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), n.vouch()
 	})
-	n.Every(100*time.Millisecond, n.assign)
-	n.Every(2*time.Second, func() { n.check(r.Sync()) })
+	n.Spawn(n.assign)
+	n.Every(2*time.Second, func() {
+		if n.check(r.Sync()) {
+			n.syncs++
+		}
+	})
 	n.Spawn(func() { n.follow(true) })
 	n.Spawn(func() { n.follow(false) })
 	n.Spawn(n.repair)
@@ -76,14 +91,55 @@ func (n *storeNode) check(err error) bool {
 	return err == nil
 }
 
+// vouch returns the incarnation for a heartbeat or a proof.
+func (n *storeNode) vouch() uint64 {
+	if now := n.replica.Incarnation(); now != n.followed && n.sim.Bug != ProofsOutliveDamage {
+		n.incarnation, n.followed = now, now
+	}
+	return n.incarnation
+}
+
+// assign sometimes acts on a configuration that is no longer the newest.
 func (n *storeNode) assign() {
-	n.placedBy = n.link.config.Epoch
-	for number, shard := range n.link.config.Shards {
-		if slices.Contains(storeapi.Holders(shard), n.Name) {
-			n.check(n.replica.Hold(uint32(number)))
-		} else if len(shard.Replicas) > 0 {
-			n.check(n.replica.Drop(uint32(number)))
+	for ; ; n.sim.Sleep(100 * time.Millisecond) {
+		config := n.link.config
+		if config.Epoch == n.placedBy {
+			continue
+		} else if n.sim.Chance(0.1) {
+			n.sim.Sleep(n.sim.Between(0, 3*time.Second))
 		}
+		n.vouch()
+		for number, shard := range config.Shards {
+			if slices.Contains(storeapi.Holders(shard), n.Name) {
+				n.check(n.replica.Hold(uint32(number)))
+			} else if len(shard.Replicas) > 0 {
+				n.check(n.replica.Drop(uint32(number)))
+			}
+		}
+		if n.placedBy = config.Epoch; n.sim.Bug == ProofsOutliveMove {
+			n.followed = n.replica.Incarnation()
+		}
+	}
+}
+
+func (n *storeNode) noteHarm() { n.harms, n.harmedAt = n.harms+1, n.syncs }
+
+func (n *storeNode) rot() {
+	n.Disk.Rot()
+	n.noteHarm()
+}
+
+// setAside starts afresh without a pause.
+func (n *storeNode) setAside() {
+	if !n.Up() {
+		return
+	}
+	n.sim.Events[StoreSetAside]++
+	before := n.incarnation
+	n.Kill()
+	n.Disk.Erase()
+	if n.Start(); n.sim.Bug == ProofsOutliveSetAside {
+		n.incarnation = before
 	}
 }
 
@@ -93,6 +149,11 @@ func (n *storeNode) follow(front bool) {
 		request := n.feedRequest(front)
 		if len(request.Shards) == 0 {
 			n.sim.Sleep(200 * time.Millisecond)
+			continue
+		}
+		if request.FromIndex == 1 && (n.stallCopies || n.sim.Chance(0.7)) {
+			n.rebuild(world.Pick(n.sim.World, request.Shards...)) // by choice, as for any shard that is far behind
+			n.sim.Sleep(retryDelay)
 			continue
 		}
 		reply, err := call(n.link, source.Machine, request, source.serveFeed)
@@ -112,7 +173,8 @@ func (n *storeNode) follow(front bool) {
 }
 
 func (n *storeNode) feedRequest(front bool) *pb.FeedRequest {
-	progress, furthest := n.replica.Progress(), uint64(0)
+	progress := slices.DeleteFunc(n.replica.Progress(), func(p *pb.ShardProgress) bool { return n.copying[p.Shard] })
+	furthest := uint64(0)
 	for _, shard := range progress {
 		furthest = max(furthest, shard.AppliedIndex)
 	}
@@ -135,6 +197,7 @@ func (n *storeNode) apply(request *pb.FeedRequest, reply *pb.FeedReply) bool {
 			return true
 		}
 		if err == nil && n.fetch(missing, n.replica.Stage) == 0 {
+			n.lacking = missing[0]
 			n.rebuild(missing[0].Shard)
 			break
 		}
@@ -168,6 +231,12 @@ func (n *storeNode) fetch(wanted []*pb.Piece, keep func([]*pb.Piece) error) (kep
 }
 
 func (n *storeNode) rebuild(shard uint32) {
+	copying := n.copying // this life's
+	if copying[shard] {
+		return
+	}
+	copying[shard] = true
+	defer delete(copying, shard)
 	for _, peer := range n.peers(shard) {
 		if n.check(n.copyFrom(shard, peer)) {
 			n.sim.Events[ShardRebuilt]++
@@ -194,7 +263,17 @@ func (n *storeNode) copyFrom(shard uint32, peer *storeNode) error {
 		if n.fetch(missing, n.replica.Restore) < len(missing) {
 			return fmt.Errorf("no peer gave some bodies of shard %d", shard)
 		}
-		if done, err = rebuild.Add(page); err != nil {
+		stall := (len(missing) > 0 || len(rebuild.Request().Page) > 0) && (len(page.NextPage) == 0 || n.sim.Chance(0.01))
+		for n.sim.Sleep(n.Disk.Latency()); stall && n.stallCopies; n.sim.Sleep(time.Second) {
+			n.stalled = append(n.stalled, shard)
+		}
+		if done, err = rebuild.Add(page); errors.Is(err, replica.ErrNotHeld) {
+			if n.sim.Events[CopyOutlived]++; n.sim.Bug == CopyOutlivesDrop {
+				rebuild = n.replica.NewRebuild(shard)
+				done, err = rebuild.Add(page)
+			}
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -216,10 +295,12 @@ func (n *storeNode) repair() {
 
 // tidy collects garbage and scrubs, far more often than a real store does.
 func (n *storeNode) tidy() {
-	finish := func(step func() (bool, error)) {
-		for done, err := step(); n.check(err) && !done; done, err = step() {
+	finish := func(step func() (bool, error)) bool {
+		done, err := step()
+		for ; n.check(err) && !done; done, err = step() {
 			n.sim.Sleep(5 * time.Millisecond)
 		}
+		return err == nil
 	}
 	for {
 		n.sim.Sleep(n.sim.Between(3*time.Second, 10*time.Second))
@@ -231,14 +312,16 @@ func (n *storeNode) tidy() {
 				finish(collection.Step)
 			}
 		}
-		finish(n.replica.NewScrub(true).Step)
+		if began := n.syncs; finish(n.replica.NewScrub(true).Step) {
+			n.scrubbedAt = began
+		}
 	}
 }
 
 func (n *storeNode) stage(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
 	n.sim.reached(Staging, n.Machine, request.SizeVT())
 	n.After(n.Disk.Latency(), func() {
-		incarnation := n.replica.Incarnation()
+		incarnation := n.vouch()
 		err := n.replica.Stage(request.Pieces)
 		n.check(err)
 		n.sim.reached(Staged, n.Machine, request.SizeVT())
@@ -281,4 +364,12 @@ func (s *simulation) holders(config *pb.Config, shard int) (stores []*storeNode)
 		}
 	}
 	return stores
+}
+
+func (n *storeNode) has(piece *pb.Piece) bool {
+	if !n.Up() {
+		return false
+	}
+	got, _ := n.replica.Fetch(&pb.Pieces{Pieces: []*pb.Piece{piece}})
+	return len(got.GetPieces()) > 0
 }

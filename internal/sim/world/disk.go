@@ -168,6 +168,17 @@ func (d *Disk) Damage() string {
 	}
 }
 
+// Rot flips bits all over the files, under the process that has them open.
+func (d *Disk) Rot() {
+	for _, path := range d.steadyFiles() {
+		data, err := d.files.UnsafeGetFileDataBuffer(path)
+		must(err)
+		for at := d.world.IntN(sectorSize); at < len(data); at += 1 + d.world.IntN(64*sectorSize) {
+			data[at] ^= 1 << d.world.IntN(8)
+		}
+	}
+}
+
 // Shred empties every file in the unsteady folder.
 func (d *Disk) Shred() {
 	for _, path := range listFiles(d.files, "/") {
