@@ -102,6 +102,24 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	s.reached(Journaled, n.Machine, len(encoded))
 }
 
+// auditPiece checks that a piece which a store needs after an index is on some other, or that one is down or may have collected it.
+func (s *simulation) auditPiece(piece *pb.Piece, reached uint64) {
+	for _, peer := range s.stores {
+		if s.lostForGood(peer.Name) {
+			continue
+		} else if !peer.Up() {
+			return
+		}
+		if got, err := peer.replica.Fetch(&pb.Pieces{Pieces: []*pb.Piece{piece}}); err != nil || len(got.Pieces) > 0 {
+			return
+		}
+		if peer.applied(piece.Shard) > reached && !slices.ContainsFunc(peer.replica.Damaged(), piece.EqualVT) {
+			return
+		}
+	}
+	s.failf("no store has the body %d.%d, which was committed to shard %d", piece.Serial, piece.Ordinal, piece.Shard)
+}
+
 // caughtUp reports whether every sequencer that is a member, and every replica of every shard, has synced up to an index.
 func (s *simulation) caughtUp(index uint64) bool {
 	for _, n := range s.sequencers {
@@ -140,9 +158,6 @@ func (s *simulation) describe() string {
 	for _, n := range s.stores {
 		if fmt.Fprintf(&text, "%s: up %t, %v\n", n.Name, n.Up(), n.Stopped); n.Up() {
 			fmt.Fprintf(&text, "  %v\n", n.replica.Progress())
-		}
-		if n.lacking != nil && !slices.ContainsFunc(s.stores, func(peer *storeNode) bool { return peer.has(n.lacking) }) {
-			fmt.Fprintf(&text, "  no store has the body that it lacks: %v\n", n.lacking)
 		}
 	}
 	fmt.Fprintf(&text, "shards: %v\n", s.link.config.Shards)

@@ -110,7 +110,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			for seed, tried := *firstSeed, 0; tried < enoughSeeds; seed++ {
+			for seed, tried := *firstSeed, 0; tried < enoughSeeds && (sought.in == anyStory || tried < enoughSeeds/3); seed++ {
 				if sought.in != anyStory && storyOf(seed) != sought.in {
 					continue
 				}

@@ -36,7 +36,6 @@ type storeNode struct {
 	stallCopies bool
 	stalled     []uint32 // the shards of those
 	copying     map[uint32]bool
-	lacking     *pb.Piece     // the last that it needed and got from nobody
 	copied      time.Duration // when a peer last asked for rows
 }
 
@@ -196,13 +195,25 @@ func (n *storeNode) apply(request *pb.FeedRequest, reply *pb.FeedReply) bool {
 			n.sim.reached(Applying, n.Machine, reply.SizeVT())
 			return true
 		}
-		if err == nil && n.fetch(missing, n.replica.Stage) == 0 {
-			n.lacking = missing[0]
+		if err != nil {
+			continue
+		}
+		if reached := n.applied(missing[0].Shard); n.fetch(missing, n.replica.Stage) == 0 {
+			n.sim.auditPiece(missing[0], reached)
 			n.rebuild(missing[0].Shard)
 			break
 		}
 	}
 	return false
+}
+
+func (n *storeNode) applied(number uint32) uint64 {
+	for _, shard := range n.replica.Progress() {
+		if shard.Shard == number {
+			return shard.AppliedIndex
+		}
+	}
+	return 0
 }
 
 func (n *storeNode) peers(shard uint32) []*storeNode {
@@ -364,12 +375,4 @@ func (s *simulation) holders(config *pb.Config, shard int) (stores []*storeNode)
 		}
 	}
 	return stores
-}
-
-func (n *storeNode) has(piece *pb.Piece) bool {
-	if !n.Up() {
-		return false
-	}
-	got, _ := n.replica.Fetch(&pb.Pieces{Pieces: []*pb.Piece{piece}})
-	return len(got.GetPieces()) > 0
 }
