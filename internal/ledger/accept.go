@@ -34,6 +34,7 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
 	if node := s.nodes[accept.Node]; node == nil || node.Incarnation != accept.Incarnation || node.Lost {
+		l.refusals.add(accept, nil)
 		return &pb.Response{Status: pb.Response_FENCED}
 	}
 	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]

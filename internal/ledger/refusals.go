@@ -1,24 +1,23 @@
 package ledger
 
 import (
-	"cmp"
-
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
 // A refusal is final
 //
 // A call that was sent twice may arrive in either order. Once its caller has heard a refusal, nobody would execute
-// a run that the other copy started. So a leader remembers what it refused. Refusals are not logged, and a call
+// a run that the other copy started. The same goes for a caller that was told that its lease had run out, which may be mended.
+// So a leader remembers what it refused. Refusals are not logged, and a call
 // that is old enough for an earlier leader to have refused it is sent back once: only a caller that still waits repeats it.
 
 // keptRefusals is how many refusals a leader remembers at least.
 const keptRefusals = 1 << 16
 
 type refusals struct {
-	newer, older map[acceptance]*pb.Refusal
-	firstIndex   uint64 // of the log, when the term began
-	challenge    uint64 // differs from term to term
+	newer, older map[acceptance]*pb.Refusal // nil for FENCED
+	firstIndex   uint64                     // of the log, when the term began
+	challenge    uint64                     // differs from term to term
 }
 
 // An acceptance is the same in every copy of one call.
@@ -37,8 +36,12 @@ func (r *refusals) add(accept *pb.Accept, refusal *pb.Refusal) {
 // doubt returns the answer to a call of which a copy may have been refused, or nil.
 func (r *refusals) doubt(accept *pb.Accept) *pb.Response {
 	key := acceptance{accept.Run, accept.Nonce}
-	if refusal := cmp.Or(r.newer[key], r.older[key]); refusal != nil {
-		return &pb.Response{Status: pb.Response_REFUSED, Refusal: refusal}
+	for _, refused := range []map[acceptance]*pb.Refusal{r.newer, r.older} {
+		if refusal, found := refused[key]; refusal != nil {
+			return &pb.Response{Status: pb.Response_REFUSED, Refusal: refusal}
+		} else if found {
+			return &pb.Response{Status: pb.Response_FENCED}
+		}
 	}
 	if accept.AbsentAtIndex <= r.firstIndex && accept.Challenge != 0 && accept.Challenge != r.challenge {
 		return &pb.Response{Status: pb.Response_WAITING, Challenge: r.challenge}

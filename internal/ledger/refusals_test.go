@@ -36,3 +36,15 @@ func TestARefusedIDMayBeOfferedAgain(t *testing.T) {
 	again.GetAccept().Nonce, again.GetAccept().Challenge = 2, 1
 	c.send(again).ok()
 }
+
+func TestALateCopyOfAFencedCallStartsNoRun(t *testing.T) {
+	c := newCluster(t, Options{})
+	beat, request := c.beats[0], c.acceptance("", "a")
+	c.stop("w")
+	c.pass(2 * runLease)
+	c.send(request).is(pb.Response_FENCED)
+	c.beat(beat).ok()
+	c.send(request).is(pb.Response_FENCED)
+	request.GetAccept().Nonce++
+	c.send(request).ok()
+}

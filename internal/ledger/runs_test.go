@@ -103,7 +103,7 @@ func TestALostWorkersRunsAreKilled(t *testing.T) {
 	c.send(c.acceptance("", "b")).is(pb.Response_FENCED)
 	c.beat(beat).ok()
 	a.submit(nil, create("x")).is(pb.Response_ENDED)
-	c.start("b").submit(nil, create("x")).commits()
+	c.start("after").submit(nil, create("x")).commits()
 
 	c.start("c")
 	c.boot("w", roleWorker, 3)

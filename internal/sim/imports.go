@@ -57,7 +57,7 @@ func (s *simulation) importFiles(record *checker.Record, writes steps) *pb.Respo
 		}
 		accept.Incarnation, accept.AbsentAtIndex = s.link.incarnation, stored.Index
 		response = s.sequence(&pb.Request{Tenant: record.Tenant, Call: &pb.Request_Accept{Accept: accept}})
-		if response.Status == pb.Response_REFUSED { // which is final for this nonce
+		if response.Status == pb.Response_REFUSED || response.Status == pb.Response_FENCED { // which is final for this nonce
 			accept.Nonce++
 			s.Sleep(time.Second)
 		}

@@ -95,11 +95,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		in      story
 		symptom string
 	}{
-		AcknowledgeBeforeSync: {anyStory, forked},
+		AcknowledgeBeforeSync: {blackouts, forked},
 		ReadPastApplied:       {anyStory, "is not the replay's|what it saw is not the state"},
 		IgnoreListings:        {anyStory, "what it saw is not the state"},
 		UnfencedWorker:        {anyStory, "got a second receipt"},
-		VoteAfterRestore:      {anyStory, forked},
+		VoteAfterRestore:      {witnessRestored, forked},
 		LateFirstHeartbeat:    {anyStory, "took effect late: .* earlier incarnation"},
 		UnfencedOrders:        {ordersUndone, "took effect late: .* no such call"},
 		ProofsOutliveDamage:   {rotThenLoss, bodyLost},
@@ -110,7 +110,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()
-			for seed, tried := *firstSeed, 0; tried < enoughSeeds && (sought.in == anyStory || tried < enoughSeeds/3); seed++ {
+			for seed, tried := *firstSeed, 0; tried < enoughSeeds/3; seed++ {
 				if sought.in != anyStory && storyOf(seed) != sought.in {
 					continue
 				}

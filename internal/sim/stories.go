@@ -26,8 +26,10 @@ const (
 	copyCutOff
 	groupShrinks
 	ordersUndone
+	blackouts
+	witnessRestored
 	storyCount
-	storyCycle = 20
+	storyCycle = 24
 )
 
 func storyOf(seed uint64) story { return story(seed % storyCycle) }
@@ -40,6 +42,8 @@ func (s *simulation) startStory() {
 		copyCutOff:       s.cutOffWhileCopying,
 		groupShrinks:     s.shrinkGroup,
 		ordersUndone:     s.undoOrders,
+		blackouts:        func() { s.underLoad(s.blackout) },
+		witnessRestored:  func() { s.underLoad(s.restoreWitness) },
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {
@@ -176,6 +180,19 @@ func (s *simulation) undoOrders() {
 	for range 10 {
 		s.changeOnesMind()
 		s.Sleep(s.Between(0, 2*time.Second))
+	}
+}
+
+// underLoad repeats a fault, each time while runs commit.
+func (s *simulation) underLoad(inject func()) {
+	for range 3 {
+		for range 10 {
+			s.After(s.Between(0, 2*time.Second), func() { s.offer(s.mergingRun()) })
+		}
+		if s.Sleep(s.Between(0, time.Second)); !s.faults.over {
+			inject()
+		}
+		s.Sleep(4 * time.Second)
 	}
 }
 
