@@ -54,14 +54,34 @@ func (l *Leader) placeFirstShards() {
 	if len(current) == 0 || len(current[0].Replicas) > 0 || len(stores) < max(1, l.options.Stores) {
 		return
 	}
-	shards := make([]*pb.Shard, len(current))
+	l.reconfigure(&pb.Reconfigured{Shards: firstShards(len(current), stores)})
+}
+
+// firstShards gives the stores equal numbers of shards, and any two of them as few in common as it can. A few slow stores
+// then have little that no other can answer for, and more of a lookup's names have some store in common.
+func firstShards(count int, stores []string) []*pb.Shard {
+	shards, load, common := make([]*pb.Shard, count), map[string]int{}, map[[2]string]int{}
 	for i := range shards {
-		shards[i] = &pb.Shard{}
-		for j := range min(replicaCount, len(stores)) {
-			shards[i].Replicas = append(shards[i].Replicas, stores[(i*replicaCount+j)%len(stores)])
+		var replicas []string
+		overlap := func(name string) (sum int) {
+			for _, other := range replicas {
+				sum += common[[2]string{name, other}]
+			}
+			return sum
 		}
+		for range min(replicaCount, len(stores)) {
+			free := slices.DeleteFunc(slices.Clone(stores), func(name string) bool { return slices.Contains(replicas, name) })
+			next := slices.MinFunc(free, func(a, b string) int { return cmp.Or(load[a]-load[b], overlap(a)-overlap(b)) })
+			for _, other := range replicas {
+				common[[2]string{next, other}]++
+				common[[2]string{other, next}]++
+			}
+			replicas = append(replicas, next)
+			load[next]++
+		}
+		shards[i] = &pb.Shard{Replicas: replicas}
 	}
-	l.reconfigure(&pb.Reconfigured{Shards: shards})
+	return shards
 }
 
 // progress returns what a store last said of a shard, or nil.

@@ -61,18 +61,35 @@ func gaveUp(ctx context.Context, last error) error {
 	return fmt.Errorf("waiting for the stores: %w (the last failure: %s)", ctx.Err(), last.Error())
 }
 
-// order returns a group's stores as they should be asked: sound replicas in rotation, then the rest.
-func (c *Client) order(g *group, now time.Duration) []*store {
-	order, sound, first := make([]*store, 0, len(g.stores)), 0, c.phase+int(now/turn)
+// order returns a group's stores as they should be asked: sound replicas in rotation, then the rest. One that has just
+// answered for the version goes first, since another might have to pull the log for it.
+func (c *Client) order(g *group, version uint64, now time.Duration) (order []*store, sound int) {
+	order = make([]*store, 0, len(g.stores))
+	first := c.phase + int(now/turn)
 	for i := range g.replicas {
-		s := g.stores[(first+i)%g.replicas]
-		if s.nextTrial.Load() != 0 || s.wire.Silence() > longSilence {
+		switch s := g.stores[(first+i)%g.replicas]; {
+		case s.nextTrial.Load() != 0 || s.wire.Silence() > longSilence:
 			order = append(order, s)
-		} else {
+		case version != 0 && s.reached.Load() == version && now-time.Duration(s.reachedAt.Load()) < storeapi.FeedRest:
+			order, sound = slices.Insert(order, 0, s), sound+1
+		default:
 			order, sound = slices.Insert(order, sound, s), sound+1
 		}
 	}
-	return append(order, g.stores[g.replicas:]...)
+	return append(order, g.stores[g.replicas:]...), sound
+}
+
+// noteAnswer records that a store has answered a read well.
+func (c *Client) noteAnswer(s *store, version uint64, took, now time.Duration) {
+	if s.nextTrial.Load() != 0 {
+		s.nextTrial.Store(0)
+	}
+	if s.reached.Load() < version {
+		s.reachedAt.Store(int64(now))
+		s.reached.Store(version)
+	}
+	average := c.latency.Load()
+	c.latency.Store(average + (int64(min(took, maxHedge))-average)/64)
 }
 
 // dueForTrial says yes to one caller for each trial. A trial is a copy of a read that another store is
@@ -82,19 +99,30 @@ func (s *store) dueForTrial(now time.Duration) bool {
 	return due != 0 && due <= int64(now) && s.nextTrial.CompareAndSwap(due, int64(now+trialInterval))
 }
 
-type answer[Reply any] struct {
-	from  *store
-	reply *Reply
-	err   error
-}
-
 // ask gets a reply from any store that holds the shard, in rounds until ctx ends.
 // If check is set, a reply that it rejects counts as that store's failure.
 func ask[Request, Reply any](ctx context.Context, c *Client, method wire.Method[Request, Reply], shard int, request *Request, check func(*Reply) error) (*Reply, error) {
+	var good *Reply
+	var version uint64
+	if versioned, ok := any(request).(interface{ GetVersion() uint64 }); ok {
+		version = versioned.GetVersion()
+	}
+	prepare := func(parts []*part) (*Request, func(*Reply) error) {
+		only := parts[0]
+		return request, func(reply *Reply) (err error) {
+			if check != nil {
+				err = check(reply)
+			}
+			if only.done = err == nil; only.done {
+				good = reply
+			}
+			return err
+		}
+	}
 	for wait := minPause; ; wait = min(2*wait, maxPause) {
-		reply, err := askGroup(ctx, c, method, c.currentRoutes().groups[shard], request, check)
-		if again, err := retry(ctx, wait, err); !again {
-			return reply, err
+		r := round[Request, Reply]{Client: c, method: method, version: version, parts: []part{{group: c.currentRoutes().groups[shard]}}, prepare: prepare}
+		if again, err := retry(ctx, wait, r.run(ctx)); !again {
+			return good, err
 		}
 	}
 }
@@ -108,66 +136,4 @@ func retry(ctx context.Context, wait time.Duration, err error) (bool, error) {
 	}
 	err = pause(ctx, wait, err)
 	return err == nil, err
-}
-
-// askGroup is one round. It asks one store, and the next as soon as that one fails or is slow. The first
-// good reply wins. Any replica's answer is right, since each answers only for versions that it has applied.
-func askGroup[Request, Reply any](ctx context.Context, c *Client, method wire.Method[Request, Reply], g *group, request *Request, check func(*Reply) error) (*Reply, error) {
-	start := time.Since(c.started)
-	order := c.order(g, start)
-	if len(order) == 0 {
-		return nil, errNoStores
-	}
-	answers, asked := make(chan answer[Reply], len(order)), 0
-	delay := min(max(hedgeFactor*time.Duration(c.latency.Load()), minHedge), maxHedge)
-	hedge := time.NewTimer(delay)
-	defer hedge.Stop()
-	askNext := func() {
-		if asked < len(order) {
-			s := order[asked]
-			asked++
-			method.Go(s.wire, request, func(reply *Reply, err error) { answers <- answer[Reply]{s, reply, err} })
-		}
-	}
-	askNext()
-	for _, s := range order[1:] {
-		if s.dueForTrial(start) {
-			method.Go(s.wire, request, func(_ *Reply, err error) {
-				if err == nil && time.Since(c.started)-start < delay/2 {
-					s.nextTrial.Store(0)
-				}
-			})
-		}
-	}
-	last := errNoAnswer
-	for failed := 0; failed < len(order); {
-		select {
-		case a := <-answers:
-			if a.err == nil && check != nil {
-				a.err = check(a.reply)
-			}
-			now := time.Since(c.started)
-			if a.err == nil {
-				for _, loser := range order[:slices.Index(order, a.from)] {
-					loser.nextTrial.Store(int64(now + trialInterval))
-				}
-				if a.from.nextTrial.Load() != 0 {
-					a.from.nextTrial.Store(0)
-				}
-				average := c.latency.Load()
-				c.latency.Store(average + (int64(min(now-start, maxHedge))-average)/64)
-				return a.reply, nil
-			} else if storeapi.Final(a.err) != nil {
-				return nil, a.err
-			}
-			failed, last = failed+1, fmt.Errorf("%s: %w", a.from.name, a.err)
-			askNext()
-		case <-hedge.C:
-			askNext()
-			hedge.Reset(delay)
-		case <-ctx.Done():
-			return nil, last
-		}
-	}
-	return nil, last
 }

@@ -31,6 +31,7 @@ type Client struct {
 
 	routes  atomic.Pointer[routes]
 	stores  sync.Map     // *store by address
+	met     atomic.Int32 // how many have been numbered
 	latency atomic.Int64 // a moving average of reads, in nanoseconds
 
 	files  *files
@@ -53,14 +54,19 @@ func (c *Client) Shards() int { return len(c.config().GetShards()) }
 
 // A store is one peer, and what this client has seen of it.
 type store struct {
-	name string
-	wire *wire.Client
+	name   string
+	number int // from 0, in the order in which the client met them
+	wire   *wire.Client
 	// nextTrial is a time since the client started. Unless it is zero, the store is asked last.
 	nextTrial atomic.Int64
+	// reached is the newest version that it has answered for, and reachedAt is when it first did.
+	reached   atomic.Uint64
+	reachedAt atomic.Int64
 }
 
 // A group is a set of stores that hold the same shards, so that one request can serve all of those.
 type group struct {
+	number int // among those of its routes
 	stores []*store
 	// The first replicas of them make the quorum for staging. The rest are leaving or joining.
 	replicas, quorum int
@@ -68,8 +74,9 @@ type group struct {
 
 // routes is the shard map of one configuration.
 type routes struct {
-	config *pb.Config
-	groups []*group // by shard
+	config   *pb.Config
+	groups   []*group // by shard
+	distinct int      // how many there are
 }
 
 func (c *Client) currentRoutes() *routes {
@@ -86,10 +93,10 @@ func (c *Client) currentRoutes() *routes {
 		replicas, others := slices.Sorted(slices.Values(shard.Replicas)), slices.Concat(shard.Leaving, shard.Joining)
 		key := strings.Join(slices.Concat(replicas, []string{""}, others), "\n")
 		if groups[key] == nil {
-			g := &group{stores: c.storesAt(replicas, addresses), quorum: len(replicas)/2 + 1}
+			g := &group{number: len(groups), stores: c.storesAt(replicas, addresses), quorum: len(replicas)/2 + 1}
 			g.replicas = len(g.stores)
 			g.stores = append(g.stores, c.storesAt(others, addresses)...)
-			groups[key] = g
+			groups[key], r.distinct = g, r.distinct+1
 		}
 		r.groups = append(r.groups, groups[key])
 	}
@@ -103,7 +110,10 @@ func (c *Client) currentRoutes() *routes {
 func (c *Client) storesAt(names []string, addresses map[string]string) (stores []*store) {
 	for _, name := range names {
 		if address, ok := addresses[name]; ok {
-			known, _ := c.stores.LoadOrStore(address, &store{name: name, wire: c.peers.To(address)})
+			known, met := c.stores.Load(address)
+			if !met {
+				known, _ = c.stores.LoadOrStore(address, &store{name: name, number: int(c.met.Add(1) - 1), wire: c.peers.To(address)})
+			}
 			stores = append(stores, known.(*store))
 		}
 	}
@@ -113,16 +123,16 @@ func (c *Client) storesAt(names []string, addresses map[string]string) (stores [
 // shared is a cache for many goroutines, split so that they seldom meet.
 type shared[K comparable, V any] struct {
 	seed  maphash.Seed
-	parts []part[K, V]
+	parts []stripe[K, V]
 }
 
-type part[K comparable, V any] struct {
+type stripe[K comparable, V any] struct {
 	sync.Mutex
 	*cache.Cache[K, V]
 }
 
 func newShared[K comparable, V any](capacity int64, parts int) *shared[K, V] {
-	s := &shared[K, V]{seed: maphash.MakeSeed(), parts: make([]part[K, V], parts)}
+	s := &shared[K, V]{seed: maphash.MakeSeed(), parts: make([]stripe[K, V], parts)}
 	for i := range s.parts {
 		s.parts[i].Cache = cache.New[K, V](capacity / int64(parts))
 	}
@@ -130,7 +140,7 @@ func newShared[K comparable, V any](capacity int64, parts int) *shared[K, V] {
 }
 
 // lock returns the key's part, locked.
-func (s *shared[K, V]) lock(key K) *part[K, V] {
+func (s *shared[K, V]) lock(key K) *stripe[K, V] {
 	p := &s.parts[maphash.Comparable(s.seed, key)%uint64(len(s.parts))]
 	p.Lock()
 	return p

@@ -84,21 +84,25 @@ func pages(ctx context.Context, size uint64, body *pb.Body, read func(context.Co
 		defer cancel()
 		const ahead = 4
 		count, hash := (size+storeapi.PageSize-1)/storeapi.PageSize, sha256.New()
-		var pending []chan answer[[]byte]
+		type page struct {
+			data []byte
+			err  error
+		}
+		var pending []chan page
 		for next := uint64(0); next < count || len(pending) > 0; pending = pending[1:] {
 			for ; next < count && len(pending) < ahead; next++ {
-				result, number := make(chan answer[[]byte], 1), next
+				result, number := make(chan page, 1), next
 				pending = append(pending, result)
 				go func() {
 					data, err := read(ctx, number)
-					result <- answer[[]byte]{reply: &data, err: err}
+					result <- page{data, err}
 				}()
 			}
 			result := <-pending[0]
-			if !yield(*result.reply, result.err) || result.err != nil {
+			if !yield(result.data, result.err) || result.err != nil {
 				return
 			} else if body != nil {
-				hash.Write(*result.reply)
+				hash.Write(result.data)
 			}
 		}
 		if body != nil && !bytes.Equal(hash.Sum(nil), body.Sha256) {

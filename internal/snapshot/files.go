@@ -68,6 +68,7 @@ func newFiles(capacity int64) *files {
 // A wanted is one name of a lookup.
 type wanted struct {
 	place        int // among the caller's names
+	group        int // the number of the one that holds it
 	name         string
 	hash         uint64
 	known, fresh *file // from the cache, and from the store if that one did not hold

@@ -1,11 +1,9 @@
 package snapshot
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/big"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -13,9 +11,6 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
-
-// maxNames bounds one lookup request, so that a store can share its time fairly.
-const maxNames = 1024
 
 // A Snapshot is the workspace at one committed version, read on behalf of one tenant.
 type Snapshot struct {
@@ -51,40 +46,6 @@ func (s Snapshot) Current(ctx context.Context, space pb.Space, names []string) (
 	return storeapi.UnlessSuperseded(s.lookup(ctx, space, names, true))
 }
 
-// A lookup is the names of one call that have no entry yet, and that one group of stores holds.
-type lookup struct {
-	group *group
-	names []wanted
-}
-
-func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
-	entries := make([]*pb.Entry, len(names))
-	for wait := minPause; ; wait = min(2*wait, maxPause) {
-		r, err := s.client.placed(ctx)
-		if err != nil {
-			return nil, err
-		}
-		var lookups []lookup
-		for place, name := range names {
-			if entries[place] != nil {
-				continue
-			}
-			g := r.groups[storeapi.ShardOf(space, name, len(r.groups))]
-			i := slices.IndexFunc(lookups, func(l lookup) bool { return l.group == g })
-			if i < 0 {
-				i, lookups = len(lookups), append(lookups, lookup{g, make([]wanted, 0, min(len(names)-place, 32))})
-			}
-			lookups[i].names = append(lookups[i].names, wanted{place: place, name: name})
-		}
-		err = each(len(lookups), func(i int) error { return s.lookupIn(ctx, lookups[i], space, content, entries) })
-		if again, err := retry(ctx, wait, err); err != nil {
-			return nil, err
-		} else if !again {
-			return entries, nil
-		}
-	}
-}
-
 // each calls do for every number below count at once, and returns the first error.
 func each(count int, do func(int) error) error {
 	if count == 1 {
@@ -95,54 +56,6 @@ func each(count int, do func(int) error) error {
 		all.Go(func() error { return do(i) })
 	}
 	return all.Wait()
-}
-
-// lookupIn tells the store which version of each file is cached here, so that an unchanged one costs two bytes.
-func (s Snapshot) lookupIn(ctx context.Context, l lookup, space pb.Space, content bool, entries []*pb.Entry) error {
-	for len(l.names) > 0 {
-		asked := l.names[:min(len(l.names), maxNames)]
-		if space == pb.Space_PATHS {
-			s.client.files.recall(asked)
-		}
-		request := &pb.LookupRequest{
-			Tenant: s.Tenant, Version: s.Version, Space: space, Content: content, OnlyCurrent: s.onlyCurrent,
-			Names: make([]string, len(asked)), Known: make([]uint64, len(asked)),
-		}
-		for i, w := range asked {
-			request.Names[i], request.Known[i] = w.name, w.known.version()
-		}
-		reply, err := askGroup(ctx, s.client, storeapi.Lookup, l.group, request, func(reply *pb.LookupReply) error {
-			return decodeEntries(reply.Entries, asked)
-		})
-		if err != nil {
-			return err
-		}
-		for i, w := range asked[:len(reply.Entries)] {
-			if entries[w.place] = &cmp.Or(w.fresh, w.known).entry; w.fresh.version() > request.Known[i] {
-				s.client.files.keep(w.name, w.fresh)
-			}
-		}
-		l.names = l.names[len(reply.Entries):]
-	}
-	return nil
-}
-
-// decodeEntries leaves no fresh file where the known one holds.
-func decodeEntries(encoded [][]byte, into []wanted) error {
-	if len(encoded) == 0 || len(encoded) > len(into) {
-		return fmt.Errorf("it sent %d entries for %d names", len(encoded), len(into))
-	}
-	for i := range encoded {
-		w := &into[i]
-		if w.fresh = nil; len(encoded[i]) == 0 && w.known != nil {
-			continue
-		}
-		w.fresh = &file{}
-		if err := w.fresh.decode(encoded[i], w.known); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // List returns a directory's entries, sorted by name. The root is "". A missing directory has none.

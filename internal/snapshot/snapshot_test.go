@@ -158,7 +158,7 @@ func TestASlowReplicaGetsOnlyCopiesUntilItRecovers(t *testing.T) {
 		ask()
 	}
 	for before := copies.Load(); copies.Load() < before+2; ask() {
-		if order := client.order(g, time.Since(client.started)); order[0] != g.stores[1] {
+		if order, _ := client.order(g, 0, time.Since(client.started)); order[0] != g.stores[1] {
 			t.Fatal("a read would wait for the slow replica")
 		}
 	}

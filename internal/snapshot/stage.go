@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/pb"
@@ -61,25 +60,8 @@ type staging struct {
 	routes    *routes
 	shards    []int
 	transfers []transfer
-	inbox     *inbox
+	inbox     *inbox[stageAnswer]
 	last      parcel // most stores are sent the same as the one before
-}
-
-// An inbox gathers a staging's answers, and wakes it only once they may let it do something.
-// A slow store's calls outlive the staging, and keep nothing else of it.
-type inbox struct {
-	answers chan stageAnswer
-	awaited atomic.Int32
-	wake    chan struct{}
-}
-
-func (in *inbox) put(a stageAnswer) {
-	if in.answers <- a; a.err != nil || len(in.answers) >= int(in.awaited.Load()) {
-		select {
-		case in.wake <- struct{}{}:
-		default:
-		}
-	}
 }
 
 // A cursor is the next piece to send of some uploads.
@@ -148,7 +130,7 @@ func (s *staging) plan(uploads []Upload) error {
 			t.uploads = append(slices.Grow(t.uploads, min(usual, len(uploads)-i)), upload)
 		}
 	}
-	s.inbox = &inbox{answers: make(chan stageAnswer, stageWindow*len(s.transfers)), wake: make(chan struct{}, 1)}
+	s.inbox = newInbox[stageAnswer](stageWindow * len(s.transfers))
 	return nil
 }
 
@@ -182,7 +164,7 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 				awaited = 1
 			}
 		}
-		if s.inbox.awaited.Store(int32(awaited)); len(s.inbox.answers) >= awaited {
+		if s.inbox.await(awaited) {
 			continue
 		}
 		select {
@@ -229,7 +211,7 @@ func (s *staging) send(number int) (err error) {
 			t.next = s.last.to
 		}
 		storeapi.Stage.Go(t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
-			in.put(stageAnswer{number, from, reply.GetIncarnation(), err})
+			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
 		})
 	}
 	return nil

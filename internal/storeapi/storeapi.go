@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -20,6 +21,9 @@ const (
 	// PageSize is where a store stops adding to a reply, and the most that one read returns.
 	PageSize = 1 << 20
 )
+
+// FeedRest is the longest that a store leaves the log alone while no read needs it.
+const FeedRest = 50 * time.Millisecond
 
 var stores = []string{"store"}
 
