@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
 	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
 const (
@@ -57,6 +58,7 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 		if err != nil {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
+			f.metrics.pulls.Inc()
 			f.failures, f.trimmed = 0, false
 			if f.copyFarBehind(r, request, reply.CommitIndex) {
 				continue
@@ -65,11 +67,31 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 				sleep.For(ctx, 10*retryDelay)
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
+				if f.front && request.FromIndex <= reply.ThroughIndex && reply.ThroughIndex >= reply.CommitIndex {
+					f.rest(ctx, assigned)
+				}
 			}
 			if since := time.Since(f.switched); reply.Leader && since > leaderPatience || f.front && since > leaderPatience && f.starved.Swap(false) {
 				f.next()
 			}
 		}
+	}
+}
+
+// rest waits until a read needs more of the log. Every batch would otherwise wake every store, however many
+// there are and however little each is asked. A store that is asked a lot pulls at once, so its reads need not wait.
+func (f *follower) rest(ctx context.Context, assigned <-chan struct{}) {
+	wanted := f.readers.demand()
+	if wanted == nil {
+		return
+	}
+	timer := time.NewTimer(storeapi.FeedRest)
+	defer timer.Stop()
+	select {
+	case <-wanted:
+	case <-timer.C:
+	case <-assigned:
+	case <-ctx.Done():
 	}
 }
 

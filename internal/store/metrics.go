@@ -12,7 +12,7 @@ type metrics struct {
 	callSeconds                            *prometheus.HistogramVec
 	stagedBytes, stageSyncs, fetchedPieces prometheus.Counter
 	repairedPieces, rebuilds               prometheus.Counter
-	scrubs, setAside                       prometheus.Counter
+	scrubs, setAside, pulls                prometheus.Counter
 	damagedPieces, freeBytes               prometheus.Gauge
 }
 
@@ -46,6 +46,7 @@ func newMetrics(s *server) *metrics {
 			Name: prefix + "call_seconds", Help: "How long reads take, waiting included.", Buckets: prometheus.ExponentialBuckets(0.0001, 4, 8),
 		}, []string{"call"}),
 		stagedBytes:    counter("staged_bytes_total", "Bytes staged, with a fixed charge for each piece."),
+		pulls:          counter("pulls_total", "Stretches of the log received."),
 		stageSyncs:     counter("stage_syncs_total", "Groups of pieces synced."),
 		fetchedPieces:  counter("fetched_pieces_total", "Pieces fetched from peers."),
 		repairedPieces: counter("repaired_pieces_total", "Damaged pieces replaced from peers."),

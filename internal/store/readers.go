@@ -21,6 +21,8 @@ const (
 	retryAfter = 25 * time.Millisecond
 	// helpAfter is how long the queue may go without emptying before one more goroutine serves it.
 	helpAfter = 300 * time.Microsecond
+	// A store that gets this many reads for each stretch of the log pulls the next without waiting to be asked for it.
+	eagerReads = 6
 	// usualCost is what a tenant is charged for a read in advance, in microseconds. The rest follows when it is known.
 	usualCost = 20
 )
@@ -56,11 +58,13 @@ type readers struct {
 	parked        []*read
 	retries       uint64
 	alarmed       bool // a timer will call retry
+	arrivals      int  // since the last call of demand
+	wanted        chan struct{}
 }
 
 func newReaders(s *server) *readers {
 	return &readers{
-		server: s, limit: 2 * tune.Cores, queue: fair.NewQueue[*read](fair.Options{FIFO: s.node.Settings.FIFO}),
+		wanted: make(chan struct{}, 1), server: s, limit: 2 * tune.Cores, queue: fair.NewQueue[*read](fair.Options{FIFO: s.node.Settings.FIFO}),
 		scratches: sync.Pool{New: func() any { return new(replica.Scratch) }},
 	}
 }
@@ -74,8 +78,24 @@ func (r *readers) setWeight(tenant string, weight uint32) {
 func (r *readers) add(call *read) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.arrivals++
 	r.push(call, call.arrived)
 	r.staff(call.arrived)
+}
+
+// demand returns a channel that says when a read is ahead of the replica, or nil if the log should be pulled at once.
+func (r *readers) demand() <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	arrivals := r.arrivals
+	if r.arrivals = 0; arrivals >= eagerReads || len(r.parked) > 0 {
+		return nil
+	}
+	select {
+	case <-r.wanted:
+	default:
+	}
+	return r.wanted
 }
 
 // retry queues the parked reads.
@@ -109,6 +129,10 @@ func (r *readers) staff(now time.Time) {
 }
 
 func (r *readers) park(call *read) {
+	select {
+	case r.wanted <- struct{}{}:
+	default:
+	}
 	if r.parked = append(r.parked, call); !r.alarmed {
 		r.alarmed = true
 		time.AfterFunc(retryAfter, func() {
