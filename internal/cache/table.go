@@ -45,6 +45,9 @@ func NewTable[V any](capacity int64, seed uint64, evicted func(V)) *Table[V] {
 	return t
 }
 
+// SetCapacity takes effect at the next Put.
+func (t *Table[V]) SetCapacity(capacity int64) { t.capacity = capacity }
+
 // Clear forgets everything.
 func (t *Table[V]) Clear() {
 	t.slots, t.count, t.weight = nil, 0, 0

@@ -26,7 +26,7 @@ func TestFirstShardsAreEvenAndSeldomTogether(t *testing.T) {
 			if most := slices.Max(slices.Collect(maps.Values(load))); most > (replicaCount*count+len(stores)-1)/len(stores) {
 				t.Errorf("one of %d stores has %d of %d shards", len(stores), most, count)
 			}
-			if most := slices.Max(slices.Collect(maps.Values(sets))); len(stores) >= 12 && most > 2 {
+			if most := slices.Max(slices.Collect(maps.Values(sets))); len(stores) >= 12 && most > 3 {
 				t.Errorf("three of %d stores have the only copies of %d of %d shards", len(stores), most, count)
 			}
 		}

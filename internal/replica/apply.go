@@ -125,8 +125,7 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 		reached = feed.entries[0].index - 1
 	}
 	feed.from = reached + 1
-	// The batch has the sizes of the segments, which go before any row that points into them.
-	if err := a.commit(a.batch); err != nil {
+	if err := a.commitRows(); err != nil {
 		return false, nil, err
 	}
 	for number, at := range a.moved {
@@ -141,6 +140,16 @@ func (a *applier) run(feed *Feed) (more bool, missing []*pb.Piece, err error) {
 		a.merged.noteEdit(file)
 	}
 	return more, missing, nil
+}
+
+// commitRows leaves the saved positions alone, unless there are sizes of segments to record. Those go before any row that points into them.
+func (a *applier) commitRows() error {
+	if a.segments.haveResized() {
+		return a.commit(a.batch)
+	}
+	defer a.batch.Close()
+	a.dirty = true
+	return a.batch.Commit(pebble.NoSync)
 }
 
 func (a *applier) aim(index uint64) {

@@ -36,6 +36,9 @@ func (a *applier) applyMutations(mutations []*pb.Mutation, version, serial uint6
 		if serial != 0 {
 			continue
 		}
+		if m.Creates || m.Op == pb.Mutation_ADD_DIR {
+			a.evicted = append(a.evicted, sightingOf(s, name{rosters, keys.Parent(m.Key)}))
+		}
 		if directory || m.Op == pb.Mutation_DELETE_FILE {
 			// What the path stands for now depends on both of its groups.
 			a.evicted = append(a.evicted, sightingOf(s, n))

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"syscall"
 
 	"github.com/branchyard/branchyard/internal/delta"
@@ -77,6 +76,12 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 	}
 	reply, size := &pb.ListReply{}, 0
 	return reply, r.reading(int(request.Shard), request.Version, request.Version, func(s *shard) error {
+		if request.Space == pb.Space_PATHS && request.After == "" && len(request.Page) == 0 && !request.Content && !request.Removed {
+			entries, cached, err := r.listCached(s, request.Prefix, request.Version)
+			if reply.Entries = entries; cached || err != nil {
+				return err
+			}
+		}
 		if request.Space == pb.Space_PATHS {
 			if err := r.reveal(prefix); err != nil {
 				return err
@@ -88,7 +93,7 @@ func (r *Replica) List(request *pb.ListRequest) (*pb.ListReply, error) {
 				return false
 			}
 			if _, entry.Name = parseGroup(group); request.Space == pb.Space_PATHS {
-				entry.Name = entry.Name[strings.LastIndexByte(entry.Name, '/')+1:]
+				entry.Name = lastName(entry.Name)
 			}
 			if entry.Kind == pb.Entry_MISSING && group[len(group)-1] == 1 {
 				entry.Mode = syscall.S_IFDIR

@@ -54,6 +54,8 @@ type Options struct {
 	Shards int
 	// MemoryBytes is about how much the caches and write buffers may hold together.
 	MemoryBytes int64
+	// NameBytes is how much the cache of current entries may hold, if that is more than its half of MemoryBytes.
+	NameBytes int64
 	// SegmentBytes is the size at which a segment is closed.
 	SegmentBytes uint32
 	// CopyBytes is about the size of a page that a peer copies.
@@ -78,9 +80,10 @@ type Replica struct {
 
 	incarnation atomic.Uint64
 
-	copyBytes   int
-	deferLimit  int64 // bytes, for each shard
-	filterWords int64 // the most for each shard
+	copyBytes              int
+	deferLimit             int64 // bytes, for each shard
+	nameBytes, filterBytes int64 // for all the shards that the store holds
+	filterWords            int64 // guarded by writing: the most for each shard
 
 	caching   sync.Mutex // the mutex of every shard's currents; no other is taken under it
 	appending sync.Mutex // held from writing pieces until they can be found; taken before writing
@@ -134,10 +137,10 @@ func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
 	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
 	r.copyBytes = cmp.Or(options.CopyBytes, storeapi.PageSize)
 	r.incarnation.Store(options.Incarnation)
-	share := memory / int64(options.Shards)
-	r.deferLimit, r.filterWords, r.listed = share/32, share/8/8, make([]rowList, options.Shards)
+	r.nameBytes, r.filterBytes = max(memory/2, options.NameBytes), memory/8
+	r.deferLimit, r.listed = memory/32/int64(options.Shards), make([]rowList, options.Shards)
 	for number := range uint32(options.Shards) {
-		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, share/2, options.Seed)})
+		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})
 	}
 	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
 	err := cmp.Or(disk.MakeDir(fs, dir), disk.MakeDir(fs, rows), disk.MakeDir(fs, bodies))
@@ -184,6 +187,7 @@ func (r *Replica) load() error {
 			return err
 		}
 	}
+	r.divideMemory()
 	r.indexed = location{segment: state.IndexedSegment, offset: state.IndexedOffset}
 	r.staged.oldEnd, r.staged.youngEnd = r.indexed, r.indexed
 	if err := r.segments.recover(r.indexed, r.staged.add); err != nil {
@@ -233,7 +237,19 @@ func (r *Replica) Hold(number uint32) error {
 	defer r.writing.Unlock()
 	s := r.shards[number]
 	r.move(s, cmp.Or(s.at.Load(), &position{tenure: s.drops}), nil)
+	r.divideMemory()
 	return nil
+}
+
+// divideMemory gives each shard that the store holds an equal part. The caller holds writing.
+func (r *Replica) divideMemory() {
+	held := int64(max(1, len(r.Progress())))
+	r.filterWords = r.filterBytes / 8 / held
+	r.caching.Lock()
+	defer r.caching.Unlock()
+	for _, s := range r.shards {
+		s.currents.table.SetCapacity(r.nameBytes / held)
+	}
 }
 
 // Drop deletes a shard that has moved away. Its bodies go when their segments are next compacted.
@@ -261,6 +277,7 @@ func (r *Replica) Drop(number uint32) error {
 	s.forget(cmp.Or(at, &position{}).version + 1)
 	r.caching.Unlock()
 	s.drops++
+	r.divideMemory()
 	r.incarnation.Add(1)
 	s.mutex.Lock()
 	clear(s.published)

@@ -75,7 +75,7 @@ func appendGroupKey(key []byte, shard uint32, space pb.Space, name string, direc
 	key = append(appendTable(key, shard, tableNames), byte(space))
 	if space == pb.Space_PATHS {
 		key = appendText(key, keys.Parent(name))
-		name = name[strings.LastIndexByte(name, '/')+1:]
+		name = lastName(name)
 	}
 	key = appendText(key, name)
 	if directory {

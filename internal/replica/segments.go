@@ -148,6 +148,12 @@ func (s *segments) resize(number, size uint32) {
 	s.resized[number] = size
 }
 
+func (s *segments) haveResized() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return len(s.resized) > 0
+}
+
 // takeResized yields each size that has changed since the last call.
 func (s *segments) takeResized(yield func(number, size uint32)) {
 	s.mutex.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -43,12 +44,32 @@ func (r *Replica) warm(s *shard, from []byte, version uint64) (next []byte, err 
 		return nil, err
 	}
 	visited := 0
-	err = r.groups(s, from, spaceKey(s.number, pb.Space_PATHS+1), version, false, func(group []byte, entry *pb.Entry) bool {
+	var names *roster // nil for a directory that the step before began
+	if bytes.Equal(from, spaceKey(s.number, pb.Space_PATHS)) {
+		names = &roster{}
+	}
+	var dir string
+	if names == nil {
+		_, path := parseGroup(from)
+		dir = keys.Parent(path)
+	}
+	err = r.groups(s, from, spaceKey(s.number, pb.Space_PATHS+1), version, true, func(group []byte, entry *pb.Entry) bool {
 		if visited++; visited > stepRows {
 			next = bytes.Clone(group)
 			return false
 		}
 		_, path := parseGroup(group)
+		if keys.Parent(path) != dir {
+			names.finish(s, version)
+			dir = keys.Parent(path)
+			names = &roster{dir: dir}
+		}
+		if names != nil {
+			names.add(lastName(path))
+		}
+		if entry.Kind == pb.Entry_MISSING {
+			return true
+		}
 		n := name{pb.Space_PATHS, path}
 		c := newCurrent(n, entry)
 		if piece, staged := c.piece(s.number); staged {
@@ -58,5 +79,15 @@ func (r *Replica) warm(s *shard, from []byte, version uint64) (next []byte, err 
 		s.currents.offer(n, c, version)
 		return true
 	})
+	if next == nil && err == nil {
+		names.finish(s, version)
+	}
 	return next, errors.Join(err, pieces.Close())
+}
+
+// finish offers a roster, which may be nil, if it has any names.
+func (o *roster) finish(s *shard, version uint64) {
+	if o != nil && o.count > 0 {
+		o.offer(s, version)
+	}
 }

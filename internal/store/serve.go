@@ -20,7 +20,6 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/sleep"
 	"github.com/branchyard/branchyard/internal/storeapi"
 )
 
@@ -102,7 +101,7 @@ func (s *server) run(parent context.Context) error {
 	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
-	for !r.Broken() && sleep.For(ctx, 250*time.Millisecond) {
+	for !r.Broken() && onBeat(ctx, beat) {
 		s.measureDisk()
 	}
 	cancel()

@@ -16,24 +16,30 @@ import (
 )
 
 const (
+	// Background work is looked for on one beat, so that an idle store wakes once for all of it.
+	beat = 250 * time.Millisecond
 	// Each flush adds to the work of compaction, so they are syncInterval apart. A shard that is moving
 	// waits for its replicas to sync, and then they come every movingSyncInterval.
 	syncInterval, movingSyncInterval = 5 * time.Second, time.Second
 	repairInterval                   = 500 * time.Millisecond
-	warmInterval                     = 100 * time.Millisecond
 	// tidyInterval is the pause between passes that collect garbage. Every checkInterval one also reads all data.
 	tidyInterval  = 15 * time.Second
 	checkInterval = 10 * time.Minute
 	// After each step of such a pass the store rests this many times as long as the step took.
 	idleRest, busyRest = 50, 3
-	// suspectInterval is how soon a pass starts once damage has been found.
-	suspectInterval = 250 * time.Millisecond
 	// maxOverdraft is how many bytes of log and bodies a store with a full disk still applies. If every replica
 	// fills at once, that takes them to the last commit, so the head can still be read.
 	maxOverdraft = 16 << 20
 	// copyGrace is how long after a peer's last request for rows no collection starts.
 	copyGrace = 10 * time.Second
 )
+
+var firstBeat = time.Now()
+
+// onBeat waits for the next multiple of an interval, and reports whether ctx has lasted.
+func onBeat(ctx context.Context, interval time.Duration) bool {
+	return sleep.For(ctx, interval-time.Since(firstBeat)%interval)
+}
 
 // room returns the disk's level. At disk.Low the leader refuses new runs. At disk.Full the store stops
 // staging and copying, and soon applying, which leaves Pebble room to finish its writes.
@@ -59,7 +65,7 @@ func (s *server) measureDisk() {
 
 // persist keeps the durable indexes moving, and deletes data that was set aside once it is all replaced.
 func (s *server) persist(ctx context.Context, r *replica.Replica) {
-	for synced, replaced := time.Now(), false; sleep.For(ctx, movingSyncInterval); {
+	for synced, replaced := time.Now(), false; onBeat(ctx, movingSyncInterval); {
 		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
 		whole := s.ready.Load() && len(r.Progress()) > 0
 		if time.Since(synced) < syncInterval && !moving || s.room() == disk.Full || s.complain("syncing", r.Sync()) {
@@ -84,7 +90,7 @@ func (s *server) deleteSetAside() error {
 
 // repair replaces damaged pieces from peers, and writes the checkpoints of merged files.
 func (s *server) repair(ctx context.Context, r *replica.Replica) {
-	for sleep.For(ctx, repairInterval) {
+	for onBeat(ctx, repairInterval) {
 		if s.room() == disk.Full {
 			continue
 		}
@@ -114,7 +120,7 @@ func (s *server) mending(r *replica.Replica) bool {
 
 // warm fills the cache of current entries after a start, an import or a rebuild.
 func (s *server) warm(ctx context.Context, r *replica.Replica) {
-	for sleep.For(ctx, warmInterval) {
+	for onBeat(ctx, beat) {
 		for more := true; more && ctx.Err() == nil; {
 			var err error
 			more, err = r.Warm()
@@ -125,7 +131,7 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 
 // settle writes out deferred rows, so that applying the log need not stop to do it.
 func (s *server) settle(ctx context.Context, r *replica.Replica) {
-	for sleep.For(ctx, warmInterval) {
+	for onBeat(ctx, beat) {
 		s.complain("writing rows", r.Settle())
 	}
 }
@@ -135,7 +141,7 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time
 	// Nothing watched the disk while the store was down, so the first scrub of old data is brisk.
 	unwatched := slices.ContainsFunc(r.Progress(), func(shard *pb.ShardProgress) bool { return shard.DurableIndex > 0 })
-	for tidied := time.Now(); sleep.For(ctx, suspectInterval); {
+	for tidied := time.Now(); onBeat(ctx, beat); {
 		suspect := r.Condition().Suspect
 		if !suspect && time.Since(tidied) < tidyInterval {
 			continue

@@ -1,0 +1,12 @@
+package cgroup
+
+import "path/filepath"
+
+// MemoryLimit returns how much memory this process may use: the machine's, or less in a container or a unit that limits it.
+func MemoryLimit() int64 {
+	limit := machineMemory()
+	if version, own, err := locateSelf(); err == nil {
+		_, limit = boundsAbove(filepath.Join(own[memory], leaf), version.memoryLimit, limit)
+	}
+	return int64(limit)
+}
