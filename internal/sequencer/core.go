@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/consensus"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/slice"
 	"github.com/branchyard/branchyard/internal/wal"
 )
 
@@ -56,6 +57,8 @@ type Core struct {
 	term     *term // nil unless the core leads, and its ledger has caught up
 	snapshot snapshot
 	replies  []ledger.Reply // to send at the end of Advance
+
+	parsed slice.Recent // for the feed
 }
 
 // Open starts a sequencer on whatever its disk holds.

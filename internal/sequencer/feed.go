@@ -15,6 +15,7 @@ const maxFeedBytes = 8 << 20
 // Feed is the committed log as of one moment. Any thread may read it, and values compare equal while nothing changes.
 type Feed struct {
 	log              *wal.Log
+	parsed           *slice.Recent
 	shards           int
 	committed        uint64
 	leading, inTouch bool
@@ -22,7 +23,7 @@ type Feed struct {
 
 // Feed returns what stores may be told now.
 func (c *Core) Feed() Feed {
-	return Feed{c.log, c.config.Shards, c.group.Applied(), c.term != nil, c.group.LeaderAddress() != ""}
+	return Feed{c.log, &c.parsed, c.config.Shards, c.group.Applied(), c.term != nil, c.group.LeaderAddress() != ""}
 }
 
 // WorthWaiting reports whether a request would get nothing now, and may get something soon.
@@ -57,7 +58,7 @@ func (f Feed) Read(request *pb.FeedRequest) (*pb.FeedReply, error) {
 	for _, entry := range entries {
 		reply.ThroughIndex = entry.GetIndex()
 		if holdsBatch(entry) {
-			batch, err := set.Cut(entry.Data)
+			batch, err := f.parsed.Cut(set, entry.GetIndex(), entry.Data)
 			if err != nil {
 				return nil, err
 			}

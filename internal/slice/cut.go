@@ -1,20 +1,13 @@
 package slice
 
 import (
-	"cmp"
-	"fmt"
-	"iter"
-	"slices"
-	"unsafe"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// The fields that a cut looks at. Every store is sent its own cut of every batch, and decoding
-// each would cost the sequencers more than all their other work.
+// The fields that a cut looks at. Decoding every batch would cost the sequencers more than all their other work.
 const (
 	batchRecords                                 = 1
 	recordEnd, recordChunk                       = 1, 2
@@ -25,155 +18,150 @@ const (
 	receiptID                                    = 1
 )
 
-// Cut returns an encoded Batch less what the set's shards do not need. It never changes encoded,
-// and returns it as it is if the set holds every shard.
-//
-// The end of a run that published chunks leaves at least its serial, its head and their number,
-// because any shard may hold some of them.
-func (s Set) Cut(encoded []byte) ([]byte, error) {
-	if !slices.Contains(s, false) {
-		return encoded, nil
-	}
-	c, batch := cutter{Set: s}, make([]byte, 0, len(encoded))
+// A Batch is an encoded one, and which shard each of its parts belongs to. It is parsed once for all the stores,
+// and a cut only copies. It is safe for concurrent use.
+type Batch struct {
+	encoded   []byte
+	records   []record
+	mutations []mutation
+	rest      []byte // the fields that are not records
+}
+
+// A record is an end or a chunk. Its byte slices are encoded fields.
+type record struct {
+	kind  protowire.Number
+	whole []byte
+	// home keeps all of it, and receipt all but its commit. A chunk has no receipt.
+	home, receipt int
+	mutations     int // how many of the batch's are its own
+	// bare is what any shard that needs it gets, and attached what the receipt's also does. Neither has the commit.
+	bare, attached []byte
+	commit         []byte // its version and its number of chunks
+	publishes      bool
+}
+
+type mutation struct {
+	shard int
+	field []byte
+}
+
+// Parse keeps encoded, and never changes it.
+func Parse(encoded []byte, shards int) (*Batch, error) {
+	const usualRecord = 256
+	c := cutter{shards: shards, Batch: &Batch{encoded: encoded, records: make([]record, 0, len(encoded)/usualRecord)}}
+	c.copies, c.mutations = make([]byte, 0, len(encoded)/2), make([]mutation, 0, 2*cap(c.records))
 	for f := range c.fields(encoded) {
 		if f.number != batchRecords {
-			batch = append(batch, f.whole...)
+			c.rest = append(c.rest, f.whole...)
 			continue
 		}
 		for kind := range c.fields(f.bytes) {
-			if kept := c.cutRecord(kind); kept != nil {
-				batch = protowire.AppendTag(batch, batchRecords, protowire.BytesType)
-				batch = protowire.AppendVarint(batch, uint64(protowire.SizeTag(kind.number)+protowire.SizeBytes(len(kept))))
-				batch = appendMessage(batch, kind.number, kept)
+			r, before := record{kind: kind.number, whole: f.whole, receipt: -1}, len(c.mutations)
+			switch kind.number {
+			case recordEnd:
+				c.parseEnd(&r, kind.bytes)
+			case recordChunk:
+				c.parseChunk(&r, kind.bytes)
+			default:
+				continue
 			}
+			r.mutations = len(c.mutations) - before
+			c.records = append(c.records, r)
 		}
 	}
-	return batch, c.err
+	return c.Batch, c.err
 }
 
 type cutter struct {
-	Set
-	err            error
-	record, commit []byte // used again for each record
-	mutation       pb.Mutation
+	*Batch
+	shards  int
+	err     error
+	copies  []byte // holds the fields that records gather
+	scratch pb.Mutation
 }
 
-// cutRecord returns what is kept of a record's content, or nil.
-func (c *cutter) cutRecord(kind field) []byte {
-	switch kind.number {
-	case recordEnd:
-		return c.cutEnd(kind.bytes)
-	case recordChunk:
-		return c.cutChunk(kind.bytes)
-	}
-	return nil
-}
-
-func (c *cutter) cutChunk(chunk []byte) []byte {
-	if c.Set[ShardOfChunks(c.find(chunk, chunkSerial).varint, len(c.Set))] {
-		return chunk
-	}
-	c.record = c.record[:0]
-	for f := range c.fields(chunk) {
-		if f.number != chunkMutations || c.holds(f.bytes) {
-			c.record = append(c.record, f.whole...)
-		}
-	}
-	return c.record
-}
-
-func (c *cutter) cutEnd(end []byte) []byte {
-	if c.Set[keys.ShardOfVersion(c.find(end, endHead).varint, len(c.Set))] {
-		return end
-	}
-	hasReceipt := c.Set[keys.ShardOfName(c.find(c.find(end, endReceipt).bytes, receiptID).text(), len(c.Set))]
-	needed := hasReceipt
-	c.record = c.record[:0]
-	for f := range c.fields(end) {
-		if f.number == endCommit {
-			needed = c.cutCommit(f.bytes) || needed
-			c.record = appendMessage(c.record, endCommit, c.commit)
-		} else if hasReceipt || f.number == endSerial || f.number == endHead {
-			c.record = append(c.record, f.whole...)
-		}
-	}
-	if !needed {
-		return nil
-	}
-	return c.record
-}
-
-// cutCommit sets c.commit, and reports whether it changes anything in the set's shards.
-func (c *cutter) cutCommit(commit []byte) (needed bool) {
-	c.commit = c.commit[:0]
-	for f := range c.fields(commit) {
-		changes := f.number == commitChunks || f.number == commitMutations && c.holds(f.bytes)
-		if needed = needed || changes; changes || f.number == commitVersion {
-			c.commit = append(c.commit, f.whole...)
-		}
-	}
-	return needed
-}
-
-func (c *cutter) holds(mutation []byte) bool {
-	c.mutation.Op, c.mutation.Key = pb.Mutation_Op(c.find(mutation, mutationOp).varint), c.find(mutation, mutationKey).text()
-	return c.Set[keys.ShardOf(&c.mutation, len(c.Set))]
-}
-
-// A field is part of an encoded message, and points into it.
-type field struct {
-	number       protowire.Number
-	varint       uint64
-	whole, bytes []byte
-}
-
-func (f field) text() string { return unsafe.String(unsafe.SliceData(f.bytes), len(f.bytes)) }
-
-// find returns the zero field if the message has none of that number.
-func (c *cutter) find(message []byte, number protowire.Number) field {
+// gather copies together those of a message's fields that wanted says yes to.
+func (c *cutter) gather(message []byte, wanted func(field) bool) []byte {
+	start := len(c.copies)
 	for f := range c.fields(message) {
-		if f.number == number {
-			return f
+		if wanted(f) {
+			c.copies = append(c.copies, f.whole...)
 		}
 	}
-	return field{}
+	return c.copies[start:]
 }
 
-// fields stops at a malformed field, and sets c.err.
-func (c *cutter) fields(message []byte) iter.Seq[field] {
-	return func(yield func(field) bool) {
-		for f := (field{}); c.next(&message, &f); {
-			if !yield(f) {
-				return
+func (c *cutter) parseChunk(r *record, chunk []byte) {
+	r.home = ShardOfChunks(c.find(chunk, chunkSerial).varint, c.shards)
+	r.bare = c.gather(chunk, func(f field) bool { return !c.noteMutation(f, chunkMutations) })
+}
+
+func (c *cutter) parseEnd(r *record, end []byte) {
+	var head uint64
+	var receipt, commit []byte
+	r.attached = c.gather(end, func(f field) bool {
+		switch f.number {
+		case endReceipt:
+			receipt = f.bytes
+		case endCommit:
+			commit = f.bytes
+		case endHead:
+			head = f.varint
+		}
+		return f.number != endCommit && f.number != endSerial && f.number != endHead
+	})
+	r.bare = c.gather(end, func(f field) bool { return f.number == endSerial || f.number == endHead })
+	r.home, r.receipt = keys.ShardOfVersion(head, c.shards), keys.ShardOfName(c.find(receipt, receiptID).text(), c.shards)
+	r.commit = c.gather(commit, func(f field) bool {
+		c.noteMutation(f, commitMutations)
+		r.publishes = r.publishes || f.number == commitChunks
+		return f.number == commitVersion || f.number == commitChunks
+	})
+}
+
+// noteMutation places a field if it has the number of mutations, and reports whether it does.
+func (c *cutter) noteMutation(f field, number protowire.Number) bool {
+	if f.number == number {
+		c.scratch.Op, c.scratch.Key = pb.Mutation_Op(c.find(f.bytes, mutationOp).varint), c.find(f.bytes, mutationKey).text()
+		c.mutations = append(c.mutations, mutation{keys.ShardOf(&c.scratch, c.shards), f.whole})
+	}
+	return f.number == number
+}
+
+// Cut returns the encoded batch less what a set's shards do not need.
+//
+// The end of a run that published chunks leaves at least its serial, its head and their number,
+// because any shard may hold some of them.
+func (b *Batch) Cut(set Set) []byte {
+	const usualPart = 4
+	cut, mutations := append(make([]byte, 0, len(b.encoded)/usualPart), b.rest...), b.mutations
+	var kept, content []byte
+	for i := range b.records {
+		r := &b.records[i]
+		own := mutations[:r.mutations]
+		if mutations = mutations[r.mutations:]; set[r.home] {
+			cut = append(cut, r.whole...)
+			continue
+		}
+		kept = kept[:0]
+		for _, m := range own {
+			if set[m.shard] {
+				kept = append(kept, m.field...)
 			}
 		}
+		hasReceipt := r.kind == recordEnd && set[r.receipt]
+		if r.kind == recordEnd && len(kept) == 0 && !hasReceipt && !r.publishes {
+			continue
+		}
+		if content = append(content[:0], r.bare...); hasReceipt {
+			content = append(content, r.attached...)
+		}
+		if len(r.commit) > 0 {
+			content = append(appendStart(content, endCommit, len(r.commit)+len(kept)), r.commit...)
+		}
+		content = append(content, kept...)
+		cut = appendStart(cut, batchRecords, protowire.SizeTag(r.kind)+protowire.SizeBytes(len(content)))
+		cut = append(appendStart(cut, r.kind, len(content)), content...)
 	}
-}
-
-func (c *cutter) next(message *[]byte, f *field) bool {
-	if len(*message) == 0 {
-		return false
-	}
-	number, kind, tag := protowire.ConsumeTag(*message)
-	*f = field{number: number}
-	size := tag
-	switch {
-	case tag < 0:
-	case kind == protowire.BytesType:
-		f.bytes, size = protowire.ConsumeBytes((*message)[tag:])
-	case kind == protowire.VarintType:
-		f.varint, size = protowire.ConsumeVarint((*message)[tag:])
-	default:
-		size = protowire.ConsumeFieldValue(number, kind, (*message)[tag:])
-	}
-	if size < 0 {
-		c.err = cmp.Or(c.err, fmt.Errorf("decode a batch: %w", protowire.ParseError(size)))
-		return false
-	}
-	f.whole, *message = (*message)[:tag+size], (*message)[tag+size:]
-	return true
-}
-
-func appendMessage(to []byte, number protowire.Number, message []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendTag(to, number, protowire.BytesType), message)
+	return cut
 }

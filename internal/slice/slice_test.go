@@ -1,6 +1,7 @@
 package slice_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -62,6 +63,41 @@ func TestAnEndGoesOnlyWhereItChangesSomething(t *testing.T) {
 		}
 		if _, err := set.Cut(encoded[:len(encoded)/2]); err == nil {
 			t.Error("half a batch was accepted")
+		}
+	}
+}
+
+// BenchmarkCut gives the time for each run to cut batches of 80 for 24 stores.
+func BenchmarkCut(b *testing.B) {
+	const shards, runs = 24, 80
+	batch := &pb.Batch{Head: runs}
+	for i := range uint64(runs) {
+		commit := &pb.Commit{Version: i + 1, Reads: make([]uint64, 12), Hash: make([]byte, 32)}
+		for j := range 3 {
+			commit.Mutations = append(commit.Mutations, &pb.Mutation{Key: fmt.Sprintf("tree/%d/%d/file.txt", i, j), Body: &pb.Body{Sha256: make([]byte, 32)}})
+		}
+		end := &pb.End{Serial: i, Head: i + 1, Commit: commit, Receipt: &api.Receipt{Id: fmt.Sprint("run-", i), Tenant: "team", Version: i + 1}}
+		batch.Records = append(batch.Records, &pb.Record{Kind: &pb.Record_Accepted{Accepted: &pb.Accepted{Serial: i}}}, &pb.Record{Kind: &pb.Record_End{End: end}})
+	}
+	encoded, _ := batch.MarshalVT()
+	var recent slice.Recent
+	for index := uint64(1); b.Loop(); index++ {
+		for store := range uint32(shards) {
+			set, _ := slice.NewSet(shards, []uint32{store, (store + 7) % shards, (store + 16) % shards})
+			if _, err := recent.Cut(set, index, encoded); err != nil {
+				b.Fatal(err)
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*runs), "ns/run")
+}
+
+func TestARememberedBatchIsNotTakenForAnother(t *testing.T) {
+	var recent slice.Recent
+	for _, index := range []uint64{1, 1, 257, 1, 257, 513} {
+		encoded, _ := (&pb.Batch{Head: index}).MarshalVT()
+		if cut, err := recent.Cut(slice.Set{true, false}, index, encoded); err != nil || !slices.Equal(cut, encoded) {
+			t.Errorf("entry %d is cut to %x, with the error %v", index, cut, err)
 		}
 	}
 }

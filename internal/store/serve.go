@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/branchyard/branchyard/internal/cgroup"
 	"github.com/branchyard/branchyard/internal/disk"
 	"github.com/branchyard/branchyard/internal/link"
 	"github.com/branchyard/branchyard/internal/node"
@@ -29,6 +30,9 @@ const (
 	// damagedPrefix starts the name of a data folder that was set aside.
 	damagedPrefix = "damaged-store-"
 )
+
+// Current entries may take one part in namesPart of the memory. Most of the rest is better left to cache bodies.
+const namesPart = 16
 
 var errClosed = errors.New("the store is starting or stopping")
 
@@ -89,7 +93,9 @@ func Serve(ctx context.Context, n *node.Node) error {
 // run opens the replica and drives it until ctx ends or it turns out to be damaged.
 func (s *server) run(parent context.Context) error {
 	s.measureDisk()
-	options := replica.Options{Shards: s.node.Settings.Shards, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log}
+	options := replica.Options{
+		Shards: s.node.Settings.Shards, NameBytes: cgroup.MemoryLimit() / namesPart, Seed: rand.Uint64(), Incarnation: s.incarnation, Log: s.node.Log,
+	}
 	r, err := replica.Open(s.disk, filepath.Join(s.node.Dir, dataDir), options)
 	if err != nil {
 		return err
