@@ -206,14 +206,18 @@ func (s *segments) read(id pieceID, at location, scratch []byte) ([]byte, bool) 
 
 // record returns a whole record with its header, its piece's id, and whether it is sound.
 func (s *segments) record(at location, scratch []byte) ([]byte, pieceID, bool) {
-	file := s.file(at.segment)
-	if file == nil {
-		return nil, pieceID{}, false
-	}
 	size := headerSize + int(at.length)
 	record := slices.Grow(scratch[:0], size)[:size]
-	if n, _ := file.ReadAt(record, int64(at.offset)); n < size {
+	s.mutex.RLock()
+	file := s.files[at.segment]
+	cached := file != nil && at.length <= storeapi.SmallFile && disk.ReadCached(file, record, int64(at.offset))
+	s.mutex.RUnlock()
+	if file == nil {
 		return nil, pieceID{}, false
+	} else if !cached {
+		if n, _ := file.ReadAt(record, int64(at.offset)); n < size {
+			return nil, pieceID{}, false
+		}
 	}
 	id, sound := parseRecord(record)
 	return record, id, sound
