@@ -32,3 +32,18 @@ The first 300 seeds of the first workload found only mistakes in the simulator. 
 
 Both were fixed in the system, and both have tests of their own, since any change to the code gives a seed another
 story. Seeds 0 to 11,999 then passed at `46bcef0`.
+
+## What it missed
+
+It missed [four faults](what-outlives-its-time.md). Only one store in a seed ever lost data, and only by restarting. No commit was parked for long. No
+message came more than 3 s late, gateways never failed, nothing was refused, and the group never shrank below three.
+
+Random faults alone were not going to do: one of the faults needs five steps in order, over a minute. So a third of the seeds now follow a story,
+with the random faults around it. Three things kept the first stories from working, and only the planted bugs showed that.
+
+- Late copies ignored partitions, so a silenced store's heartbeats kept arriving and its shards never moved.
+- Each new leader waits 30 s afresh for a silent store, so stories often need a quiet stretch.
+- A copy that stalled on its second page seldom showed, probably because the first holds rows of history, which the checker does not read. It now mostly stalls on its last.
+
+When they were written, each of the twelve planted bugs was caught within 13 tries of its story. A planted bug only imitates a missing fix, so two fixes were
+also taken out of the real code. Without the check in a copy, 4 of that story's first 20 seeds failed; without the rules for removing a voter, 10 of 20.

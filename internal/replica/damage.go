@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -36,7 +35,7 @@ func (r *Replica) noteDamaged(id pieceID, at location) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	known, listed := d.pieces[id]
-	if listed && cmp.Or(cmp.Compare(at.segment, known.segment), cmp.Compare(at.offset, known.offset)) <= 0 {
+	if listed && !known.before(at) {
 		return
 	}
 	if d.findings == d.searched {

@@ -177,10 +177,20 @@ func TestAVoterIsAddedAndTheLeaderRemoved(t *testing.T) {
 	g.start(fresh, false)
 	must(0, sequencer.AddVoter(g.ctx, g.operator, g.addresses(), fresh.Name, fresh.Address))
 	g.checkFeed(fresh)
-	leader := must(sequencer.Group.Call(g.ctx, g.operator.To(fresh.Address), &pb.GroupRequest{})).Leader
+	before := must(sequencer.Group.Call(g.ctx, g.operator.To(fresh.Address), &pb.GroupRequest{}))
+	leader := before.Leader
 	must(0, sequencer.RemoveVoter(g.ctx, g.operator, g.addresses(), leader))
 	g.stops[leader]()
 	g.commit(nil)
+
+	// A late copy of a request to add it does not bring it back.
+	late := &pb.GroupRequest{Add: &pb.Member{Name: leader, Address: before.LeaderAddress}, MembershipIndex: before.Membership.Index}
+	leading := g.operator.To(must(sequencer.Group.Call(g.ctx, g.operator.To(fresh.Address), &pb.GroupRequest{})).LeaderAddress)
+	must(sequencer.Group.Call(g.ctx, leading, late))
+	g.commit(nil)
+	if members := must(sequencer.Group.Call(g.ctx, leading, &pb.GroupRequest{})).Membership.Members; len(members) != 3 {
+		t.Fatalf("the group is %v", members)
+	}
 	if err := sequencer.AddVoter(g.ctx, g.operator, g.addresses(), "nowhere", ""); err == nil || !strings.Contains(err.Error(), "needs a name and an address") {
 		t.Fatalf("adding a voter with no address: %v", err)
 	}
