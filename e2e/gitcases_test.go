@@ -133,6 +133,14 @@ var gitCases = map[string]string{
 		export BRANCHYARD_TOKEN=$(by tenant token docs)
 		commit 'mkdir docs; echo 1 > docs/f'; by import r; commit 'echo 2 > docs/f'; by import r; is 2 by cat docs/f
 		fails git-submodule by context put git-submodule/a "$(r rev-parse HEAD)"; fails git-import by context put "git-import/$(r rev-parse HEAD)/" '{}'`,
+	"a revert in the first stored format": `old() { by import r --no-git --id $1 -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"; }
+		mv r/.git r.git; r() { git --git-dir=$PWD/r.git --work-tree=$PWD/r -C r "$@"; }; add() { echo 1 > r/$1; r add -A; r commit -qm $1; }
+		old zero; add c; old one; add d; old two
+		by revert one; is 'a b d' by ls; by revert two; is 'a b' by ls; by import r.git --id again; is 'a b c d' by ls
+		by revert again; by revert zero; is '' by ls; by import r.git; is 'a b c d' by ls`,
+	"a revert under a later import": `by import r; commit 'echo 1 > c'; r archive HEAD --prefix=files/ | tar x
+		by import files --id one -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"
+		commit 'echo 1 > d'; by import r; by revert one; is 'a b d' by ls; commit 'echo 1 > e'; by import r; is 'a b c d e' by ls`,
 	"the first stored format": `r update-index --add --cacheinfo "160000,$(r rev-parse HEAD),lib"; mkdir r/lib; r commit -qm lib
 		by import r --no-git -m "Git-Commit: $(r rev-parse HEAD)"; by context put private/default/git-import "$(r rev-parse HEAD)"
 		land 'rm b'; by export --git r; is b r diff --name-only main branchyard; r merge-base --is-ancestor main branchyard

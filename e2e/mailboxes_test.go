@@ -113,3 +113,26 @@ func TestWhatACheckPrintsIsNoPartOfAMessage(t *testing.T) {
 	c.ok("message", "send", "red/inbox", "hello")
 	c.prints("hello\n", "message", "receive", "inbox", "--tenant", "red", "--wait", "5m")
 }
+
+func TestAMailboxIsKeptThoughItsFirstMessageCommitsAfterTheTenantIsMade(t *testing.T) {
+	c := up(t, oneOfEach...)
+	c.ok("tenant", "set", "red", "--required-check", "true")
+	red := c.as("red")
+	red.sh("branchyard message send plans/a first", "--dry-run", "--id", "dry")
+	red.ok("run", "--id", "live", "--detach", "--", "sh", "-ec", "branchyard message send notes first; echo ready; branchyard message receive go --wait 5m")
+	red.awaitOutput("live", "ready")
+	for _, name := range []string{"notes", "plans", "blue"} {
+		c.ok("tenant", "set", name)
+	}
+	c.ok("message", "send", "red/go", "now")
+	ended(t, c.receipt("live"), api.Committed, "")
+	c.ok("apply", "dry")
+	// Naming red's mailbox in full changes no meaning.
+	c.as("blue").ok("message", "send", "red/blue", "x")
+	red.sh("for box in notes plans/a blue; do branchyard message send $box second; done")
+	red.prints("first\nsecond\n", "message", "list", "notes")
+	red.prints("first\nsecond\n", "message", "list", "plans/a")
+	c.prints("", "message", "list", "tenant:notes")
+	c.prints("second\n", "message", "list", "tenant:blue")
+	c.ok("verify")
+}

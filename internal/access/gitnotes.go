@@ -10,6 +10,9 @@ const (
 	GitSubmodules = "git-submodule/"
 )
 
+// GitTrailer comes before the revision in the message of a commit that imported one.
+const GitTrailer = "Git-Commit: "
+
 // GitNotePath returns the path that a context key is about, if it is a git note.
 func GitNotePath(key string) (path string, isNote bool) {
 	if rest, isImport := strings.CutPrefix(key, GitImports); isImport {

@@ -72,6 +72,8 @@ type Options struct {
 	DryRun bool
 	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.
 	RunsChecks bool
+	// Oversize lets the effects pass the limits of one commit, for a caller that will Split them.
+	Oversize bool
 	// MaxReads is how many keys the attempt may read. Zero means no quota.
 	MaxReads int
 	Guard    Guard
@@ -141,7 +143,7 @@ func New(ctx context.Context, world World, options Options) *Branch {
 func (b *Branch) clear() {
 	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
-	b.data, b.owed, b.released = data{space: &b.space}, nil, 0
+	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
 	b.space.retained, b.space.values = 0, 0
 }
 

@@ -33,14 +33,21 @@ type data struct {
 	space  *space
 	// The Newest keys of the mailboxes waited on. Reserving one would park the senders that the next attempt waits for.
 	awaited map[keys.Key]bool
+	// own is the set of Effects.OwnMailboxes.
+	own      map[string]bool
+	oversize bool
 }
 
 func (d *data) add(kind string, m *pb.Mutation) error {
 	size := int64(len(m.Key) + len(m.Value))
-	err := cmp.Or(
-		limits.Check("a value's size", int64(len(m.Value)), limits.ValueSize),
-		limits.Check("the size of one attempt's messages and context values", d.space.values+size, limits.LoggedBytes),
-		limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), limits.CommitPaths))
+	err := limits.Check("a value's size", int64(len(m.Value)), limits.ValueSize)
+	if !d.oversize {
+		err = cmp.Or(err,
+			limits.Check("the size of one attempt's messages and context values", d.space.values+size, limits.LoggedBytes),
+			limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), limits.CommitPaths))
+	} else if err == nil {
+		err = limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), maxEntries)
+	}
 	if err != nil {
 		return withErrno(err, syscall.EFBIG)
 	}

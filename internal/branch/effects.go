@@ -1,7 +1,6 @@
 package branch
 
 import (
-	"cmp"
 	"io"
 	"slices"
 
@@ -23,6 +22,8 @@ type Effects struct {
 	// Merged lists the files changed by an edit, and Excused the files whose read a rule excuses.
 	Merged, Excused []string
 	Ignored         Ignored
+	// OwnMailboxes has the first part of each short name that a message was sent to as the tenant's own.
+	OwnMailboxes []string
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64
 
@@ -75,13 +76,9 @@ func (b *Branch) Seal() (*Effects, error) {
 		}
 	}
 	s.gatherReads()
-	effects.Fork = b.version
+	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
 	effects.LoggedBytes += b.space.values
-	err = cmp.Or(
-		limits.Check("the number of changes in one commit", int64(len(effects.Mutations)), limits.CommitPaths),
-		limits.Check("the size of one commit's paths, edits and values", effects.LoggedBytes, limits.LoggedBytes),
-		limits.Check("the size of one commit's files", s.effects.FileBytes, limits.CommitBytes))
-	if err != nil {
+	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
 		return nil, err
 	}
 	b.sealed = effects
@@ -171,7 +168,8 @@ func (s *sealer) settleRewrite(e *entry) error {
 // editOf returns the change to a file as an edit under its rule, or nil if it can only be a replacement.
 func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 	f := e.file
-	if e.replaced || f.isLink() || f.mode != e.base.Mode {
+	// A replacement can go in a chunk, and an edit cannot.
+	if e.replaced || f.isLink() || f.mode != e.base.Mode || s.options.Oversize && s.effects.LoggedBytes > limits.LoggedBytes/2 {
 		return nil, nil
 	}
 	match, err := s.match(e.path)

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
+	"slices"
 	"strings"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -45,8 +49,37 @@ func (b *Branch) Send(name string, message []byte) error {
 		if err != nil {
 			return err
 		}
-		return b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
+		err = b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
+		if first, _, _ := strings.Cut(name, "/"); err == nil && len(fullName) > len(name) {
+			b.data.noteOwn(first)
+		}
+		return err
 	})
+}
+
+// KeepOwnMailboxes carries over the Effects.OwnMailboxes of changes that were made elsewhere.
+func (b *Branch) KeepOwnMailboxes(names []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, name := range names {
+		b.data.noteOwn(name)
+	}
+}
+
+func (d *data) noteOwn(name string) {
+	if d.own == nil {
+		d.own = map[string]bool{}
+	}
+	if len(name) <= limits.NameLength && utf8.ValidString(name) { // or else no tenant can have it
+		d.own[name] = true
+	}
+}
+
+func (d *data) ownNames() []string {
+	if d.own == nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(d.own))
 }
 
 // pending returns the branch's receipt of a mailbox's messages, if any, and its own sends to it. The receipt is listed first.

@@ -37,6 +37,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		return err
 	}
 	j.Message = end.Receipt.Message
+	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
 	then := j.Fork(kept.Fork)
 	defer then.Close()
 

@@ -31,8 +31,11 @@ type Job struct {
 	History History
 	// Fork returns another branch of the same tenant, at any version. The caller closes it.
 	Fork func(version uint64) *branch.Branch
-	// LogChunk has the run's commit publish another branch's changes too. It is nil if that cannot be.
-	LogChunk func(*branch.Branch) error
+	// Hold reserves keys, and returns a version, no older than since, after which they will not change.
+	// It is nil if all the changes must be on the branch.
+	Hold func(wanted *pb.Footprint, since uint64) (uint64, error)
+	// LogBulk is set if there are more changes than the branch has. It hands them over in chunks.
+	LogBulk func(logChunk func(*branch.Effects) error) error
 	// Run is the run's id.
 	Run      string
 	Tenant   *api.Tenant

@@ -6,24 +6,27 @@ import (
 
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
+// heldKeys is how many keys a bulk reserves: half of what one attempt may.
+const heldKeys = 1 << 20
+
 // A load is what some changes count for against the limits of one commit or chunk.
-type load struct{ changes, logged, written int64 }
+type load struct {
+	changes         int
+	logged, written int64
+}
 
 func (l *load) add(name string, fileSize uint64) {
 	l.changes, l.logged, l.written = l.changes+1, l.logged+int64(len(name)), l.written+int64(fileSize)
 }
 
-// full reports whether half of any limit is reached. One more file always fits in the other half.
-func (l *load) full() bool {
-	return l.changes >= limits.CommitPaths/2 || l.logged >= limits.LoggedBytes/2 || l.written >= limits.CommitBytes/2
-}
+func (l *load) full() bool { return branch.HalfFull(l.changes, l.logged, l.written) }
 
-// A bulk undoes what does not fit in one branch, as an import would do it: in chunks, which the revert's commit
-// publishes. Each is made on a short-lived branch, so the memory that it takes does not grow with the commit.
+// A bulk undoes most of a large commit apart from the revert's own branch, so that the memory which it takes hardly grows
+// with the commit. While the agent works it only chooses and reserves files. When the run is sure to land, it
+// makes each chunk on a short-lived branch.
 //
 // Nothing in a chunk can merge, or be seen from the revert's own branch. So it takes only files that one reverted
 // commit alone has changed, and that trade places with no directory.
@@ -31,46 +34,113 @@ type bulk struct {
 	*undoer
 	// start is the workspace before the oldest of the commits.
 	start branch.Snapshot
-	// head is the version that chunks are made on.
+	// head is the version that chunks are made on. It moves up for as long as every chosen file is reserved.
 	head uint64
+	held int
 	// load is that of the revert's own branch, which is filled first.
 	load load
+	// chosen says which files it takes, by their commit's version and their group's number.
+	chosen map[uint64]map[int][]bool
 
 	chunk     *branch.Branch
 	chunkLoad load
 }
 
-// take undoes those of a commit's files that it can and must, and says which.
-func (b *bulk) take(paths []string, old, committed []*pb.Entry) (taken []bool, err error) {
-	taken = make([]bool, len(paths))
-	var plain []bool
-	for i, path := range paths {
-		if plain == nil && b.load.full() && b.LogChunk != nil {
-			if plain, err = b.findPlain(paths, old, committed); err != nil {
-				return nil, err
-			}
+// choose says which of a group of files the bulk will undo.
+func (b *bulk) choose(version uint64, group int, paths []string, old, committed []*pb.Entry) (taken []bool, err error) {
+	if taken = make([]bool, len(paths)); b.load.full() && b.Hold != nil {
+		if err := b.hold(paths, committed); err != nil {
+			return nil, err
 		}
-		if taken[i] = plain != nil && plain[i]; !taken[i] {
-			b.load.add(path, old[i].Size)
+		if taken, err = b.findPlain(paths, old, committed); err != nil {
+			return nil, err
+		}
+	}
+	for i, path := range paths {
+		if !taken[i] {
+			b.load.add(path, 0)
+		}
+	}
+	if slices.Contains(taken, true) {
+		if b.chosen[version] == nil {
+			b.chosen[version] = map[int][]bool{}
+		}
+		b.chosen[version][group] = taken
+	}
+	return taken, nil
+}
+
+// hold reserves what the undoing of some files depends on.
+func (b *bulk) hold(paths []string, committed []*pb.Entry) (err error) {
+	if b.held >= heldKeys {
+		return nil
+	}
+	wanted, above := &pb.Footprint{Names: paths[:1]}, map[string]bool{"": true}
+	for i, path := range paths {
+		if wanted.Writes = append(wanted.Writes, keys.File(path)); committed[i].Kind == pb.Entry_FILE {
 			continue
 		}
+		wanted.Reads = append(wanted.Reads, keys.Dir(path))
+		for dir := keys.Parent(path); !above[dir]; dir = keys.Parent(dir) {
+			wanted.Reads, above[dir] = append(wanted.Reads, keys.File(dir)), true
+		}
+	}
+	b.held += len(wanted.Reads) + len(wanted.Writes)
+	b.head, err = b.Hold(wanted, b.head)
+	return err
+}
+
+// log undoes the chosen files, and hands over each chunk.
+func (b *bulk) log(logChunk func(*branch.Effects) error) error {
+	defer b.close()
+	for _, version := range slices.Sorted(maps.Keys(b.chosen)) {
+		before := b.History.At(b.Tenant.Name, version-1)
+		end, err := b.commitAt(version)
+		if err != nil {
+			return err
+		}
+		err = b.eachGroup(end, func(group int, paths []string) error {
+			var chosen []string
+			for i, taken := range b.chosen[version][group] {
+				if taken {
+					chosen = append(chosen, paths[i])
+				}
+			}
+			return b.restore(before, chosen, logChunk)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return b.flush(logChunk)
+}
+
+func (b *bulk) restore(before branch.Snapshot, paths []string, logChunk func(*branch.Effects) error) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	old, err := before.Lookup(b.ctx, paths, true)
+	if err != nil {
+		return err
+	}
+	for i, path := range paths {
 		if b.chunkLoad.full() {
-			if err := b.flush(); err != nil {
-				return nil, err
+			if err := b.flush(logChunk); err != nil {
+				return err
 			}
 		}
 		if b.chunk == nil {
 			b.chunk = b.Fork(b.head)
 		}
-		if b.chunkLoad.changes == 0 || i == slices.Index(taken, true) {
+		if b.chunkLoad.changes == 0 || i == 0 {
 			branch.FS{Branch: b.chunk}.Prefetch(slices.Clone(paths[i:]))
 		}
-		if err := b.chunk.Replace(path, branch.Stored(b.before, path, old[i])); err != nil {
-			return nil, err
+		if err := b.chunk.Replace(path, branch.Stored(before, path, old[i])); err != nil {
+			return err
 		}
 		b.chunkLoad.add(path, old[i].Size)
 	}
-	return taken, nil
+	return nil
 }
 
 // findPlain says which of the files a chunk may take.
@@ -124,13 +194,13 @@ func (b *bulk) filesAbove(paths []string, snapshots ...branch.Snapshot) (map[str
 	return isFile, nil
 }
 
-// flush logs the chunk in hand, unless the revert cannot land anyway.
-func (b *bulk) flush() error {
-	if b.chunk == nil || len(b.diverged.Names) > 0 {
-		return b.diverged.orNil()
-	}
+func (b *bulk) flush(logChunk func(*branch.Effects) error) error {
 	defer b.close()
-	return b.LogChunk(b.chunk)
+	effects, err := b.chunk.Seal()
+	if err != nil {
+		return err
+	}
+	return logChunk(effects)
 }
 
 func (b *bulk) close() {

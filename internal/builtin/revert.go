@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,11 +24,7 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 		return err
 	}
 	u := &undoer{Job: j, ctx: ctx}
-	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version()}
-	for _, version := range versions {
-		u.bulk.load.add(revertedMarker(version)+j.Run, 0)
-	}
-	defer u.bulk.close()
+	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version(), chosen: map[uint64]map[int][]bool{}}
 	var skipped error
 	undone := false
 	for _, version := range slices.Backward(versions) {
@@ -39,21 +36,16 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 			return err
 		}
 		undone = true
-		for end, err := range j.History.Commits(ctx, j.Tenant.Name, version, version) {
-			if err == nil {
-				err = u.undoCommit(end)
-			}
-			if err != nil {
-				return err
-			}
+		if err := u.undoCommit(version); err != nil {
+			return err
 		}
 	}
 	if !undone {
 		return skipped
-	} else if err := u.diverged.orNil(); err != nil {
-		return err
+	} else if len(u.bulk.chosen) > 0 {
+		j.LogBulk = u.bulk.log
 	}
-	return u.bulk.flush()
+	return u.diverged.orNil()
 }
 
 func (j *Job) versionsToRevert(ctx context.Context, revert *api.Revert) (versions []uint64, err error) {
@@ -100,10 +92,19 @@ type undoer struct {
 	before, after branch.Snapshot
 }
 
-// undoCommit removes the commit's new files first, since they may stand where others come back.
-// It goes through the commit again for each step, because an import's list of changes may not fit in memory.
-func (u *undoer) undoCommit(end *pb.End) error {
-	version := end.Receipt.Version
+func (u *undoer) commitAt(version uint64) (*pb.End, error) {
+	for end, err := range u.History.Commits(u.ctx, u.Tenant.Name, version, version) {
+		return end, err
+	}
+	return nil, fmt.Errorf("the history has no version %d", version)
+}
+
+// undoCommit goes through the commit again for each step, because an import's list of changes may not fit in memory.
+func (u *undoer) undoCommit(version uint64) error {
+	end, err := u.commitAt(version)
+	if err != nil {
+		return err
+	}
 	u.before, u.after = u.History.At(u.Tenant.Name, version-1), u.History.At(u.Tenant.Name, version)
 	if end.Commit.Policy != nil {
 		fmt.Fprintf(u.Stdout, "The policy that version %d set stays; use `branchyard policy set` to change it.\n", version)
@@ -114,38 +115,42 @@ func (u *undoer) undoCommit(end *pb.End) error {
 			return err
 		} else if path := m.Key; changesFile(m) {
 			projects.add(path, func([]byte) ([]byte, error) { return projects.read(u.before, path) })
-		}
-	}
-	if err := projects.judge(&u.diverged); err != nil {
-		return err
-	}
-	for _, creations := range []bool{true, false} {
-		var paths []string
-		for m, err := range u.History.Mutations(u.ctx, u.Tenant.Name, end) {
-			switch {
-			case err != nil || m.Creates != creations:
-			case !changesFile(m):
-				err = u.undoValue(version, m)
-			default:
-				if paths = append(paths, m.Key); len(paths) == lookupGroup {
-					err, paths = u.undoFiles(paths), nil
-				}
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if err := u.undoFiles(paths); err != nil {
+		} else if err := u.undoValue(version, m); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := cmp.Or(projects.judge(&u.diverged), u.forgetUnnoted(end)); err != nil {
+		return err
+	}
+	return u.eachGroup(end, func(group int, paths []string) error { return u.undoFiles(version, group, paths) })
 }
 
-func (u *undoer) undoFiles(paths []string) error {
+// eachGroup numbers a commit's files in groups. Its new files come first, since they may stand where others come back.
+func (u *undoer) eachGroup(end *pb.End, do func(group int, paths []string) error) error {
+	var paths []string
+	group := 0
+	for _, creations := range []bool{true, false} {
+		for m, err := range u.History.Mutations(u.ctx, u.Tenant.Name, end) {
+			if err != nil {
+				return err
+			} else if m.Creates == creations && changesFile(m) {
+				paths = append(paths, m.Key)
+			}
+			if len(paths) == lookupGroup {
+				if err := do(group, paths); err != nil {
+					return err
+				}
+				group, paths = group+1, nil
+			}
+		}
+	}
 	if len(paths) == 0 {
 		return nil
 	}
+	return do(group, paths)
+}
+
+func (u *undoer) undoFiles(version uint64, group int, paths []string) error {
 	old, err := u.before.Lookup(u.ctx, paths, true)
 	if err != nil {
 		return err
@@ -154,7 +159,7 @@ func (u *undoer) undoFiles(paths []string) error {
 	if err != nil {
 		return err
 	}
-	taken, err := u.bulk.take(paths, old, committed)
+	taken, err := u.bulk.choose(version, group, paths, old, committed)
 	if err != nil {
 		return err
 	}
@@ -178,7 +183,6 @@ func (u *undoer) undoValue(version uint64, m *pb.Mutation) error {
 	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
 		return u.diverged.note("context:"+m.Key, u.undoContext(m))
 	case pb.Mutation_ADD_COUNTER:
-		u.bulk.load.add(m.Key, 0)
 		return u.subtract(m.Key, m.Amount)
 	case pb.Mutation_SEND, pb.Mutation_RECEIVE:
 		fmt.Fprintf(u.Stdout, "What version %d did to the mailbox %q stays.\n", version, m.Key)
@@ -195,8 +199,6 @@ func (u *undoer) undoContext(m *pb.Mutation) error {
 	if err != nil {
 		return err
 	}
-	u.bulk.load.add(m.Key, 0)
-	u.bulk.load.logged += int64(len(old))
 	if isMarker(m) {
 		if now, err := u.Branch.Marker(m.Key); err != nil {
 			return err
@@ -206,15 +208,19 @@ func (u *undoer) undoContext(m *pb.Mutation) error {
 		return u.Branch.SetMarker(m.Key, string(old))
 	}
 	u.Branch.RaiseQuota(1)
-	switch now, found, err := u.Branch.ContextGet(m.Key); {
-	case err != nil:
+	if now, found, err := u.Branch.ContextGet(m.Key); err != nil {
 		return err
-	case found != left || !bytes.Equal(now, committed):
+	} else if found != left || !bytes.Equal(now, committed) {
 		return branch.ErrDiverged
-	case existed:
-		return u.Branch.ContextPut(m.Key, old)
 	}
-	return u.Branch.ContextDelete(m.Key)
+	return u.putBack(m.Key, old, existed)
+}
+
+func (u *undoer) putBack(key string, old []byte, existed bool) error {
+	if existed {
+		return u.Branch.ContextPut(key, old)
+	}
+	return u.Branch.ContextDelete(key)
 }
 
 func (j *Job) subtract(key string, amount int64) error {

@@ -71,7 +71,6 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 	}
 	// Pausing or resuming a misspelt name must not look as if it had worked.
 	create := !slices.Contains(request.Fields, "paused")
-	isNew := callerOf(ctx).roster.tenants[request.Tenant.Name] == nil
 	tenant, err := g.changeTenant(ctx, request.Fence, request.Tenant.Name, create, func(tenant *api.Tenant) error {
 		changed := &api.Tenant{} // the rest is not judged again, so that any tenant can be paused
 		for _, field := range fields {
@@ -87,10 +86,7 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 			}
 		}
 		tenant.Weight = max(tenant.Weight, 1)
-		if err := checkTenant(changed); err != nil || !isNew {
-			return err
-		}
-		return g.noteShadows(ctx, tenant)
+		return checkTenant(changed)
 	})
 	if err != nil {
 		return nil, err
@@ -99,15 +95,16 @@ func (g *gateway) SetTenant(ctx context.Context, request *api.SetTenantRequest) 
 }
 
 // noteShadows lists, in a tenant that is being made, those that have ever had a message in a mailbox of its name.
-func (g *gateway) noteShadows(ctx context.Context, tenant *api.Tenant) error {
+// It returns the version that it looked at.
+func (g *gateway) noteShadows(ctx context.Context, tenant *api.Tenant) (*uint64, error) {
 	v, err := g.viewAt(ctx, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	mailboxes := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 		return v.Keys(ctx, pb.Space_MAILBOXES, "", "", false)
 	}
-	return patientlyEach(ctx, mailboxes, func(mailbox *pb.Entry) error {
+	return &v.Version, patientlyEach(ctx, mailboxes, func(mailbox *pb.Entry) error {
 		owner, short, _ := strings.Cut(mailbox.Name, "/")
 		if access.Within(short, tenant.Name) && owner != tenant.Name && !slices.Contains(tenant.ShadowedFor, owner) {
 			tenant.ShadowedFor = append(tenant.ShadowedFor, owner)
@@ -164,7 +161,14 @@ func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name strin
 	if err := change(next); err != nil {
 		return nil, err
 	}
-	return next, g.configure(ctx, who.fence(fence, "the tenant "+name), &pb.Configure{PreviousTenant: previous, SetTenant: next})
+	configure := &pb.Configure{PreviousTenant: previous, SetTenant: next}
+	if previous == nil {
+		var err error
+		if configure.MailboxesScanned, err = g.noteShadows(ctx, next); err != nil {
+			return nil, err
+		}
+	}
+	return next, g.configure(ctx, who.fence(fence, "the tenant "+name), configure)
 }
 
 func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*api.Token, error) {

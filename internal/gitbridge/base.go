@@ -110,9 +110,7 @@ func (i *importer) readAncestry(at uint64) (a ancestry, err error) {
 	a.imported, notesErr = readNotes(i.ctx, i.Client, at, "", i.privateSpace())
 	a.notes = a.imported[i.options.Prefix]
 	a.lastImported, a.importedBefore, err = readLastImported(i.repo, i.Client, at, i.rules.Tenant.Name, i.options.Prefix)
-	if a.whole = a.notes.whole(); a.lastImported != "" {
-		a.whole[a.lastImported] = true
-	}
+	a.whole = a.notes.whole(a.lastImported)
 	return a, errors.Join(notesErr, err)
 }
 
@@ -184,6 +182,10 @@ func (i *importer) addChanges(into tree, bases []string, commit string) error {
 func (i *importer) newNote(bases []string) (n note, err error) {
 	n.Bases, n.Export = bases, i.export
 	for _, base := range bases {
+		if base == i.lastImported {
+			n.Needs = append(n.Needs, base)
+			continue
+		}
 		for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
 			if i.whole[revision] && revision != i.revision && (revision == base || slices.Contains(i.notes[revision].Commits, base)) {
 				n.Needs = append(n.Needs, revision)

@@ -19,7 +19,6 @@ import (
 
 // The trailers that tie the two histories together. They say what a commit claims to be, and amending or rebasing keeps them.
 const (
-	gitTrailer     = "Git-Commit: "         // on a workspace commit that imported a revision
 	clusterTrailer = "Branchyard-Cluster: " // on an exported commit
 	versionTrailer = "Branchyard-Version: " // with it
 	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain

@@ -32,7 +32,7 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 		if s.stale {
 			return s.writeSnapshot(commit, message)
 		}
-		if revision := trailer(commit.Message, gitTrailer); revision != "" && s.imported == nil {
+		if revision := trailer(commit.Message, access.GitTrailer); revision != "" && s.imported == nil {
 			if err := s.joinUnnoted(commit.Tenant, revision); err != nil {
 				return err
 			}
@@ -186,7 +186,7 @@ func (s *stream) applyAllNotes(version uint64) error {
 		maps.Copy(commits, unnoted.submodules())
 	}
 	s.putSubmodules(commits)
-	revisions, err := s.repo.present(append(slices.Sorted(maps.Keys(imported[""].whole())), last)...)
+	revisions, err := s.repo.present(slices.Sorted(maps.Keys(imported[""].whole(last)))...)
 	if err != nil || len(revisions) == 0 {
 		return err
 	}

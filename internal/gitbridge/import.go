@@ -171,7 +171,7 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	dir := i.options.Prefix
 	header := &api.ImportHeader{
 		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
-		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + gitTrailer + i.revision,
+		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + access.GitTrailer + i.revision,
 	}
 	for _, path := range p.conflicts {
 		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))

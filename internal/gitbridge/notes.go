@@ -89,9 +89,9 @@ func within(dir, name string) string {
 	return dir + "/" + name
 }
 
-// whole returns the revisions that the workspace has with all their history.
-func (all notes) whole() map[string]bool {
-	known := map[string]bool{}
+// whole returns the revisions that the workspace has with all their history. Unnoted is one more of them, or "".
+func (all notes) whole(unnoted string) map[string]bool {
+	known := map[string]bool{unnoted: unnoted != ""}
 	var check func(revision string) bool
 	check = func(revision string) bool {
 		if whole, seen := known[revision]; seen {

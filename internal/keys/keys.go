@@ -106,6 +106,11 @@ func Changed(m *pb.Mutation, yield func(key Key, blind bool)) {
 	}
 }
 
+// FitsChunk reports whether a mutation's outcome is the same whatever it replaces, so that it can be logged ahead of its commit.
+func FitsChunk(m *pb.Mutation) bool {
+	return m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_DELETE_FILE || m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT
+}
+
 func ancestors(path string, key func(string) Key, yield func(Key, bool)) {
 	for path != "" {
 		path = Parent(path)

@@ -55,6 +55,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if contested != nil && !s.reservations.Acquire(r.reserver(), reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
 		return nil
 	}
+	l.keepMailboxes(r.Tenant, submit.OwnMailboxes)
 	receipt := l.commit(r, submit, commit)
 	if contested != nil {
 		l.noteForHandover(commit)

@@ -25,7 +25,7 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	var err error
 	switch {
 	case change.SetTenant != nil:
-		err = l.setTenant(change.PreviousTenant, change.SetTenant)
+		err = l.setTenant(change.PreviousTenant, change.SetTenant, change.MailboxesScanned)
 	case change.DrainNode != "":
 		err = l.drain(change.DrainNode)
 	case change.RemoveNode != "":
@@ -43,7 +43,7 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	return response
 }
 
-func (l *Leader) setTenant(previous, next *api.Tenant) error {
+func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 	var current *api.Tenant
 	if t := l.state.tenants[next.Name]; t != nil {
 		current = t.Tenant
@@ -59,6 +59,11 @@ func (l *Leader) setTenant(previous, next *api.Tenant) error {
 		return fmt.Errorf("%q cannot name a tenant: use 1 to %d bytes of text with no slash or space", name, limits.NameLength)
 	case current == nil && len(l.state.tenants) >= maxTenants:
 		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
+	}
+	if scanned != nil {
+		if err := l.addShadows(next, *scanned); err != nil {
+			return err
+		}
 	}
 	if err := limits.Check("the size of a tenant's settings", int64(next.SizeVT()), tenantBytes); err != nil {
 		return err

@@ -30,7 +30,7 @@ func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
 	if err := errors.Join(l.checkFork(add.Fork), checkMutations(r.Serial, add.Mutations)); err != nil {
 		return invalid(err)
 	}
-	if stale := s.appendStale(nil, add.Fork, appendImplied(nil, add.Mutations)...); len(stale) > 0 {
+	if stale := s.appendStale(nil, add.Fork, chunkReads(add.Mutations)...); len(stale) > 0 {
 		return conflict(stale)
 	}
 	if err := s.checkChunk(r, add.Mutations); err != nil {
@@ -40,12 +40,26 @@ func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
 		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
 	}
 	for _, m := range add.Mutations {
-		r.imported[keys.File(m.Key)] = m.Op == pb.Mutation_PUT_FILE
+		if m.Op <= pb.Mutation_DELETE_FILE {
+			r.imported[keys.File(m.Key)] = m.Op == pb.Mutation_PUT_FILE
+		}
 	}
 	chunk := &pb.Chunk{Serial: r.Serial, Number: add.Number, Head: s.head, Mutations: add.Mutations}
 	l.log(&pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
 	r.age = 0
 	return &pb.Response{}
+}
+
+// chunkReads returns what must not change between a chunk and its commit. Stores file a chunk's changes under
+// the version at which it was logged, so even a blind one must be the last to its key.
+func chunkReads(mutations []*pb.Mutation) []keys.Key {
+	read := appendImplied(nil, mutations)
+	for _, m := range mutations {
+		if m.Op > pb.Mutation_DELETE_FILE {
+			read = append(read, keys.Context(m.Key))
+		}
+	}
+	return read
 }
 
 // importedFiles says, for the File key of each path in the run's chunks, whether it is put or deleted.
@@ -69,8 +83,8 @@ func (s *State) checkChunk(r *run, mutations []*pb.Mutation) error {
 		return fmt.Errorf("one import may have at most %d paths", importPaths)
 	}
 	for _, m := range mutations {
-		if m.Op != pb.Mutation_PUT_FILE && m.Op != pb.Mutation_DELETE_FILE {
-			return fmt.Errorf("a chunk can only put and delete files, not %v %q", m.Op, m.Key)
+		if !keys.FitsChunk(m) {
+			return fmt.Errorf("a chunk can only put and delete files and context keys, not %v %q", m.Op, m.Key)
 		}
 		if len(m.Body.GetDelta()) > 0 {
 			return fmt.Errorf("a chunk cannot hold a delta, and %q has one", m.Key)
@@ -107,17 +121,20 @@ func (r *run) chunksHash() []byte {
 
 func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
 	summary := &pb.ChunkSummary{Head: chunk.Head, Hash: s.hasher.Chunk(r.chunksHash(), chunk)}
-	summary.Reads = slices.Clone(distinct(appendImplied(nil, chunk.Mutations)))
+	summary.Reads = slices.Clone(distinct(chunkReads(chunk.Mutations)))
 	summary.Changes = slices.Clone(distinct(appendChanged(nil, chunk.Mutations)))
 	gains := map[string]int64{}
 	for _, m := range chunk.Mutations {
-		if m.Op == pb.Mutation_PUT_FILE {
+		summary.Bytes += storedBytes(m)
+		switch m.Op {
+		case pb.Mutation_PUT_FILE:
 			summary.Puts = append(summary.Puts, keys.File(m.Key))
-		} else {
+		case pb.Mutation_DELETE_FILE:
 			summary.Deletes = append(summary.Deletes, keys.File(m.Key))
+		default:
+			continue
 		}
 		gains[keys.Parent(m.Key)] += childGain(m)
-		summary.Bytes += storedBytes(m)
 	}
 	summary.Dirs = slices.Sorted(maps.Keys(gains))
 	for _, dir := range summary.Dirs {

@@ -52,6 +52,8 @@ type Reply struct {
 // A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
 // The State changes only during Flush.
 type Leader struct {
+	ownNames ownNames
+
 	state   *State
 	options Options
 	policy  reserve.Policy
@@ -95,6 +97,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 		queue:    fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
 		members:  map[string]*member{},
 		moves:    map[int]move{},
+		ownNames: ownNames{state.head, map[ownName]uint64{}},
 		refusals: refusals{firstIndex: state.index, challenge: uint64(now.UnixNano())},
 	}
 	if options.Policy != nil {

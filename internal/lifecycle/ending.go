@@ -112,7 +112,7 @@ func (s *session) salvage(err error) error {
 
 // keeping adds the sealed branch's changes to an ending.
 func (s *session) keeping(e *ending) error {
-	if s.chunks.Load() > 0 {
+	if s.chunks.Load() > 0 || s.logBulk != nil {
 		return errors.New("part of them is in chunks")
 	}
 	if err := limits.Check("the size of the changes to keep", s.effects.LoggedBytes+s.effects.FileBytes, keptBytes); err != nil {
@@ -127,7 +127,7 @@ func (s *session) keeping(e *ending) error {
 			return err
 		}
 	}
-	kept, err := (&pb.Kept{Format: builtin.KeptFormat, Fork: s.effects.Fork, Mutations: s.effects.Mutations}).MarshalVT()
+	kept, err := (&pb.Kept{Format: builtin.KeptFormat, Fork: s.effects.Fork, Mutations: s.effects.Mutations, OwnMailboxes: s.effects.OwnMailboxes}).MarshalVT()
 	if err != nil {
 		return err
 	}

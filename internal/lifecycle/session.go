@@ -40,6 +40,8 @@ type session struct {
 	stale      atomic.Pointer[[]agent.Stale]
 	willRepair atomic.Bool // the agent has said that it will repair
 	began      uint32      // the attempt in which the agent started
+
+	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
 }
 
 // play runs one session. It returns errAgain, or else the reason why the run ends.

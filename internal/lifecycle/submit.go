@@ -54,7 +54,11 @@ func (s *session) submit(staged func()) error {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
 	}
 
-	uploads, err := s.placeContents(effects, true)
+	rest, err := s.logChunks(effects)
+	if err != nil {
+		return err
+	}
+	uploads, err := s.placeContents(rest, true)
 	if err != nil {
 		return err
 	}
@@ -64,7 +68,8 @@ func (s *session) submit(staged func()) error {
 	}
 	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
-	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: effects.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
+	submit.OwnMailboxes = effects.OwnMailboxes
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
 	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})

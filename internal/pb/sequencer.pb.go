@@ -1396,9 +1396,11 @@ type Submit struct {
 	// The sequencer fills in the version, the hash and directories, and rebases the edits.
 	Commit *Commit `protobuf:"bytes,1,opt,name=commit,proto3" json:"commit,omitempty"`
 	// The sequencer fills in what it knows: id, tenant, outcome, versions, attempts, conflicts, times and cost.
-	Receipt       *api.Receipt  `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Output        *Body         `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
-	Proofs        []*StageProof `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	Receipt *api.Receipt  `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Output  *Body         `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	Proofs  []*StageProof `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
+	// The first part of each short name that a message was sent to as the tenant's own.
+	OwnMailboxes  []string `protobuf:"bytes,5,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *Submit) GetOutput() *Body {
 func (x *Submit) GetProofs() []*StageProof {
 	if x != nil {
 		return x.Proofs
+	}
+	return nil
+}
+
+func (x *Submit) GetOwnMailboxes() []string {
+	if x != nil {
+		return x.OwnMailboxes
 	}
 	return nil
 }
@@ -2358,8 +2367,10 @@ type Configure struct {
 	DrainNode      string      `protobuf:"bytes,3,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode     string      `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	KeepVersions   *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a new tenant: the version as of which its shadowed_for is complete.
+	MailboxesScanned *uint64 `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Configure) Reset() {
@@ -2423,6 +2434,13 @@ func (x *Configure) GetRemoveNode() string {
 func (x *Configure) GetKeepVersions() uint64 {
 	if x != nil && x.KeepVersions != nil {
 		return *x.KeepVersions
+	}
+	return 0
+}
+
+func (x *Configure) GetMailboxesScanned() uint64 {
+	if x != nil && x.MailboxesScanned != nil {
+		return *x.MailboxesScanned
 	}
 	return 0
 }
@@ -2552,12 +2570,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xd8\x01\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xfd\x01\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x93\x01\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12#\n" +
+	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\"\x93\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
@@ -2628,7 +2647,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x01(\bR\x05nodes\x12\"\n" +
 	"\freservations\x18\x02 \x01(\bR\freservations\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xfd\x01\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xc5\x02\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +
@@ -2637,8 +2656,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"drain_node\x18\x03 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x04 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
-	"\x0e_keep_versionsB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
+	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01B\x10\n" +
+	"\x0e_keep_versionsB\x14\n" +
+	"\x12_mailboxes_scannedB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_sequencer_proto_rawDescOnce sync.Once

@@ -528,6 +528,11 @@ func (m *Submit) CloneVT() *Submit {
 		}
 		r.Proofs = tmpContainer
 	}
+	if rhs := m.OwnMailboxes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OwnMailboxes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -864,6 +869,10 @@ func (m *Configure) CloneVT() *Configure {
 	if rhs := m.KeepVersions; rhs != nil {
 		tmpVal := *rhs
 		r.KeepVersions = &tmpVal
+	}
+	if rhs := m.MailboxesScanned; rhs != nil {
+		tmpVal := *rhs
+		r.MailboxesScanned = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1845,6 +1854,15 @@ func (this *Submit) EqualVT(that *Submit) bool {
 			}
 		}
 	}
+	if len(this.OwnMailboxes) != len(that.OwnMailboxes) {
+		return false
+	}
+	for i, vx := range this.OwnMailboxes {
+		vy := that.OwnMailboxes[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2345,6 +2363,9 @@ func (this *Configure) EqualVT(that *Configure) bool {
 		return false
 	}
 	if p, q := this.KeepVersions, that.KeepVersions; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.MailboxesScanned, that.MailboxesScanned; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3712,6 +3733,15 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OwnMailboxes) > 0 {
+		for iNdEx := len(m.OwnMailboxes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwnMailboxes[iNdEx])
+			copy(dAtA[i:], m.OwnMailboxes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnMailboxes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if len(m.Proofs) > 0 {
 		for iNdEx := len(m.Proofs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Proofs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4630,6 +4660,11 @@ func (m *Configure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MailboxesScanned != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MailboxesScanned))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.KeepVersions != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.KeepVersions))
 		i--
@@ -5322,6 +5357,12 @@ func (m *Submit) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.OwnMailboxes) > 0 {
+		for _, s := range m.OwnMailboxes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5689,6 +5730,9 @@ func (m *Configure) SizeVT() (n int) {
 	}
 	if m.KeepVersions != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.KeepVersions))
+	}
+	if m.MailboxesScanned != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MailboxesScanned))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8940,6 +8984,38 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnMailboxes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnMailboxes = append(m.OwnMailboxes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11078,6 +11154,26 @@ func (m *Configure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepVersions = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MailboxesScanned", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MailboxesScanned = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14406,6 +14502,42 @@ func (m *Submit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnMailboxes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.OwnMailboxes = append(m.OwnMailboxes, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16584,6 +16716,26 @@ func (m *Configure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepVersions = &v
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MailboxesScanned", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MailboxesScanned = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -442,7 +442,9 @@ type Kept struct {
 	// The snapshot that the changes were made on.
 	Fork uint64 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
 	// Every body is inline.
-	Mutations     []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	Mutations []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// As in Submit.
+	OwnMailboxes  []string `protobuf:"bytes,4,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +496,13 @@ func (x *Kept) GetFork() uint64 {
 func (x *Kept) GetMutations() []*Mutation {
 	if x != nil {
 		return x.Mutations
+	}
+	return nil
+}
+
+func (x *Kept) GetOwnMailboxes() []string {
+	if x != nil {
+		return x.OwnMailboxes
 	}
 	return nil
 }
@@ -595,11 +604,12 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
-	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"n\n" +
+	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\x93\x01\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
-	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutationsB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x12#\n" +
+	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxesB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_worker_proto_rawDescOnce sync.Once

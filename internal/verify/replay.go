@@ -67,7 +67,11 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher
 			return err
 		}
 		for _, mutation := range chunk.Mutations {
-			if version := m.changed[keys.File(mutation.Key)]; version > chunk.Head {
+			key := keys.File
+			if mutation.Op > pb.Mutation_DELETE_FILE {
+				key = keys.Context
+			}
+			if version := m.changed[key(mutation.Key)]; version > chunk.Head {
 				return differs(end.Head, "run %q imports %q, which version %d changed after it was logged", run.name, mutation.Key, version)
 			}
 		}
