@@ -37,7 +37,7 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 	if err != nil {
 		response.Status, response.Error = pb.Response_INVALID, err.Error()
 	}
-	if errors.Is(err, errTenantChanged) {
+	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) {
 		response.Status = pb.Response_CONFLICT
 	}
 	return response

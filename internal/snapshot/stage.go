@@ -18,6 +18,8 @@ const (
 	stageWindow, stageBytes = 4, 2 << 20
 	// stageRetry paces the stores that failed, and the look at whether the shards have moved.
 	stageRetry = 50 * time.Millisecond
+	// A store that takes nothing, as when its disk is full, rests for twice as many of those each time, up to longestRest.
+	longestRest = 32
 )
 
 var errMoved = errors.New("the shards moved")
@@ -88,6 +90,8 @@ type transfer struct {
 	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
 	again     []cursor
 	restarted bool
+	// rest is how long its last rest was, and rested how much of the next has passed. Both count stageRetry.
+	rest, rested int
 }
 
 type stageAnswer struct {
@@ -102,6 +106,18 @@ func (t *transfer) complete() bool {
 }
 
 func (t *transfer) hasMore() bool { return len(t.again) > 0 || t.next.upload < len(t.uploads) }
+
+// tick lets a transfer that failed go on, once it has rested.
+func (t *transfer) tick() {
+	if t.failure == nil || t.inFlight > 0 {
+		return
+	}
+	if t.rested++; t.restarted {
+		*t = transfer{store: t.store, uploads: t.uploads}
+	} else if t.rested >= min(2*t.rest, longestRest) {
+		t.failure, t.rest, t.rested = nil, t.rested, 0
+	}
+}
 
 // transferTo returns a pointer that lasts until the next call.
 func (s *staging) transferTo(to *store) *transfer {
@@ -151,6 +167,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 					return nil, final
 				}
 				t.failure, last = a.err, fmt.Errorf("%s: %w", t.store.name, a.err)
+			} else {
+				t.rest = 0
 			}
 		}
 		awaited := s.lacking()
@@ -173,12 +191,8 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			if s.moved() {
 				return nil, errMoved
 			}
-			for i, t := range s.transfers {
-				if t.restarted && t.inFlight == 0 {
-					s.transfers[i] = transfer{store: t.store, uploads: t.uploads}
-				} else if t.inFlight == 0 {
-					s.transfers[i].failure = nil
-				}
+			for i := range s.transfers {
+				s.transfers[i].tick()
 			}
 		case <-ctx.Done():
 			return nil, gaveUp(ctx, last)

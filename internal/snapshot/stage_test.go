@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -41,5 +42,19 @@ func TestACrowdedStoreIsSentEachPieceUntilItHasItAndNoMore(t *testing.T) {
 		if synced[piece] != 1 {
 			t.Errorf("piece %d was synced %d times", piece, synced[piece])
 		}
+	}
+}
+
+func TestAStoreThatTakesNothingIsAskedEverLessOften(t *testing.T) {
+	var waiting transfer
+	var asked []int
+	for tick := 1; tick <= 100; tick++ {
+		waiting.failure = errors.New("the disk is full")
+		if waiting.tick(); waiting.failure == nil {
+			asked = append(asked, tick)
+		}
+	}
+	if want := []int{1, 3, 7, 15, 31, 63, 95}; !slices.Equal(asked, want) {
+		t.Errorf("it was asked again at ticks %v, want %v", asked, want)
 	}
 }
