@@ -142,13 +142,7 @@ func hashReceipt(receipt *api.Receipt) uint64 {
 
 // fetchWitness reads the last line of a run's stored output, in which the agent sums up all that it saw.
 func (s *simulation) fetchWitness(record *checker.Record) {
-	stores := s.link.at(0)
-	stored, _ := stores.receipt(forever, record.ID, s.sequence(getHead()).Index)
-	if stored.End == nil {
-		s.failf("%s was acknowledged as %s, and now it has no receipt", record.ID, record.Outcome)
-		return
-	}
-	output, err := stores.output(forever, stored.End)
+	output, err := s.fetchOutput(record)
 	for _, frame := range output.GetFrames() {
 		if lines := strings.Fields(string(frame.Data)); !frame.Stderr && len(lines) > 0 {
 			record.Witness, err = strconv.ParseUint(lines[len(lines)-1], 16, 64)
@@ -157,6 +151,28 @@ func (s *simulation) fetchWitness(record *checker.Record) {
 	}
 	if err != nil {
 		s.failf("the output of %s: %w", record.ID, err)
+	}
+}
+
+// fetchOutput takes the output that the log committed only if the stores have rightly collected theirs.
+func (s *simulation) fetchOutput(record *checker.Record) (*pb.Output, error) {
+	for stores := s.link.at(0); ; {
+		stored, _ := stores.receipt(forever, record.ID, s.sequence(getHead()).Index)
+		switch end := stored.End; {
+		case end == nil:
+			return nil, fmt.Errorf("it was acknowledged as %s, and now it has no receipt", record.Outcome)
+		case end.Collected && (s.shape.keptVersions == 0 || end.Head+s.shape.keptVersions >= s.auditor.head):
+			return nil, errors.New("it was collected, though it is not under the horizon")
+		case end.Collected:
+			output := new(pb.Output)
+			return output, output.UnmarshalVT(s.auditor.outputs[record.ID])
+		}
+		ctx, cancel := context.WithCancel(forever)
+		s.After(5*time.Second, cancel) // it may be collected meanwhile
+		if output, err := stores.output(ctx, stored.End); !errors.Is(err, context.Canceled) && !errors.Is(err, storeapi.ErrCollected) {
+			return output, err
+		}
+		s.Sleep(retryDelay)
 	}
 }
 

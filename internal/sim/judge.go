@@ -21,12 +21,17 @@ type auditor struct {
 	ended       map[string]bool
 	births      map[uint64]int          // the order in which incarnations first sent a heartbeat
 	registered  map[string]registration // by name
+	staged      map[[2]uint64][]byte    // by serial and ordinal
+	outputs     map[string][]byte       // by run
 }
 
 type registration struct{ index, incarnation uint64 }
 
 func newAuditor() auditor {
-	return auditor{hashes: map[uint64]uint64{}, ended: map[string]bool{}, births: map[uint64]int{}, registered: map[string]registration{}}
+	return auditor{
+		hashes: map[uint64]uint64{}, ended: map[string]bool{}, births: map[uint64]int{}, registered: map[string]registration{},
+		staged: map[[2]uint64][]byte{}, outputs: map[string][]byte{},
+	}
 }
 
 func (a *auditor) noteBirth(incarnation uint64) {
@@ -93,7 +98,10 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 			if a.ended[end.Receipt.Id] {
 				s.failf("%s got a second receipt", end.Receipt.Id)
 			}
-			a.ended[end.Receipt.Id] = true
+			a.ended[end.Receipt.Id], a.outputs[end.Receipt.Id] = true, end.Output.GetInline()
+			if serial := end.Output.GetSerial(); serial != 0 {
+				a.outputs[end.Receipt.Id] = a.staged[[2]uint64{serial, uint64(end.Output.Ordinal)}]
+			}
 		}
 		if slices.ContainsFunc(record.GetReconfigured().GetShards(), func(shard *pb.Shard) bool { return len(shard.Leaving) > 0 }) {
 			s.Events[ShardMoved]++

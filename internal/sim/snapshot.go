@@ -186,6 +186,9 @@ func (r reader) output(ctx context.Context, end *pb.End) (*pb.Output, error) {
 
 // stage sends pieces to every holder of their shards, until a majority of each shard's replicas has synced them.
 func (l *link) stage(ctx context.Context, pieces []*pb.Piece) (proofs []*pb.StageProof, err error) {
+	for _, piece := range pieces {
+		l.sim.auditor.staged[[2]uint64{piece.Serial, uint64(piece.Ordinal)}] = slices.Clone(piece.Data)
+	}
 	for ; ctx.Err() == nil; l.sim.Sleep(retryDelay) {
 		config, synced := l.config, map[string]uint64{}
 		enough := false
