@@ -16,7 +16,7 @@ const (
 
 // Make returns the delta for a file's next content, or nil if it should be staged. The file comes with its content.
 //
-// It gives up after a few short searches, so a file that was replaced outright costs next to nothing, whatever its size.
+// It gives up after one short search, so a file that was replaced outright costs next to nothing, whatever its size.
 func Make(file *pb.Entry, content []byte) []byte {
 	base, had, err := spansOf(make([]span, 0, usualSpans), file)
 	if err != nil || uint64(len(content)) < base.Size/smallestPart {
@@ -76,16 +76,36 @@ func match(spans []span, old, now []byte) (_ []span, near bool) {
 	return append(spans, span{len(old), len(now), tail}), len(now)-to <= room
 }
 
-// resume finds where two texts agree again, within the first room bytes of the newer.
+// resume finds the nearest place where two texts agree again, within the first room bytes of the newer.
+// It notes the word at each of those offsets, and looks for every few words of the older among them.
 func resume(old, now []byte, room int) (next span, found bool) {
-	last := min(room, len(now)-anchorSize)
-	for to := 0; to <= last; to = max(min(2*to+anchorSize, last), to+1) {
-		if from := bytes.Index(old[:min(len(old), window)], now[to:to+anchorSize]); from >= 0 {
-			back := commonSuffix(old[:from], now[:to])
-			return span{from - back, to - back, back + commonPrefix(old[from:], now[to:])}, true
+	const word, step, slotBits = 8, anchorSize - 8, 10
+	if min(len(old), len(now)) < anchorSize {
+		return span{}, false
+	}
+	slot := func(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 >> (64 - slotBits) }
+	var offsets [1 << slotBits]uint16
+	for to := min(room, len(now)-word); to >= 0; to-- {
+		offsets[slot(binary.LittleEndian.Uint64(now[to:]))] = uint16(to)
+	}
+	// Skipping old bytes is free, but far ones are more likely a lookalike.
+	distance := func(s span) int { return s.from + 4*s.to }
+	for from := 0; from <= min(len(old), window)-word && !(found && from > distance(next)+step); from += step {
+		sought := binary.LittleEndian.Uint64(old[from:])
+		to := int(offsets[slot(sought)])
+		if binary.LittleEndian.Uint64(now[to:]) != sought {
+			continue
+		}
+		back := commonSuffix(old[:from], now[:to])
+		hit := span{from - back, to - back, back + commonPrefix(old[from:min(len(old), from+anchorSize)], now[to:])}
+		if hit.length >= anchorSize && (!found || distance(hit) < distance(next)) {
+			next, found = hit, true
 		}
 	}
-	return span{}, false
+	if found {
+		next.length = commonPrefix(old[next.from:], now[next.to:])
+	}
+	return next, found
 }
 
 // stride is how many bytes are compared at once.
