@@ -248,7 +248,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -1179,6 +1179,146 @@ func (x *VersionsReply) GetMore() bool {
 	return false
 }
 
+// EditsRequest reads a merged file's edits, from the one after a number of them up to those that it had at a version.
+type EditsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Path   string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	After  uint64                 `protobuf:"varint,3,opt,name=after,proto3" json:"after,omitempty"`
+	// These are the version, base_version, edits and size of the file's entry.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	BaseVersion   uint64 `protobuf:"varint,5,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	Through       uint64 `protobuf:"varint,6,opt,name=through,proto3" json:"through,omitempty"`
+	Size          uint64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditsRequest) Reset() {
+	*x = EditsRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditsRequest) ProtoMessage() {}
+
+func (x *EditsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditsRequest.ProtoReflect.Descriptor instead.
+func (*EditsRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *EditsRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *EditsRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *EditsRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *EditsRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *EditsRequest) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *EditsRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *EditsRequest) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+type EditsReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each Edit in order, after its length as a varint, with only what applying it needs.
+	// Empty if they are gone or too many: read the file instead.
+	Edits         []byte `protobuf:"bytes,1,opt,name=edits,proto3" json:"edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EditsReply) Reset() {
+	*x = EditsReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EditsReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EditsReply) ProtoMessage() {}
+
+func (x *EditsReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EditsReply.ProtoReflect.Descriptor instead.
+func (*EditsReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *EditsReply) GetEdits() []byte {
+	if x != nil {
+		return x.Edits
+	}
+	return nil
+}
+
 // MessagesRequest reads the messages numbered from first up to, but not including, end.
 type MessagesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,7 +1333,7 @@ type MessagesRequest struct {
 
 func (x *MessagesRequest) Reset() {
 	*x = MessagesRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1345,7 @@ func (x *MessagesRequest) String() string {
 func (*MessagesRequest) ProtoMessage() {}
 
 func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1358,7 @@ func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesRequest.ProtoReflect.Descriptor instead.
 func (*MessagesRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MessagesRequest) GetTenant() string {
@@ -1266,7 +1406,7 @@ type MessagesReply struct {
 
 func (x *MessagesReply) Reset() {
 	*x = MessagesReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1418,7 @@ func (x *MessagesReply) String() string {
 func (*MessagesReply) ProtoMessage() {}
 
 func (x *MessagesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1431,7 @@ func (x *MessagesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesReply.ProtoReflect.Descriptor instead.
 func (*MessagesReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MessagesReply) GetMessages() [][]byte {
@@ -1313,7 +1453,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1465,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1478,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReceiptRequest) GetTenant() string {
@@ -1373,7 +1513,7 @@ type ReceiptReply struct {
 
 func (x *ReceiptReply) Reset() {
 	*x = ReceiptReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1525,7 @@ func (x *ReceiptReply) String() string {
 func (*ReceiptReply) ProtoMessage() {}
 
 func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1538,7 @@ func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptReply.ProtoReflect.Descriptor instead.
 func (*ReceiptReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReceiptReply) GetEnd() *End {
@@ -1426,7 +1566,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1578,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1591,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EndedRequest) GetTenant() string {
@@ -1479,7 +1619,7 @@ type EndedReply struct {
 
 func (x *EndedReply) Reset() {
 	*x = EndedReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1631,7 @@ func (x *EndedReply) String() string {
 func (*EndedReply) ProtoMessage() {}
 
 func (x *EndedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1644,7 @@ func (x *EndedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReply.ProtoReflect.Descriptor instead.
 func (*EndedReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EndedReply) GetRuns() []string {
@@ -1536,7 +1676,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1688,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1701,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -1609,7 +1749,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1761,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1774,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *HistoryReply) GetEnds() []*End {
@@ -1664,7 +1804,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1816,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1829,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChunkRequest) GetTenant() string {
@@ -1734,7 +1874,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1886,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1899,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Piece) GetShard() uint32 {
@@ -1808,7 +1948,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1960,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1973,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StageRequest) GetTenant() string {
@@ -1859,7 +1999,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +2011,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +2024,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StageReply) GetIncarnation() uint64 {
@@ -1904,7 +2044,7 @@ type Pieces struct {
 
 func (x *Pieces) Reset() {
 	*x = Pieces{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2056,7 @@ func (x *Pieces) String() string {
 func (*Pieces) ProtoMessage() {}
 
 func (x *Pieces) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2069,7 @@ func (x *Pieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pieces.ProtoReflect.Descriptor instead.
 func (*Pieces) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Pieces) GetPieces() []*Piece {
@@ -1956,7 +2096,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2108,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2121,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShardState) GetShard() uint32 {
@@ -2043,7 +2183,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2195,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2208,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2124,7 +2264,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2276,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2289,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2181,7 +2321,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2333,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2346,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -2258,7 +2398,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2410,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2423,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2324,7 +2464,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2476,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2489,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -2386,7 +2526,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2538,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2551,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -2473,7 +2613,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2625,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2638,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -2519,7 +2659,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2671,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2791,18 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x1ag\n" +
 	"\x06Change\x12/\n" +
 	"\x05entry\x18\x01 \x01(\v2\x19.branchyard.cluster.EntryR\x05entry\x12,\n" +
-	"\x04edit\x18\x02 \x01(\v2\x18.branchyard.cluster.EditR\x04edit\"\x85\x01\n" +
+	"\x04edit\x18\x02 \x01(\v2\x18.branchyard.cluster.EditR\x04edit\"\xbb\x01\n" +
+	"\fEditsRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12!\n" +
+	"\fbase_version\x18\x05 \x01(\x04R\vbaseVersion\x12\x18\n" +
+	"\athrough\x18\x06 \x01(\x04R\athrough\x12\x12\n" +
+	"\x04size\x18\a \x01(\x04R\x04size\"\"\n" +
+	"\n" +
+	"EditsReply\x12\x14\n" +
+	"\x05edits\x18\x01 \x01(\fR\x05edits\"\x85\x01\n" +
 	"\x0fMessagesRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
@@ -2775,7 +2926,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -2793,54 +2944,56 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*ReadReply)(nil),            // 13: branchyard.cluster.ReadReply
 	(*VersionsRequest)(nil),      // 14: branchyard.cluster.VersionsRequest
 	(*VersionsReply)(nil),        // 15: branchyard.cluster.VersionsReply
-	(*MessagesRequest)(nil),      // 16: branchyard.cluster.MessagesRequest
-	(*MessagesReply)(nil),        // 17: branchyard.cluster.MessagesReply
-	(*ReceiptRequest)(nil),       // 18: branchyard.cluster.ReceiptRequest
-	(*ReceiptReply)(nil),         // 19: branchyard.cluster.ReceiptReply
-	(*EndedRequest)(nil),         // 20: branchyard.cluster.EndedRequest
-	(*EndedReply)(nil),           // 21: branchyard.cluster.EndedReply
-	(*HistoryRequest)(nil),       // 22: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 23: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 24: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 25: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 26: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 27: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 28: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 29: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 30: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 31: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 32: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 33: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 34: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 35: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 36: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 37: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 38: branchyard.cluster.Body
-	(*End)(nil),                  // 39: branchyard.cluster.End
-	(*Edit)(nil),                 // 40: branchyard.cluster.Edit
+	(*EditsRequest)(nil),         // 16: branchyard.cluster.EditsRequest
+	(*EditsReply)(nil),           // 17: branchyard.cluster.EditsReply
+	(*MessagesRequest)(nil),      // 18: branchyard.cluster.MessagesRequest
+	(*MessagesReply)(nil),        // 19: branchyard.cluster.MessagesReply
+	(*ReceiptRequest)(nil),       // 20: branchyard.cluster.ReceiptRequest
+	(*ReceiptReply)(nil),         // 21: branchyard.cluster.ReceiptReply
+	(*EndedRequest)(nil),         // 22: branchyard.cluster.EndedRequest
+	(*EndedReply)(nil),           // 23: branchyard.cluster.EndedReply
+	(*HistoryRequest)(nil),       // 24: branchyard.cluster.HistoryRequest
+	(*HistoryReply)(nil),         // 25: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 26: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 27: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 28: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 29: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 30: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 31: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 32: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 33: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 34: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 35: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 36: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 37: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 38: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 39: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 40: branchyard.cluster.Body
+	(*End)(nil),                  // 41: branchyard.cluster.End
+	(*Edit)(nil),                 // 42: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	38, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	40, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	0,  // 5: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
 	7,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	38, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	37, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	39, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	39, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	25, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	25, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	29, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	29, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	25, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	35, // 16: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	40, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	39, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	41, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	41, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	27, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	27, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	31, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	31, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	27, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	37, // 16: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
 	3,  // 17: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
 	7,  // 18: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
 	7,  // 19: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	40, // 20: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	42, // 20: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
 	21, // [21:21] is the sub-list for method output_type
 	21, // [21:21] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
@@ -2861,7 +3014,7 @@ func file_branchyard_cluster_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

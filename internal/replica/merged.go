@@ -37,6 +37,7 @@ type merged struct {
 type builds struct {
 	mutex sync.Mutex // held while building, so that concurrent readers share the work
 	last  []build
+	trail trail
 }
 
 type build struct {
@@ -70,7 +71,7 @@ func (m *merged) buildsOf(path string, size uint64) *builds {
 	if !ok {
 		b = &builds{}
 	}
-	m.recent.Put(path, b, int64(size)+64<<10)
+	m.recent.Put(path, b, int64(size+min(size, maxTrail))+64<<10)
 	return b
 }
 

@@ -16,6 +16,9 @@ const (
 	// When all are slow, a low upper bound would only triple their load.
 	minHedge, maxHedge = 20 * time.Millisecond, 750 * time.Millisecond
 	hedgeFactor        = 6
+	// A read of over largeRead bytes goes there only if the first has fallen silent, or after largeHedge.
+	// When many workers want one large file, every replica's link is full.
+	largeRead, largeHedge = 256 << 10, 2 * time.Second
 	// A store that has been silent for this long is asked last.
 	longSilence = 120 * time.Millisecond
 	// Every worker probes a store that keeps it waiting, so the more there are, the longer each trusts it.
@@ -80,7 +83,7 @@ func (c *Client) order(g *group, version uint64, now time.Duration) (order []*st
 }
 
 // noteAnswer records that a store has answered a read well.
-func (c *Client) noteAnswer(s *store, version uint64, took, now time.Duration) {
+func (c *Client) noteAnswer(s *store, version uint64, now time.Duration) {
 	if s.nextTrial.Load() != 0 {
 		s.nextTrial.Store(0)
 	}
@@ -88,6 +91,9 @@ func (c *Client) noteAnswer(s *store, version uint64, took, now time.Duration) {
 		s.reachedAt.Store(int64(now))
 		s.reached.Store(version)
 	}
+}
+
+func (c *Client) noteLatency(took time.Duration) {
 	average := c.latency.Load()
 	c.latency.Store(average + (int64(min(took, maxHedge))-average)/64)
 }
@@ -107,6 +113,8 @@ func ask[Request, Reply any](ctx context.Context, c *Client, method wire.Method[
 	if versioned, ok := any(request).(interface{ GetVersion() uint64 }); ok {
 		version = versioned.GetVersion()
 	}
+	sized, ok := any(request).(interface{ GetLength() uint32 })
+	large := ok && sized.GetLength() > largeRead
 	prepare := func(parts []*part) (*Request, func(*Reply) error) {
 		only := parts[0]
 		return request, func(reply *Reply) (err error) {
@@ -120,7 +128,7 @@ func ask[Request, Reply any](ctx context.Context, c *Client, method wire.Method[
 		}
 	}
 	for wait := minPause; ; wait = min(2*wait, maxPause) {
-		r := round[Request, Reply]{Client: c, method: method, version: version, parts: []part{{group: c.currentRoutes().groups[shard]}}, prepare: prepare}
+		r := round[Request, Reply]{Client: c, method: method, version: version, large: large, parts: []part{{group: c.currentRoutes().groups[shard]}}, prepare: prepare}
 		if again, err := retry(ctx, wait, r.run(ctx)); !again {
 			return good, err
 		}

@@ -38,9 +38,10 @@ func checkContent(entry *pb.Entry) error {
 // page reads one page of something that has size bytes. If that is all of a body, it checks the hash.
 // A part of a larger one is covered by the store's checksum until the caller has read it all.
 func (c *Client) page(ctx context.Context, request *pb.ReadRequest, size, number uint64, body *pb.Body) ([]byte, error) {
-	request.Offset, request.Length = number*storeapi.PageSize, storeapi.PageSize
+	request.Offset = number * storeapi.PageSize
+	request.Length = uint32(min(size-request.Offset, storeapi.PageSize))
 	reply, err := ask(ctx, c, storeapi.Read, int(request.Shard), request, func(reply *pb.ReadReply) error {
-		if want := min(size-request.Offset, storeapi.PageSize); uint64(len(reply.Data)) != want {
+		if want := uint64(request.Length); uint64(len(reply.Data)) != want {
 			return fmt.Errorf("it sent %d bytes, not %d", len(reply.Data), want)
 		} else if body != nil && want == size {
 			return checkHash(reply.Data, body)

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/rope"
@@ -27,8 +29,8 @@ type ropes struct {
 }
 
 type version struct {
-	version, edits uint64
-	content        rope.Rope
+	edits   uint64
+	content rope.Rope
 }
 
 // Rope returns the content of a file that may be large and often edited. It fetches only the splices that the client lacks.
@@ -51,10 +53,11 @@ func (s Snapshot) Rope(ctx context.Context, path string, file *pb.Entry) (rope.R
 	var err error
 	if place > 0 && file.Edits-known.versions[place-1].edits <= max(maxRopes, file.Size/editCost) {
 		fresh, err = s.advance(ctx, path, file, known.versions[place-1])
-	} else {
+	}
+	if len(fresh) == 0 && err == nil {
 		var content []byte
 		content, err = join(file.Size, s.filePages(ctx, path, file))
-		fresh = []version{{file.Version, file.Edits, rope.New(content)}}
+		fresh = []version{{file.Edits, rope.New(content)}}
 		// The next reader will want a newer version more likely than an older one, and those share no memory with this.
 		known.versions, place = slices.Delete(known.versions, 0, place), 0
 		if len(known.versions) > maxRopes/2 {
@@ -82,24 +85,37 @@ func (c *Client) ropesOf(path string, file *pb.Entry) *ropes {
 	return known
 }
 
-// advance returns each version of a file after from, up to the file's own.
+// advance returns some versions of a file after from, ending with the file's own, or none if it must be read whole.
 func (s Snapshot) advance(ctx context.Context, path string, file *pb.Entry, from version) (fresh []version, err error) {
-	var changes []*pb.VersionsReply_Change
-	for change, err := range s.client.At(s.Tenant, file.Version).Versions(ctx, path, from.version) {
-		if err != nil {
+	shard, err := s.client.shardOf(ctx, pb.Space_PATHS, path)
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.EditsRequest{
+		Tenant: s.Tenant, Path: path, After: from.edits, Version: file.Version, BaseVersion: file.BaseVersion, Through: file.Edits, Size: file.Size,
+	}
+	_, err = ask(ctx, s.client, storeapi.Edits, shard, request, func(reply *pb.EditsReply) (err error) {
+		fresh, err = replay(from, reply.Edits, file)
+		return err
+	})
+	return fresh, err
+}
+
+func replay(last version, edits []byte, file *pb.Entry) (fresh []version, err error) {
+	for len(edits) > 0 {
+		encoded, size := protowire.ConsumeBytes(edits)
+		var next pb.Edit
+		if err := cmp.Or(protowire.ParseError(size), next.UnmarshalVTUnsafe(encoded)); err != nil {
 			return nil, err
 		}
-		changes = append(changes, change)
-	}
-	if uint64(len(changes)) != file.Edits-from.edits {
-		return nil, fmt.Errorf("read %q: %w", path, storeapi.ErrCollected)
-	}
-	content := from.content
-	for _, change := range slices.Backward(changes) {
-		if content, err = edit.Apply(content, change.Edit); err != nil {
-			return nil, fmt.Errorf("read %q: %w", path, err)
+		if last.content, err = edit.Apply(last.content, &next); err != nil {
+			return nil, err
 		}
-		fresh = thin(append(fresh, version{change.Entry.Version, change.Entry.Edits, content}))
+		last.edits++
+		fresh, edits = thin(append(fresh, last)), edits[size:]
+	}
+	if len(fresh) > 0 && (last.edits != file.Edits || uint64(last.content.Len()) != file.Size) {
+		return nil, fmt.Errorf("it sent edits up to number %d, which make %d bytes", last.edits, last.content.Len())
 	}
 	return fresh, nil
 }

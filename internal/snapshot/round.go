@@ -67,6 +67,7 @@ type round[Request, Reply any] struct {
 	*Client
 	method  wire.Method[Request, Reply]
 	version uint64 // that the read is of, or zero
+	large   bool   // the reply is, so that its time says little about the store, and a second copy is dear
 	parts   []part
 	// prepare returns a request about some parts, and what takes its reply. That marks the parts which it finishes.
 	prepare func([]*part) (*Request, func(*Reply) error)
@@ -87,7 +88,8 @@ type answer[Reply any] struct {
 }
 
 func (r *round[Request, Reply]) run(ctx context.Context) error {
-	now, mostCalls := time.Since(r.started), 0
+	start, mostCalls := time.Since(r.started), 0
+	now := start
 	delay := min(max(hedgeFactor*time.Duration(r.latency.Load()), minHedge), maxHedge)
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -99,8 +101,9 @@ func (r *round[Request, Reply]) run(ctx context.Context) error {
 	r.inbox, r.last = newInbox[answer[Reply]](mostCalls), errNoAnswer
 	if r.cover(now); r.waiting == 0 {
 		return nil
+	} else if !r.large {
+		r.sendTrials(now, delay/2)
 	}
-	r.sendTrials(now, delay/2)
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
 	for {
@@ -131,7 +134,7 @@ func (r *round[Request, Reply]) run(ctx context.Context) error {
 			case p.waiting == 0 && p.asked == len(p.order):
 				return r.last
 			case hedging && now-p.sent >= delay:
-				p.wantsMoreCalls, p.sent = true, now
+				p.wantsMoreCalls, p.sent = r.worthHedging(p, now-start), now
 			}
 			earliest = min(earliest, r.parts[i].sent)
 		}
@@ -141,6 +144,11 @@ func (r *round[Request, Reply]) run(ctx context.Context) error {
 			hedge.Reset(earliest + delay - now)
 		}
 	}
+}
+
+// worthHedging is for a part whose last call is late. It still wants whatever a failure has asked for.
+func (r *round[Request, Reply]) worthHedging(p *part, waited time.Duration) bool {
+	return p.wantsMoreCalls || !r.large || waited > largeHedge*time.Duration(p.asked) || p.order[p.asked-1].wire.Silence() > longSilence
 }
 
 // cover makes a call for each part that wants one, going first to the store that can take the most.
@@ -229,7 +237,9 @@ func (r *round[Request, Reply]) take(a answer[Reply], now time.Duration) error {
 			loser.nextTrial.Store(int64(now + trialInterval))
 		}
 	}
-	r.noteAnswer(a.from, r.version, a.took, now)
+	if r.noteAnswer(a.from, r.version, now); !r.large {
+		r.noteLatency(a.took)
+	}
 	if open = slices.DeleteFunc(open, func(p *part) bool { return p.done }); len(open) > 0 {
 		r.call(a.from, open, now)
 	}

@@ -21,6 +21,7 @@ func (s *server) handle() {
 	serve(s, storeapi.List, (*replica.Replica).List)
 	serve(s, storeapi.Read, (*replica.Replica).Read)
 	serve(s, storeapi.Versions, (*replica.Replica).Versions)
+	serve(s, storeapi.Edits, (*replica.Replica).Edits)
 	serve(s, storeapi.Messages, (*replica.Replica).Messages)
 	serve(s, storeapi.Ended, (*replica.Replica).Ended)
 	serve(s, storeapi.History, (*replica.Replica).History)

@@ -43,6 +43,7 @@ var (
 	Audit    = wire.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
 	State    = wire.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
 	Ended    = wire.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
+	Edits    = wire.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
 )
 
 // Errors after which no other replica need be asked.
