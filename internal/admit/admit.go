@@ -89,7 +89,7 @@ type Controller struct {
 // New returns a controller with nothing going.
 func New(options Options) *Controller {
 	c := &Controller{fifo: options.FIFO, lines: map[string]*line{}, window: newWindow(options.Cores)}
-	c.capacity = [pools]int{inline: inlinePlaces, sandboxes: options.Sandboxes, busySeats: 2 * int(c.window.most)}
+	c.capacity = [pools]int{inline: inlinePlaces, sandboxes: options.Sandboxes, busySeats: overrun * int(c.window.most)}
 	c.seatCost = windowWork * time.Duration(options.Cores) / time.Duration(c.window.most)
 	c.mostSeats = c.capacity[busySeats] / (computingPerCore * options.Cores)
 	return c
@@ -147,6 +147,8 @@ func (c *Controller) dispatch() {
 		switch {
 		case next == nil:
 			return
+		case len(next.attempts) == 0 && !c.window.admits(next, c.backlogged(next.line), next.line.weight/c.weight):
+			return
 		case len(next.attempts) > 0:
 			t := next.attempts[0]
 			next.attempts, c.queued = slices.Delete(next.attempts, 0, 1), c.queued-1
@@ -160,14 +162,9 @@ func (c *Controller) dispatch() {
 	}
 }
 
+// mayStart reports whether a queue takes its turn. One that has no room is passed over, since it may have none for long.
 func (c *Controller) mayStart(q *queue) bool {
-	l := q.line
-	if len(q.attempts) > 0 {
-		return c.hasRoom(l, q.pool)
-	}
-	// Pacing, and not the pool, bounds the runs that wake.
-	seated := c.hasRoom(l, busySeats) || c.window.paced && c.used[busySeats]-c.window.woken < c.capacity[busySeats]
-	return seated && c.window.admits(q, c.backlogged(l), l.weight/c.weight) && c.hasRoom(l, q.pool)
+	return c.hasRoom(q.line, q.pool) && (len(q.attempts) > 0 || c.hasRoom(q.line, busySeats))
 }
 
 // hasRoom reports whether a tenant may take more of a pool.

@@ -59,6 +59,7 @@ type queue struct {
 	// Its usual run: what an attempt costs, and how likely it is to sleep for long.
 	cost     time.Duration
 	sleeping float64
+	settled  float64 // attempts, of which cost is the mean until there are many
 	rate     float64 // starts in a tick
 	rated    int     // when that was, on the controller's progress
 }

@@ -90,6 +90,7 @@ func (t *Ticket) Leave() {
 func (t *Ticket) Lost(toOthers bool) {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
+	t.leave()
 	if cost := t.settle(); toOthers {
 		t.charge(-cost)
 		t.queue.line.work.Add(int64(-cost))
@@ -120,8 +121,8 @@ func (t *Ticket) Done() {
 	if t.done {
 		return
 	}
-	t.settle()
 	t.leave()
+	t.settle()
 	if t.done = true; t.busy > 0 {
 		t.rise()
 	}
@@ -134,13 +135,18 @@ func (t *Ticket) Done() {
 	c.dispatch()
 }
 
-// place pays in advance for an attempt's usual cost, so that runs which end late do not start for nothing.
+// place pays in advance for an attempt's usual cost, here and in the leader's accounts. Runs that think do their work
+// seconds after they start, and weights that were corrected so late would swing.
 func (t *Ticket) place() {
 	c, q := t.controller, t.queue
 	l := q.line
 	l.tag = max(l.tag, c.now-float64(burst))
 	c.now, c.lastStart = max(c.now, l.tag), c.ticks
-	t.pay(max(q.cost, t.paid))
+	if t.paid == 0 {
+		t.paid = q.cost
+		t.charge(t.paid)
+	}
+	l.work.Add(int64(t.paid))
 	t.hasPlace, q.rate, q.rated = true, q.usualRate(c.progress)+1.0/usualTicks, c.progress
 	l.held[q.pool]++
 	c.used[q.pool]++
@@ -159,6 +165,7 @@ func (t *Ticket) leave() {
 	t.arrive()
 	if t.hasPlace {
 		t.hasPlace = false
+		q.line.work.Add(int64(-t.paid))
 		q.line.held[q.pool]--
 		c.used[q.pool]--
 	} else if i := slices.Index(q.attempts, t); i >= 0 {
@@ -169,16 +176,13 @@ func (t *Ticket) leave() {
 // settle ends an attempt, and returns what it cost.
 func (t *Ticket) settle() time.Duration {
 	cost := min(time.Duration(t.cost.Swap(0)), maxCharge)
-	if t.pay(cost); cost > 0 { // or else it was killed before it started
-		t.queue.cost += time.Duration(gain * float64(cost-t.queue.cost))
+	t.charge(cost - t.paid)
+	if cost > 0 { // or else it was killed before it started
+		t.queue.settled++
+		t.queue.cost += time.Duration(max(gain, 1/(1+t.queue.settled)) * float64(cost-t.queue.cost))
 	}
 	t.paid = 0
 	return cost
-}
-
-func (t *Ticket) pay(total time.Duration) {
-	t.charge(total - t.paid)
-	t.paid = total
 }
 
 func (t *Ticket) charge(cost time.Duration) {

@@ -19,16 +19,22 @@ const (
 	fewestSeats, seatsPerCore, fewestCores = 12, 48, 4
 	// A full window holds windowWork for each core, and no more than computingPerCore runs stay busy for long on one.
 	windowWork, computingPerCore = 72 * time.Millisecond, 8
+	// Busy runs, in the window or not, may come to this many of the largest windows.
+	overrun = 4
 	// A run that stays busy for longTicks leaves the window to others. One that is idle for as long is a sleeper.
 	longTicks = 10
 	// Calls may take slowCall, or quickCall while a tenant within its share runs beside a backlog.
 	slowCall, quickCall = 80 * time.Millisecond, 20 * time.Millisecond
+	// They may always take this many times as long as with the fewest seats.
+	slower = 1.5
 	// gain is how far an estimate, or the window, moves in one step.
 	gain = 1.0 / 16
 	// Usual rates are means over usualTicks.
 	usualTicks = 60
-	// Paced sleepers start this much faster than runs end while the window is empty, and no faster once it is crowded.
-	quicker, crowded = 0.35, 1.5
+	// Paced sleepers start at between these times the rate at which runs end, as the window goes from crowded to empty.
+	leastPace, mostPace = 0.9, 1.2
+	// However few end, this many may start in a tick.
+	slowestPace = 0.5
 )
 
 type window struct {
@@ -44,6 +50,7 @@ type window struct {
 	paced        bool
 	budget       float64 // sleepers that may start
 	load         float64 // seated over size, lately
+	silent       int     // ticks since a run ended
 	ended, usual float64 // runs, in this tick and in the usual one
 }
 
@@ -88,7 +95,7 @@ func (w *window) resize(backlog bool) {
 	} else if w.size < 2*fewestSeats || w.latency < w.unloaded {
 		w.unloaded += gain * (w.latency - w.unloaded)
 	}
-	room := 1 - w.latency/max(float64(target), crowded*w.unloaded)
+	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
 	if w.answered || room > 0 {
 		w.size = min(max(w.size*(1+gain*max(room, -1)), fewestSeats), w.most)
 	}
@@ -97,11 +104,14 @@ func (w *window) resize(backlog bool) {
 
 func (w *window) pace(backlog bool) {
 	// A stall says nothing of capacity.
-	if w.ended > 0 || float64(w.seated) < w.size {
+	if w.silent++; w.ended > 0 {
+		w.silent = 0
+	}
+	if w.silent < longTicks || float64(w.seated) < w.size {
 		w.usual += (w.ended - w.usual) / usualTicks
 		w.load += gain * (float64(w.seated)/w.size - w.load)
 	}
-	w.paced = backlog && (w.paced || w.load > crowded && w.woken > 0)
-	allowed := max(w.usual*(1+quicker*max(1-w.load/crowded, -1)), 1)
+	w.paced = backlog && (w.paced || float64(w.woken) > w.size)
+	allowed := max(w.usual*(leastPace+(mostPace-leastPace)/(1+w.load)), slowestPace)
 	w.budget, w.ended = min(max(w.budget, -1)+allowed, longTicks*allowed), 0
 }

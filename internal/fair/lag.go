@@ -26,27 +26,34 @@ type Account struct {
 	// Weight, and the work that is due and not done, as of the next Balance.
 	Weight, Waiting float64
 
-	served, wanted float64 // in this step
-	recent         [steps]float64
-	received, lag  float64
+	served, wanted, earned float64 // in this step
+	recent                 [steps]float64
+	received, lag          float64
 }
 
 // Serve counts work that was done for the tenant.
 func (a *Account) Serve(amount float64) { a.served += amount }
+
+// Earned returns what the ideal server gave the tenant in the last step.
+func (a *Account) Earned() float64 { return a.earned }
 
 // Received returns what the tenant got over the horizon.
 func (a *Account) Received() float64 { return a.received }
 
 // Lag returns the part of its share over the horizon that the tenant lacks.
 // It is between -1 and 1, and negative for a tenant that got what others were due.
-func (a *Account) Lag() float64 { return a.Part(a.lag) }
+//
+// A small share is all noise, so it counts as larger by damping.
+func (a *Account) Lag(damping float64) float64 { return a.part(a.lag, damping) }
 
-// Part returns what Lag would be if the tenant lacked only this amount.
-func (a *Account) Part(lacking float64) float64 {
+// Part returns what Lag would be, undamped, if the tenant lacked only this amount.
+func (a *Account) Part(lacking float64) float64 { return a.part(lacking, 0) }
+
+func (a *Account) part(lacking, damping float64) float64 {
 	if lacking == 0 {
 		return 0
 	}
-	return lacking / max(a.received+lacking, a.received, -lacking)
+	return lacking / (max(a.received+lacking, a.received, -lacking) + damping)
 }
 
 // Owed returns the waiting work that the ideal server would have done.
@@ -62,7 +69,7 @@ type Book struct {
 func (b *Book) Balance(accounts []*Account, spare float64) {
 	total, weight, wanting := spare, 0.0, b.wanting[:0]
 	for _, a := range accounts {
-		a.lag -= a.lag / float64(steps)
+		a.lag, a.earned = a.lag-a.lag/float64(steps), 0
 		if a.wanted = a.served + a.Waiting - a.lag; a.wanted > 0 {
 			weight, wanting = weight+a.Weight, append(wanting, a)
 		}
@@ -70,8 +77,8 @@ func (b *Book) Balance(accounts []*Account, spare float64) {
 	}
 	slices.SortStableFunc(wanting, func(x, y *Account) int { return cmp.Compare(x.wanted/x.Weight, y.wanted/y.Weight) })
 	for _, a := range wanting {
-		share := min(a.wanted, max(total, 0)*a.Weight/weight)
-		a.lag, total, weight = a.lag+share, total-share, weight-a.Weight
+		a.earned = min(a.wanted, max(total, 0)*a.Weight/weight)
+		a.lag, total, weight = a.lag+a.earned, total-a.earned, weight-a.Weight
 	}
 	for _, a := range accounts {
 		a.lag = min(a.lag-a.served, a.Waiting)

@@ -31,6 +31,9 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
 		return conflict(stale)
 	}
+	if l.holdCommit(r) {
+		return nil
+	}
 	mutations, stale, err := l.rebase(submit.Commit.Mutations)
 	if len(stale) > 0 {
 		return conflict(stale)
@@ -188,6 +191,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.levelled.Microseconds())
 	}
 	r.tenant.landed.Serve(float64(receipt.Cost))
+	r.tenant.arrears = max(r.tenant.arrears-float64(receipt.Cost), -0.5)
 	l.fillReceipt(r, receipt)
 	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
 	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())

@@ -21,6 +21,8 @@ const (
 	shareWindow                  = 2 * fair.Horizon
 	// Workers do not hear of less lag than this.
 	leastLag = 0.005
+	// Shares as small as these, over the horizon, move weights half as much.
+	smallWork, smallCommits = 1e6, 50
 )
 
 // A standing is what a leader knows of one tenant's share.
@@ -33,6 +35,7 @@ type standing struct {
 	hampered     float64 // that, and the rest of what would have landed but for other tenants
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // even an ideal server would have a second of its runs waiting
+	holding
 
 	hindered time.Duration // until then, it has lately held up a tenant that is within its share
 	credit   float64       // the cost that it may meanwhile reserve for
@@ -43,12 +46,15 @@ func (s *standing) lag() float64 { return s.landed.Part(max(min(s.landed.Owed(),
 
 // startLag returns the lag by which workers weigh a tenant. Work is what they divide, so that where tenants' runs are
 // unlike, some must be short of commits. Those get a little more work, since the promise excuses only a full share of it.
-func (s *standing) startLag() float64 { return s.work.Lag() + min(max(s.landed.Lag(), 0), behindLag) }
+func (s *standing) startLag() float64 {
+	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag)
+}
 
 // shares is what a leader knows of them all.
 type shares struct {
 	balanced      time.Duration
 	work, commits fair.Book
+	blocked       bool
 }
 
 // countWork takes a worker's report.
@@ -84,7 +90,7 @@ func (l *Leader) balanceShares() {
 			spare += max(claim.held-t.held, 0)
 		}
 		t.held, t.hampered = claim.held, claim.held+claim.inTurn()+claim.suspended+t.losing-claim.losing
-		t.landed.Waiting = t.hampered + t.queued
+		t.landed.Waiting = t.hampered + t.queued + float64(len(t.reserved))
 	}
 	l.shares.work.Balance(work, 0)
 	l.shares.commits.Balance(commits, spare)
@@ -98,6 +104,7 @@ func (l *Leader) balanceShares() {
 		t.pressed = queued+waiting >= saturatedPart*received && queued+min(claims[t].runs+t.losing, t.landed.Owed()) >= fewestWaiting
 	}
 	l.makeWayForAll()
+	l.releaseCommits(tenants)
 }
 
 // countQueued adds up what waits at the workers that have lately been heard.

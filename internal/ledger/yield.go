@@ -20,7 +20,7 @@ import (
 
 const (
 	// A tenant is behind at this lag. At twice as much it has lost a tenth of a window, half of what it may.
-	behindLag = 0.1
+	behindLag   = 0.1
 	// betweenTurns is the least time between two runs that rewrite one file.
 	betweenTurns = 200 * time.Millisecond
 )
@@ -30,7 +30,7 @@ func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindL
 
 func (l *Leader) outranks(t, other *tenant) bool {
 	lead := t.lag() - max(other.lag(), 0)
-	return t != other && t.pressed && (lead >= behindLag || !t.over && other.over && other.lag() < behindLag)
+	return t.pressed && (lead >= behindLag || !t.over && other.over && other.lag() < behindLag)
 }
 
 // makeWay removes what a run waits for, if its tenant outranks that run's.

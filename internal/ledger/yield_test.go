@@ -177,7 +177,7 @@ func TestATenantThatKeepsLosingToAnotherReservesAtOnce(t *testing.T) {
 func TestWorkersHearWhoLags(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.setTenant(&api.Tenant{Name: "heavy", Weight: 3})
-	c.beats[0].Demands = []*pb.Demand{{Tenant: "heavy", WorkUs: 1000, WaitingUs: 1e6}, {Tenant: api.DefaultTenant, WorkUs: 1000, WaitingUs: 1e6}}
+	c.beats[0].Demands = []*pb.Demand{{Tenant: "heavy", WorkUs: 1e7, WaitingUs: 1e9}, {Tenant: api.DefaultTenant, WorkUs: 1e7, WaitingUs: 1e9}}
 	c.pass(4 * fair.Horizon)
 	lags := map[string]float32{}
 	for _, use := range c.beat(c.beats[0]).ok().Use {

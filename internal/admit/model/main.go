@@ -25,11 +25,13 @@ var families = map[string]func(uint64) *mix{"floods": generate, "crowd": crowd, 
 func main() {
 	family := flag.String("mix", "floods", "floods; crowd, for 40 tenants that are all over their shares; or lone")
 	from, seeds := flag.Uint64("from", 1, "the first seed"), flag.Int("seeds", 1, "how many seeds")
+	only := flag.String("flood", "", "have one tenant flood, in this way only")
+	faults := flag.Bool("faults", true, "strike the cluster with the mix's faults")
 	fifo := flag.Bool("fifo", false, "serve tenants in order of arrival")
 	timeline := flag.Bool("timeline", false, "print each tenant's runs offered, started and lost, commits and CPU, by second")
 	shown := flag.Int("show", 10, "how many of the worst mixes to describe")
 	flag.Parse()
-	if families[*family] == nil || *seeds < 1 {
+	if families[*family] == nil || *seeds < 1 || *only != "" && !slices.Contains(floodKinds, kind(*only)) {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -38,7 +40,9 @@ func main() {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range reports {
 		group.Go(func() error {
-			r := play(families[*family](*from+uint64(i)), *fifo)
+			m := families[*family](*from + uint64(i))
+			m.narrow(kind(*only), *faults)
+			r := play(m, *fifo)
 			if *timeline {
 				fmt.Println(strings.Join(r.timeline(), "\n"))
 			}

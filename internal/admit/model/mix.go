@@ -125,11 +125,22 @@ func generate(seed uint64) *mix {
 	return m
 }
 
+// narrow leaves one flood of one kind, unless that is empty, and the faults or none.
+func (m *mix) narrow(only kind, faults bool) {
+	if only != "" {
+		m.tenants[0].floods, m.tenants[1].floods = m.tenants[0].floods[:1], nil
+		m.tenants[0].floods[0].kind = only
+	}
+	if !faults {
+		m.faults = nil
+	}
+}
+
 // crowd is 40 tenants that together ask for more than the cluster can do, in runs that think for seconds.
 func crowd(seed uint64) *mix {
 	random := rand.New(rand.NewPCG(seed, 2))
 	m := &mix{
-		seed: seed, workers: 3, cores: pick(random, 1, 2), sandboxes: 1024, storeRate: 20_000,
+		seed: seed, workers: 3, cores: pick(random, 2, 4), sandboxes: 2048, storeRate: 20_000,
 		cpu: between(random, 12*time.Millisecond, 25*time.Millisecond), think: 3300 * time.Millisecond, duration: time.Minute,
 	}
 	for i := range 40 {

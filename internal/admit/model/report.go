@@ -24,13 +24,14 @@ type report struct {
 }
 
 func (w *world) report() *report {
-	trial := &fairness.Trial{Duration: w.duration, Faults: w.struck, Runs: func(yield func(*fairness.Run) bool) {
-		for _, r := range w.runs {
-			if !yield(&r.Run) {
-				return
+	trial := &fairness.Trial{Duration: w.duration, Faults: w.struck, Capacity: fairness.Capacity{Cores: float64(w.workers * w.cores), Commits: w.storeRate / (1 + readWork)},
+		Runs: func(yield func(*fairness.Run) bool) {
+			for _, r := range w.runs {
+				if !yield(&r.Run) {
+					return
+				}
 			}
-		}
-	}}
+		}}
 	for i, t := range w.tenants {
 		trial.Tenants = append(trial.Tenants, fairness.Tenant{Name: name(i), Weight: float64(t.weight)})
 	}

@@ -127,7 +127,7 @@ func (r *run) read() {
 	files := r.scans + len(r.reads)
 	r.began = r.now
 	r.charge(time.Duration(files) * readCost)
-	r.useStores(readWork*float64(1+files/filesPerRead), r.then(func() {
+	r.useStores(r.tenant, readWork*float64(1+files/filesPerRead), r.then(func() {
 		if files < filesPerRead {
 			r.ticket.Answered(r.now - r.began)
 		}
@@ -191,7 +191,7 @@ func (r *run) submit() {
 	r.Size, r.commitLatency = float64(ledger.Cost(commit)), -r.now
 	r.charge(time.Duration(r.Size) * commitCost)
 	r.ticket.Leave()
-	r.useStores(r.Size, r.then(func() {
+	r.useStores(r.tenant, r.Size, r.then(func() {
 		r.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit}}}, func(response *pb.Response) { r.lose(response.Stale) })
 	}))
 }

@@ -2,12 +2,14 @@ package main
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -19,14 +21,14 @@ const (
 	// drain is how long runs may go on after the last has arrived.
 	drain = 20 * time.Second
 	// A call to the stores takes storeLatency beyond its turn, and a read costs them readWork of a small commit.
-	storeLatency, readWork = 4 * time.Millisecond, 0.25
+	storeLatency, readWork, storePiece = 4 * time.Millisecond, 0.25, 4
 	// election is how long there is no leader, and clientPatience how long a client waits for a silent gateway.
 	election, clientPatience = 600 * time.Millisecond, time.Second
 	gateways                 = 2
 )
 
-// A world is the real leader, admission, throttle and placement, joined by a clock. Stores are one queue that
-// cannot tell tenants apart, and CPU is shared by weight as the kernel would.
+// A world is the real leader, admission, throttle and placement, joined by a clock. Stores are one fair queue,
+// and CPU is shared by weight as the kernel would.
 type world struct {
 	*mix
 	fifo   bool
@@ -40,6 +42,7 @@ type world struct {
 	replies  []ledger.Reply // delivered in the next step
 	noLeader time.Duration  // until
 
+	stores                 *fair.Queue[storeCall]
 	storesFree, storesSlow time.Duration // until
 	machines               []*worker
 	gateways               [gateways]gateway
@@ -78,13 +81,30 @@ func (w *world) send(request *pb.Request, reply func(*pb.Response)) {
 	})
 }
 
-// useStores calls done once the stores have done some work.
-func (w *world) useStores(work float64, done func()) {
-	if w.now < w.storesSlow {
-		work *= max(4, 4*w.storeRate/w.capacity())
+// useStores calls done once the stores have done some of a tenant's work. Like real ones, they queue it fairly, in pieces.
+func (w *world) useStores(tenant string, work float64, done func()) {
+	for ; work > storePiece; work -= storePiece {
+		_ = w.stores.Push(tenant, 100*storePiece, storeCall{work: storePiece}) // it has no bound
 	}
-	w.storesFree = max(w.storesFree, w.now) + time.Duration(work/w.storeRate*float64(time.Second))
-	w.after(w.storesFree-w.now+storeLatency, done)
+	_ = w.stores.Push(tenant, uint64(100*work), storeCall{work, done})
+}
+
+type storeCall struct {
+	work float64
+	done func()
+}
+
+func (w *world) serveStores() {
+	rate := w.storeRate
+	if w.now < w.storesSlow {
+		rate = min(rate, w.capacity()) / 4
+	}
+	for w.storesFree = max(w.storesFree, w.now); w.storesFree < w.now+step && w.stores.Len() > 0; {
+		_, call, _ := w.stores.Pop()
+		if w.storesFree += time.Duration(call.work / rate * float64(time.Second)); call.done != nil {
+			w.after(w.storesFree-w.now+storeLatency, call.done)
+		}
+	}
 }
 
 func (w *world) advance() {
@@ -103,7 +123,7 @@ func (w *world) advance() {
 	for _, m := range w.machines {
 		m.compute()
 	}
-	if w.now < w.noLeader {
+	if w.serveStores(); w.now < w.noLeader {
 		return
 	}
 	for w.leader.Tick(w.time()); w.leader.Pending(); {
@@ -217,7 +237,9 @@ func (w *world) depose(absence time.Duration) {
 func play(m *mix, fifo bool) *report {
 	w := &world{mix: m, fifo: fifo, random: rand.New(rand.NewPCG(m.seed, 0)), state: ledger.NewState(1), authors: map[uint64]int{}}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{FirstComeFirstServed: fifo})
+	w.stores = fair.NewQueue[storeCall](fair.Options{FIFO: fifo, PerTenant: math.MaxInt})
 	for i, t := range m.tenants {
+		w.stores.SetWeight(name(i), uint32(t.weight))
 		settings := &api.Tenant{Name: name(i), Weight: uint32(t.weight)}
 		w.send(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: settings}}}, func(*pb.Response) {})
 	}
