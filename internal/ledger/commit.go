@@ -188,10 +188,9 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 		receipt.Cost += chunkCost(chunk)
 	}
 	if r.wait.parked() {
-		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.levelled.Microseconds())
+		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.held.Microseconds())
 	}
-	r.tenant.landed.Serve(float64(receipt.Cost))
-	r.tenant.arrears = max(r.tenant.arrears-float64(receipt.Cost), -0.5)
+	r.tenant.noteLanded(float64(receipt.Cost))
 	l.fillReceipt(r, receipt)
 	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
 	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())

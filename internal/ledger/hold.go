@@ -2,97 +2,76 @@ package ledger
 
 import (
 	"math"
-	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
 )
 
-// Holding commits
+// Pacing commits
 //
-// Runs that last for seconds end in clumps, however evenly they start, so a tenant that is due 15 commits in a window
-// gets 8 in some. A tenant with a backlog therefore keeps a few finished commits in reserve, which land when it
-// falls into arrears. The scatter grows as the root of a share and what the promise allows as the share itself, so
-// one of over a hundred commits in a window needs no reserve. A held commit is validated again when it is let go.
+// Runs that last for seconds end in clumps, however evenly they start, so a tenant that is due 30 commits in a window
+// gets 20 in some. A tenant with a backlog therefore keeps a few finished commits in stock, which land when it falls
+// into arrears. The scatter grows as the root of a share, and what the promise allows as the share itself, so one of
+// over a hundred commits in a window needs no stock. A held commit is validated again when it is let go.
+// journal/levelling.md compares this with holding everyone else for a tenant that is behind.
 
-func tunable(name string, usual float64) float64 {
-	if value, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return value
-	}
-	return usual
-}
-
-var (
-	levelling = tunable("LEVEL", 0) > 0
-	// A tenant's arrears grow by this part of its share.
-	owedPart = tunable("OWED", 0.9)
-	// The reserve covers a scatter of this many standard deviations.
-	deviations  = tunable("DEV", 3.5)
-	longestHold = time.Duration(tunable("HOLD", 5)) * time.Second
-	tolerated   = tunable("TOL", 2)
+const (
+	// A tenant's arrears grow by owedPart of its share, and its stock covers a scatter of this many standard deviations.
+	owedPart, deviations = 1 - behindLag, 3.5
+	// A held commit's reads go stale, so it waits no longer than this.
+	longestHold = fair.Horizon
+	// smoothing is how far a mean moves in one step.
+	smoothing = 1.0 / 16
 )
 
-// A holding is one tenant's held commits.
-type holding struct {
-	reserved       []*run  // oldest first
-	reserve        float64 // how many to keep
-	arrears        float64 // in commit cost
-	length         float64 // of its usual run, in seconds
-	share, catchUp float64
+// A stock is one tenant's held commits.
+type stock struct {
+	stocked []*run  // oldest first
+	wanted  float64 // how many to keep
+	arrears float64 // in commit cost, to the nearest unit
+	// Its usual share in a second, and the length in seconds of its usual run.
+	share, length float64
 }
 
-// holdCommit reports whether a commit goes into its tenant's reserve. One that others may wait for never does.
+func (s *stock) keeps(commits int) bool { return s.arrears < 0.5 && float64(commits) <= s.wanted }
+
+// noteLanded counts a commit towards its tenant's share.
+func (s *standing) noteLanded(cost float64) {
+	s.landed.Serve(cost)
+	s.arrears = max(s.arrears-cost, -0.5)
+}
+
+// holdCommit reports whether a commit goes into its tenant's stock. One that others may wait for never does.
 func (l *Leader) holdCommit(r *run) bool {
 	t := r.tenant
 	if r.wait != nil {
-		return r.state == levelled
+		return r.state == held
 	}
 	if t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
 		return false
 	}
-	t.length += (min(l.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length) / 16
-	t.catchUp = min(t.catchUp+1.25, 4)
-	if len(t.reserved) == 0 && !l.keeps(t, 1) {
+	t.length += smoothing * (min(l.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
+	if len(t.stocked) == 0 && !t.keeps(1) {
 		return false
 	}
-	t.reserved = append(t.reserved, r)
-	l.waitAs(r, levelled)
+	t.stocked = append(t.stocked, r)
+	l.waitAs(r, held)
 	return true
 }
 
-func (l *Leader) keeps(t *tenant, commits int) bool {
-	if levelling {
-		return t.queued > 0 && t.length > 0.2 && (l.shares.blocked && t.arrears < t.tolerance() || len(t.reserved) > 0 && t.catchUp < 1 && t.arrears < 0.5)
+// releaseCommits is called at each step. It lands a tenant's held commits that are due, and those that are too many.
+func (l *Leader) releaseCommits(t *tenant) {
+	t.share += smoothing * (t.landed.Earned()/fair.Step.Seconds() - t.share)
+	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*shareWindow.Seconds()
+	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*fair.Horizon.Seconds()); t.queued == 0 {
+		t.wanted, t.arrears = 0, 0
 	}
-	return t.arrears < 0.5 && float64(commits) <= t.reserve
-}
-
-func (t *tenant) tolerance() float64 { return max(tolerated, 0.12*t.landed.Received()) }
-
-// releaseCommits is called at each step. It lands the held commits that are due, and those that are too many.
-func (l *Leader) releaseCommits(tenants []*tenant) {
-	for _, t := range tenants {
-		t.share += (t.landed.Earned()/fair.Step.Seconds() - t.share) / 16
-		share := t.share
-		t.reserve = deviations*math.Sqrt(share*t.length) - 0.2*share*shareWindow.Seconds()
-		t.arrears = min(t.arrears+owedPart*t.landed.Earned(), max(t.landed.Received(), 8))
-		if t.queued == 0 {
-			t.reserve, t.arrears = 0, 0
-		}
-		t.reserved = slices.DeleteFunc(t.reserved, func(r *run) bool { return r.state != levelled })
-	}
-	for _, t := range tenants {
-		l.shares.blocked = slices.ContainsFunc(tenants, func(t *tenant) bool { return t.arrears >= t.tolerance() && t.arrears < 4*t.tolerance() })
-		for len(t.reserved) > 0 && (!l.keeps(t, len(t.reserved)) || l.clock-t.reserved[0].wait.since >= longestHold) {
-			r := t.reserved[0]
-			t.reserved, t.catchUp = t.reserved[1:], max(t.catchUp-1, 0)
-			if r.state == levelled {
-				r.state, r.wait.levelled = queued, l.clock-r.wait.since
-				l.tryOrWait(r, r.wait.call)
-				l.resumeReady()
-			}
-		}
+	t.stocked = slices.DeleteFunc(t.stocked, func(r *run) bool { return r.state != held || r.wait == nil })
+	for len(t.stocked) > 0 && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
+		r := t.stocked[0]
+		t.stocked[0], t.stocked = nil, t.stocked[1:]
+		r.state, r.wait.held = queued, l.clock-r.wait.since
+		l.tryOrWait(r, r.wait.call)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	aborted            // its attempt lost, and the next has not begun
 	queued             // in line for a reservation
 	suspended          // out of line until its tenant may go on
-	levelled           // its commit is held for other tenants' shares
+	held               // its commit is in its tenant's stock
 )
 
 // A run is one that has no receipt yet.

@@ -31,11 +31,11 @@ type standing struct {
 	work, landed fair.Account
 	queued       float64 // runs, at workers
 	losing       float64 // runs that have lost twice, the second time to another tenant
-	held         float64 // the cost of its commits that reservations hold up, less those that race each other
+	heldUp       float64 // the cost of its commits that reservations hold up, less those that race each other
 	hampered     float64 // that, and the rest of what would have landed but for other tenants
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // even an ideal server would have a second of its runs waiting
-	holding
+	stock
 
 	hindered time.Duration // until then, it has lately held up a tenant that is within its share
 	credit   float64       // the cost that it may meanwhile reserve for
@@ -54,7 +54,6 @@ func (s *standing) startLag() float64 {
 type shares struct {
 	balanced      time.Duration
 	work, commits fair.Book
-	blocked       bool
 }
 
 // countWork takes a worker's report.
@@ -87,10 +86,10 @@ func (l *Leader) balanceShares() {
 	for _, t := range tenants {
 		claim := claims[t]
 		if !t.over {
-			spare += max(claim.held-t.held, 0)
+			spare += max(claim.heldUp-t.heldUp, 0)
 		}
-		t.held, t.hampered = claim.held, claim.held+claim.inTurn()+claim.suspended+t.losing-claim.losing
-		t.landed.Waiting = t.hampered + t.queued + float64(len(t.reserved))
+		t.heldUp, t.hampered = claim.heldUp, claim.heldUp+claim.inTurn()+claim.suspended+t.losing-claim.losing
+		t.landed.Waiting = t.hampered + t.queued + float64(len(t.stocked))
 	}
 	l.shares.work.Balance(work, 0)
 	l.shares.commits.Balance(commits, spare)
@@ -98,13 +97,15 @@ func (l *Leader) balanceShares() {
 		perSecond := commits[i].Received() / fair.Horizon.Seconds()
 		t.over = t.landed.Waiting-t.landed.Owed() > max(perSecond, fewestWaiting)
 		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
-		queued, waiting, received = queued+t.queued, waiting+t.held+t.losing, received+perSecond*shareWindow.Seconds()
+		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+perSecond*shareWindow.Seconds()
 	}
 	for _, t := range tenants {
 		t.pressed = queued+waiting >= saturatedPart*received && queued+min(claims[t].runs+t.losing, t.landed.Owed()) >= fewestWaiting
 	}
 	l.makeWayForAll()
-	l.releaseCommits(tenants)
+	for _, t := range tenants {
+		l.releaseCommits(t)
+	}
 }
 
 // countQueued adds up what waits at the workers that have lately been heard.

@@ -22,13 +22,13 @@ const (
 )
 
 type wait struct {
-	call     *call
-	since    time.Duration
-	levelled time.Duration  // how long the leveller held its commit
-	cost     float64        // of its commit
-	place    int            // in Leader.waiting
-	blocker  *reserve.Owner // in its way since blocked, as far as countHeld has seen
-	blocked  time.Duration
+	call    *call
+	since   time.Duration
+	held    time.Duration  // how long its commit was in its tenant's stock
+	cost    float64        // of its commit
+	place   int            // in Leader.waiting
+	blocker *reserve.Owner // in its way since blocked, as far as countHeld has seen
+	blocked time.Duration
 }
 
 func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
@@ -67,7 +67,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		}
 		r.wait.call, r.wait.cost = c, waitingCost(c.request)
 		l.holdCall(c)
-		if previous == nil && r.state == levelled {
+		if previous == nil && r.state == held {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// A tenant is behind at this lag. At twice as much it has lost a tenth of a window, half of what it may.
-	behindLag   = 0.1
+	behindLag = 0.1
 	// betweenTurns is the least time between two runs that rewrite one file.
 	betweenTurns = 200 * time.Millisecond
 )
@@ -98,8 +98,8 @@ func (r *run) setLosing(losing bool) {
 
 // A claim sums up one tenant's runs that wait.
 type claim struct {
-	held, suspended float64 // in commit cost
-	runs, losing    float64 // those that are held, and all that count as losing
+	heldUp, suspended float64 // in commit cost
+	runs, losing      float64 // those that are held, and all that count as losing
 	// racers wait for their own tenant's runs, or could not land together with those. They fall due one after another.
 	racers, turns float64
 }
@@ -124,7 +124,7 @@ func (l *Leader) countHeld() map[*tenant]claim {
 			c.suspended += w.cost
 		case blocker == nil:
 		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.add(r, key):
-			c.held, c.runs = c.held+w.cost, c.runs+1
+			c.heldUp, c.runs = c.heldUp+w.cost, c.runs+1
 			c.turns = max(c.turns, float64((l.clock-w.blocked)/(r.length+betweenTurns)))
 		default:
 			c.racers++

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// slowRuns has a tenant with a backlog land a few runs a second that each last for seconds, and returns more that are ready to commit.
+func slowRuns(t *testing.T, options Options, perSecond int) (c *cluster, ready []*agent) {
+	c = newCluster(t, options)
+	c.queue(api.DefaultTenant, 1000)
+	const length = 4
+	for i := range 30 * perSecond {
+		if ready = append(ready, c.start(fmt.Sprint("r", i))); len(ready) > length*perSecond {
+			ready[0].submit(nil)
+			ready = ready[1:]
+		}
+		c.pass(time.Second / time.Duration(perSecond))
+	}
+	return c, ready
+}
+
+// held submits a commit that goes into stock, and asks again as a worker does.
+func (a *agent) held(path string) *answer {
+	a.Helper()
+	a.submit(nil, create(path)).is(pb.Response_WAITING)
+	return a.submit(nil, create(path)).waits()
+}
+
+func TestAClumpOfCommitsIsHeldAndValidatedAgain(t *testing.T) {
+	c, ready := slowRuns(t, Options{}, 2)
+	stale, killed, current := ready[0].held("a"), ready[1].held("b"), ready[2].held("c")
+	c.setTenant(&api.Tenant{Name: "prompt"})
+	c.startAs("prompt", "prompt").submit(nil, create("a")).commits()
+	c.send(&pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: ready[1].attempt.Run}}})
+	same(t, killed.is(pb.Response_ENDED).Receipt.Outcome, api.Killed)
+	c.queue(api.DefaultTenant, 0)
+	c.pass(time.Second)
+	stale.is(pb.Response_CONFLICT)
+	if receipt := current.commits(); receipt.LevelledUs == 0 || receipt.LevelledUs != receipt.ParkedUs {
+		t.Errorf("got %v", receipt)
+	}
+}
+
+func TestACommitIsHeldOnlySoLong(t *testing.T) {
+	c, ready := slowRuns(t, Options{}, 2)
+	ready[0].held("a")
+	c.pass(longestHold + time.Second/2)
+	same(t, c.ends[ready[0].attempt.Run].GetReceipt().GetOutcome(), api.Committed)
+}
+
+func TestWhatIsNeverHeld(t *testing.T) {
+	_, ready := slowRuns(t, Options{}, 2)
+	ready[0].holding(nil, files("awaited")).submit(nil, create("awaited")).commits()
+	for options, perSecond := range map[Options]int{{FirstComeFirstServed: true}: 2, {}: 25} {
+		_, ready = slowRuns(t, options, perSecond)
+		for _, a := range ready {
+			a.submit(nil).commits()
+		}
+	}
+}
