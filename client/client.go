@@ -12,17 +12,12 @@ import (
 	"crypto/tls"
 	"errors"
 	mathrand "math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/codec"
 	"github.com/branchyard/branchyard/internal/folder"
 	"github.com/branchyard/branchyard/internal/pki"
 )
@@ -42,11 +37,11 @@ type Options struct {
 
 // A Client is safe for concurrent use.
 type Client struct {
-	options   Options
-	transport *http.Transport
-	gateways  []apiconnect.BranchyardClient
-	current   atomic.Uint64
-	answered  atomic.Bool
+	options    Options
+	transports []*http.Transport
+	gateways   []*gateway
+	current    atomic.Int64 // the index of the gateway that calls go to
+	answered   atomic.Bool
 }
 
 // New returns a client. It connects when first used.
@@ -61,28 +56,20 @@ func New(options Options) (*Client, error) {
 			return nil, err
 		}
 	}
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	c := &Client{options: options, transport: &http.Transport{
-		Protocols:           &protocols,
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
-		TLSClientConfig:     options.TLS,
-		TLSHandshakeTimeout: 3 * time.Second,
-		DisableCompression:  true,
-		// A paused gateway keeps its sockets open. Only unanswered pings give it away.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 1 << 20},
-	}}
+	c := &Client{options: options}
 	for _, address := range options.Addresses {
-		c.gateways = append(c.gateways, apiconnect.NewBranchyardClient(bearer{c.transport, "Bearer " + options.Token}, baseURL(address),
-			connect.WithCodec(codec.Binary{}), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(codec.MaxMessage)))
+		c.gateways = append(c.gateways, c.newGateway(address))
 	}
-	c.current.Store(mathrand.Uint64N(uint64(len(c.gateways))))
+	c.current.Store(mathrand.Int64N(int64(len(c.gateways))))
 	return c, nil
 }
 
 // Close drops the client's idle connections.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+func (c *Client) Close() {
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
+	}
+}
 
 // Ping checks that a gateway answers and accepts the token.
 func (c *Client) Ping(ctx context.Context) (*api.Caller, error) {

@@ -93,7 +93,7 @@ func (f *fake) Replay(_ context.Context, request *api.ReplayRequest, stream *con
 	return errors.Join(stream.Send(batch), failure)
 }
 
-func serve(t *testing.T, f *fake) string {
+func serve(t *testing.T, f apiconnect.BranchyardHandler) string {
 	_, handler := apiconnect.NewBranchyardHandler(f)
 	server := httptest.NewUnstartedServer(handler)
 	server.Config.Protocols = new(http.Protocols)

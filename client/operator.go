@@ -37,7 +37,7 @@ func (c *Client) untilNotLost(ctx context.Context, chosenID string, try func(s s
 			id = NewID()
 		}
 		var receipt *api.Receipt
-		r := &retrier{client: c}
+		r := &retrier{client: c, ownRun: true}
 		err := r.do(ctx, func(s service) (err error) {
 			receipt, err = try(s, id)
 			return err

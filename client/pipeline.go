@@ -33,6 +33,7 @@ type pipelined struct {
 
 // A lane is the stream to one gateway.
 type lane struct {
+	gateway *gateway
 	mutex   sync.Mutex
 	pending map[uint64]*pipelined // nil while there is no stream
 	unsent  []*api.RunRequest
@@ -52,12 +53,12 @@ func (c *Client) NewPipeline(ctx context.Context) (*Pipeline, error) {
 	p := &Pipeline{client: c}
 	p.ctx, p.cancel = context.WithCancel(ctx)
 	for _, gateway := range c.gateways {
-		l := &lane{wake: make(chan struct{}, 1)}
+		l := &lane{gateway: gateway, wake: make(chan struct{}, 1)}
 		p.lanes = append(p.lanes, l)
 		p.group.Go(func() {
 			for again := true; again; again = sleep.For(p.ctx, 200*time.Millisecond) {
-				if _, err := gateway.Ping(p.ctx, &api.Empty{}); err == nil {
-					p.carry(gateway, l)
+				if gateway.serves(p.ctx) {
+					p.carry(l)
 				}
 			}
 		})
@@ -92,9 +93,10 @@ func (p *Pipeline) Close() {
 	p.group.Wait()
 }
 
-var errNoLane = &answerError{ErrUnavailable, "no gateway answers"}
+var errNoLane = unsent{&answerError{ErrUnavailable, "no gateway answers"}}
 
 func (p *Pipeline) dispatch(run *pipelined) {
+	run.request.Resent = run.retrier.uncertain
 	first := run.request.Tag + uint64(run.retrier.failures)
 	count, now := uint64(len(p.lanes)), time.Now().UnixNano()
 	for i := range 2 * count {
@@ -115,10 +117,10 @@ func (p *Pipeline) failed(run *pipelined, err error) {
 }
 
 // carry serves a lane until its stream breaks.
-func (p *Pipeline) carry(gateway service, l *lane) {
+func (p *Pipeline) carry(l *lane) {
 	ctx, cancel := context.WithCancel(p.ctx)
 	defer cancel()
-	stream, err := gateway.RunMany(ctx)
+	stream, err := l.gateway.calls.RunMany(ctx)
 	if err != nil {
 		return
 	}
@@ -132,7 +134,14 @@ func (p *Pipeline) carry(gateway service, l *lane) {
 			if connect.Code(result.ErrorCode) == connect.CodeUnavailable {
 				l.avoidUntil.Store(time.Now().Add(avoidFor).UnixNano())
 			}
-			p.deliver(l.take(result.Tag), result)
+			if run := l.take(result.Tag); run != nil {
+				err := errorOf(result)
+				if l.gateway.end(err); err != nil {
+					p.failed(run, err)
+				} else {
+					run.done(result, nil)
+				}
+			}
 		}
 	}
 	cancel()
@@ -140,21 +149,20 @@ func (p *Pipeline) carry(gateway service, l *lane) {
 	_ = stream.CloseResponse()
 	cause := &answerError{ErrUnavailable, "the stream to a gateway broke: " + cmp.Or(p.ctx.Err(), err).Error()}
 	for _, run := range l.replace(nil) {
+		l.gateway.end(cause)
 		run.retrier.failures = 0
 		p.failed(run, cause)
 	}
 }
 
-func (p *Pipeline) deliver(run *pipelined, result *api.RunResult) {
+func errorOf(result *api.RunResult) error {
 	switch {
-	case run == nil:
 	case result.Refusal != nil:
-		p.failed(run, refusedError(result.Refusal))
+		return refusedError(result.Refusal)
 	case result.ErrorCode != 0:
-		p.failed(run, errorOfCode(connect.Code(result.ErrorCode), result.Error))
-	default:
-		run.done(result, nil)
+		return errorOfCode(connect.Code(result.ErrorCode), result.Error)
 	}
+	return nil
 }
 
 func (l *lane) replace(pending map[uint64]*pipelined) map[uint64]*pipelined {
@@ -171,6 +179,7 @@ func (l *lane) add(run *pipelined) bool {
 	if l.pending == nil {
 		return false
 	}
+	l.gateway.begin()
 	l.pending[run.request.Tag] = run
 	l.unsent = append(l.unsent, &run.request)
 	select {

@@ -25,6 +25,8 @@ type retrier struct {
 	failingSince time.Time
 	// Some try may have taken effect, so no later refusal proves that the request did not.
 	uncertain bool
+	// The gateway executes the request itself, so leaving it on a suspicion would lose the work.
+	ownRun bool
 }
 
 // next returns how long to wait after a failure, or false to give up.
@@ -65,15 +67,16 @@ func (r *retrier) outcome(id string, err error) error {
 func neverSent(err error) bool {
 	network, isNetwork := errors.AsType[*net.OpError](err)
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return untrusted || errors.Is(err, errNoLane) || isNetwork && network.Op == "dial"
+	_, early := errors.AsType[unsent](err)
+	return untrusted || early || isNetwork && network.Op == "dial"
 }
 
 // do calls try until it succeeds or fails for good, moving to the next gateway whenever one is unavailable.
-func (r *retrier) do(ctx context.Context, try func(apiconnect.BranchyardClient) error) error {
+func (r *retrier) do(ctx context.Context, try func(service) error) error {
 	c := r.client
 	for {
 		current, started := c.current.Load(), time.Now()
-		err := translate(try(c.gateways[current%uint64(len(c.gateways))]))
+		err := r.tryAt(ctx, c.gateways[current], try)
 		if err == nil {
 			c.answered.Store(true)
 			return nil
@@ -83,7 +86,7 @@ func (r *retrier) do(ctx context.Context, try func(apiconnect.BranchyardClient) 
 			return ctx.Err()
 		}
 		if errors.Is(err, ErrUnavailable) {
-			c.current.CompareAndSwap(current, current+1)
+			c.current.CompareAndSwap(current, (current+1)%int64(len(c.gateways)))
 		}
 		if time.Since(started) > servedAfter {
 			r.failures = 0
@@ -97,6 +100,27 @@ func (r *retrier) do(ctx context.Context, try func(apiconnect.BranchyardClient) 
 		}
 	}
 }
+
+func (r *retrier) tryAt(ctx context.Context, g *gateway, try func(service) error) (err error) {
+	if r.ownRun {
+		// Until it has begun, it can move like any call.
+		if err := (&retrier{}).tryAt(ctx, g, func(s service) error {
+			_, err := s.GetHead(ctx, &api.Empty{})
+			return err
+		}); errors.Is(err, ErrUnavailable) {
+			return unsent{err}
+		}
+		return translate(try(g.ownRuns))
+	}
+	g.begin()
+	defer func() { g.end(err) }()
+	return translate(try(g.calls))
+}
+
+// unsent is a failure that came before the request was sent.
+type unsent struct{ error }
+
+func (u unsent) Unwrap() error { return u.error }
 
 type service = apiconnect.BranchyardClient
 

@@ -25,6 +25,7 @@ func (c *Client) run(ctx context.Context, request *api.RunRequest) (result *api.
 	}
 	r := &retrier{client: c}
 	err = r.do(ctx, func(s service) error {
+		request.Resent = r.uncertain
 		result, err = s.Run(ctx, request)
 		return err
 	})
@@ -38,7 +39,7 @@ func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(
 	}
 	r, events := &retrier{client: c}, &eventReader{visit: visit}
 	err := r.do(ctx, func(s service) error {
-		return receive(ctx, r, s, service.RunAttached, &api.RunRequest{Spec: spec}, events.read)
+		return receive(ctx, r, s, service.RunAttached, &api.RunRequest{Spec: spec, Resent: r.uncertain}, events.read)
 	})
 	if events.result != nil {
 		return events.result, nil

@@ -39,6 +39,8 @@ type Run struct {
 	Finder
 	Sender  Sender
 	Request pb.Execute
+	// Resent says that the run is likely to be live. As a duplicate it would take a turn at a worker, and count as its tenant's backlog.
+	Resent bool
 	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
 	uncertain bool
 }
@@ -54,7 +56,7 @@ type Answer struct {
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
 	var index uint64
-	for range maxPlacements {
+	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
 		switch {
 		case err != nil:
@@ -65,9 +67,11 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 			return Answer{End: end}, nil
 		}
 		r.Request.AbsentAtIndex = absentAt
-		executed, err := r.Sender.Send(ctx, &r.Request)
-		if err != nil {
-			return Answer{}, err
+		executed := &pb.Executed{Status: pb.Response_DUPLICATE}
+		if !r.Resent || placement > 0 {
+			if executed, err = r.Sender.Send(ctx, &r.Request); err != nil {
+				return Answer{}, err
+			}
 		}
 		switch executed.GetStatus() {
 		case pb.Response_OK:

@@ -65,7 +65,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}}}, nil
+	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}, Resent: request.Resent}}, nil
 }
 
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {

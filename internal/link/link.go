@@ -44,6 +44,9 @@ type Link struct {
 	told   map[string]uint64 // the CPU totals that the leader has, by tenant; only heartbeats use it
 	turn   uint64            // of connectAhead
 
+	waiting  atomic.Int32 // calls under way
+	answered atomic.Bool  // some call was, since watch last looked
+
 	registration Registration // only heartbeats use it
 
 	mutex  sync.Mutex
@@ -88,7 +91,11 @@ func Start(ctx context.Context, n *node.Node, report func(*pb.Heartbeat)) *Link 
 func (l *Link) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	for request = WithChallenge(request, 1); ; {
 		target := l.target.Load()
+		l.waiting.Add(1)
 		response, err := target.method().Call(ctx, target.Client, request)
+		if l.waiting.Add(-1); err == nil && !l.answered.Load() {
+			l.answered.Store(true)
+		}
 		if err == nil && response.Challenge != 0 {
 			request = WithChallenge(request, response.Challenge)
 			continue

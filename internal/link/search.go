@@ -152,14 +152,19 @@ func (l *Link) relayed() bool {
 }
 
 // watch looks for another target when this one falls silent, long before its connection is given up,
-// and for the direct way while it is on a detour.
+// and for the direct way while it is on a detour. A gateway that is cut off from the leader is not silent,
+// so a relayed worker also looks when none of its calls is answered.
 func (l *Link) watch(ctx context.Context) {
 	ticker := time.NewTicker(patience / 3)
 	defer ticker.Stop()
-	for {
+	for unanswered := time.Duration(0); ; {
 		select {
 		case <-ticker.C:
-			if target := l.target.Load(); target.detour || target.Silence() >= patience {
+			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() {
+				unanswered = 0
+			}
+			if target := l.target.Load(); target.detour || target.Silence() >= patience || unanswered >= patience {
+				unanswered = 0
 				l.replace(target)
 			}
 		case <-ctx.Done():

@@ -11,16 +11,61 @@ import json
 import random
 import socket
 import ssl
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
 from typing import Any
 from urllib.parse import urlsplit
 
 from .errors import ClusterError, OutcomeUnknown, Refused
 
 CONNECT_SECONDS = 3
-# A paused gateway keeps its sockets open, so a call that has had no answer for this long is sent to the next one.
+# A call that has had no answer for this long is sent again, in case its connection is dead though its gateway lives.
 SILENCE_SECONDS = 15
+# A gateway that keeps a call waiting is probed this often. It has as long again to answer before the others are asked,
+# and once more after one of them has answered.
+PROBE_SECONDS = 0.2
+
+
+class Exchange:
+    """One request and its reply, on a thread of its own, so that its caller can leave at any time."""
+
+    def __init__(self, connect: Callable[[], socket.socket], token: str, method: str, body: str) -> None:
+        self.started, self.sent = time.monotonic(), False
+        self.reply: Future[Any] = Future()
+        self._lock, self._left = threading.Lock(), False
+        self._connection: socket.socket | None = None
+        threading.Thread(target=self._run, args=(connect, token, method, body), daemon=True).start()
+
+    def ends_within(self, seconds: float) -> bool:
+        return bool(wait([self.reply], seconds).done)
+
+    def served(self) -> bool:
+        """Say whether a gateway has answered, other than that it is unavailable."""
+        return self.reply.done() and not _unavailable(self.reply.exception())
+
+    def leave(self) -> None:
+        """Hang up. From now on, `sent` does not change."""
+        with self._lock, contextlib.suppress(OSError):
+            self._left = True
+            if self._connection:
+                socket.socket.shutdown(self._connection, socket.SHUT_RDWR)  # beneath TLS, which the thread is using
+
+    def _run(self, connect: Callable[[], socket.socket], token: str, method: str, body: str) -> None:
+        try:
+            with contextlib.closing(http.client.HTTPConnection("branchyard")) as session:
+                session.sock = connect()
+                with self._lock:
+                    if self._left:
+                        raise ConnectionAbortedError
+                    self._connection, self.sent = session.sock, True
+                session.sock.settimeout(SILENCE_SECONDS)
+                session.request("POST", "/branchyard.v1.Branchyard/" + method, body,
+                                {"Authorization": "Bearer " + token, "Content-Type": "application/json"})
+                self.reply.set_result(_read(session.getresponse()))
+        except Exception as error:
+            self.reply.set_exception(error)
 
 
 class Transport:
@@ -36,59 +81,88 @@ class Transport:
         self._token, self._fingerprint, self._patience = token, parts[1], patience
         self._current = random.randrange(len(addresses))
         self._trust: ssl.SSLContext | None = None
+        self._lock = threading.Lock()
+        self._probes: dict[int, Exchange] = {}
+        self._served_at = [0.0] * len(addresses)  # when the last probe began that was answered
 
     def call(self, method: str, request: dict[str, Any], subject: str = "") -> Any:
         """Return the reply. `subject` names what the call changes, if it changes anything."""
-        body, deadline, uncertain = json.dumps(request), time.monotonic() + self._patience, False
+        deadline, uncertain = time.monotonic() + self._patience, False
         while True:
-            current, sent, delay = self._current, False, 0.1
-            host, port, secure = self._gateways[current]
+            current, delay = self._current, 0.1
+            host, port, _ = self._gateways[current]
+            resent = {"resent": True} if uncertain and method == "Run" else {}
+            exchange = self._begin(current, method, request | resent)
             try:
-                connection = self._connect(host, port, secure)
-                sent = True
-                return self._exchange(connection, method, body, SILENCE_SECONDS)
+                return self._await(current, exchange)
             except ssl.SSLCertVerificationError as error:
                 raise ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}") from error
             except Refused as refusal:
                 failure: ClusterError = refusal
                 delay = refusal.retry_after * random.uniform(1, 1.25)
-            except (OSError, http.client.HTTPException, ClusterError) as error:
-                if isinstance(error, ClusterError) and error.code != "unavailable":
+            except Exception as error:
+                if not _unavailable(error):
                     raise
-                failure, uncertain = ClusterError("unavailable", f"gateway {host}:{port}: {error}"), uncertain or sent
-                self._current = (current + 1) % len(self._gateways)
-                if sent and isinstance(error, TimeoutError) and request.get("wait") and self._serves(current):
+                failure = ClusterError("unavailable", f"gateway {host}:{port}: {error}")
+                uncertain = uncertain or exchange.sent
+                if self._current == current:
+                    self._current = (current + 1) % len(self._gateways)
+                if request.get("wait") and self._served_at[current] > exchange.started:  # the run is just long
                     deadline = time.monotonic() + self._patience
-                    continue  # the run is just long
+                    continue
             if time.monotonic() + delay > deadline:
                 if uncertain and subject:
                     raise OutcomeUnknown(f"the outcome of {subject} is not known: {failure}")
                 raise failure
             time.sleep(delay)
 
-    def _serves(self, gateway: int) -> bool:
-        try:
-            self._exchange(self._connect(*self._gateways[gateway]), "GetHead", "{}", CONNECT_SECONDS)
-        except (OSError, http.client.HTTPException, ClusterError):
-            return False
-        return True
+    def _begin(self, gateway: int, method: str, request: dict[str, Any]) -> Exchange:
+        return Exchange(lambda: self._connect(*self._gateways[gateway]), self._token, method, json.dumps(request))
 
-    def _exchange(self, connection: socket.socket, method: str, body: str, timeout: float) -> Any:
-        with contextlib.closing(http.client.HTTPConnection("branchyard")) as session:
-            session.sock = connection
-            connection.settimeout(timeout)
-            session.request("POST", "/branchyard.v1.Branchyard/" + method, body,
-                            {"Authorization": "Bearer " + self._token, "Content-Type": "application/json"})
-            response = session.getresponse()
-            content = response.read()
-        if response.headers.get_content_type() != "application/json":
-            raise ClusterError("unavailable", f"it answered {response.status} {response.reason}, as no gateway does")
-        reply = json.loads(content)
-        if response.status == 200:
-            return reply
-        if reply.get("code") == "resource_exhausted" and "Retry-After" in response.headers:
-            raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
-        raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
+    def _await(self, gateway: int, exchange: Exchange) -> Any:
+        """Return the reply, unless another gateway, probed later, answers well before this one.
+
+        A gateway that is paused or cut off keeps its sockets open, and only that tells it from one whose run is long.
+        A slow network or an election delays all of them alike, and so moves nothing.
+        """
+        try:
+            while not exchange.ends_within(PROBE_SECONDS):
+                if (rival := self._outrun(gateway, exchange)) is not None:
+                    self._current = rival
+                    raise ConnectionAbortedError("it stopped answering")
+            return exchange.reply.result()
+        finally:
+            exchange.leave()
+
+    def _outrun(self, gateway: int, exchange: Exchange) -> int | None:
+        own = self._probe(gateway)
+
+        def answers_within(seconds: float) -> bool:
+            wait([own.reply, exchange.reply], seconds, FIRST_COMPLETED)
+            return own.served() or exchange.ends_within(seconds if own.reply.done() else 0)
+
+        if answers_within(PROBE_SECONDS):
+            return None
+        asked = time.monotonic()
+        rivals = {other: self._probe(other) for other in range(len(self._gateways)) if other != gateway}
+        while not all(probe.reply.done() and not probe.served() for probe in rivals.values()):
+            for rival, probe in rivals.items():
+                if probe.served():  # the slower it was, the less its lead proves
+                    lead = (PROBE_SECONDS + time.monotonic() - asked) / 2
+                    return None if answers_within(lead) or answers_within(lead) else rival
+            if answers_within(PROBE_SECONDS / 10):
+                break
+        return None
+
+    def _probe(self, gateway: int) -> Exchange:
+        """Ask a gateway for something that needs the leader. Threads share a probe that is under way or recent."""
+        with self._lock:
+            last = self._probes.get(gateway)
+            if last is None or last.reply.done() and time.monotonic() - last.started >= PROBE_SECONDS:
+                if last and last.served():
+                    self._served_at[gateway] = last.started
+                last = self._probes[gateway] = self._begin(gateway, "GetHead", {})
+            return last
 
     def _connect(self, host: str, port: int, secure: bool) -> socket.socket:
         if secure and self._trust is None:
@@ -102,6 +176,25 @@ class Transport:
                 connection.close()
                 raise ClusterError("unauthenticated", f"{host}:{port} is not a gateway")
         return connection
+
+
+def _read(response: http.client.HTTPResponse) -> Any:
+    content = response.read()
+    if response.headers.get_content_type() != "application/json":
+        raise ClusterError("unavailable", f"it answered {response.status} {response.reason}, as no gateway does")
+    reply = json.loads(content)
+    if response.status == 200:
+        return reply
+    if reply.get("code") == "resource_exhausted" and "Retry-After" in response.headers:
+        raise Refused(reply.get("message", ""), float(response.headers["Retry-After"]))
+    raise ClusterError(reply.get("code", "unknown"), reply.get("message", ""))
+
+
+def _unavailable(error: BaseException | None) -> bool:
+    """Say whether another gateway may do better."""
+    if isinstance(error, ClusterError):
+        return error.code == "unavailable"
+    return isinstance(error, (OSError, http.client.HTTPException))
 
 
 def _pin(host: str, port: int, fingerprint: str) -> ssl.SSLContext:

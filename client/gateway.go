@@ -1,0 +1,179 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/api/apiconnect"
+	"github.com/branchyard/branchyard/internal/codec"
+	"github.com/branchyard/branchyard/internal/sleep"
+)
+
+// Leaving a gateway
+//
+// A gateway that is paused, or cut off from the leader, keeps its sockets open and looks like one whose runs are long. So a
+// gateway that keeps calls waiting is asked for the head. It is left only if another, asked later, answers well before it.
+// A slow network, an election or a stall of this process delays all of them alike, and so moves nothing.
+
+const (
+	// probeAfter is how long calls may wait on a gateway that says nothing, before it is probed.
+	probeAfter = 200 * time.Millisecond
+	// headStart is how long it has to answer before the others are asked, and again after one of them has answered.
+	headStart    = 200 * time.Millisecond
+	probeTimeout = 5 * time.Second
+)
+
+// A gateway is one address, and the connections to it.
+type gateway struct {
+	client *Client
+	// Leaving closes the connections of calls. It spares those of ownRuns, whose work would be lost with them.
+	// Probes have their own, so as not to wait behind large messages.
+	calls, ownRuns, probes service
+
+	waiting  atomic.Int64
+	answers  atomic.Uint64
+	watching atomic.Bool
+
+	mutex  sync.Mutex
+	tenure context.Context // ends when the gateway is left
+	leave  context.CancelFunc
+}
+
+func (c *Client) newGateway(address string) *gateway {
+	g, dialer := &gateway{client: c}, &net.Dialer{Timeout: 2 * time.Second}
+	g.tenure, g.leave = context.WithCancel(context.Background())
+	g.ownRuns, g.probes = c.connect(address, dialer.DialContext), c.connect(address, dialer.DialContext)
+	g.calls = c.connect(address, func(_ context.Context, network, address string) (net.Conn, error) {
+		g.mutex.Lock()
+		tenure := g.tenure
+		g.mutex.Unlock()
+		conn, err := dialer.DialContext(tenure, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return boundConn{conn, context.AfterFunc(tenure, func() { conn.Close() })}, nil
+	})
+	return g
+}
+
+// A boundConn is closed when a context ends.
+type boundConn struct {
+	net.Conn
+	unbind func() bool
+}
+
+func (c boundConn) Close() error {
+	c.unbind()
+	return c.Conn.Close()
+}
+
+func (c *Client) connect(address string, dial func(context.Context, string, string) (net.Conn, error)) service {
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	transport := &http.Transport{
+		Protocols: &protocols, DialContext: dial, TLSClientConfig: c.options.TLS.Clone(), TLSHandshakeTimeout: 3 * time.Second, DisableCompression: true,
+		// Pings end a connection that is dead though its gateway lives, or has no other to be compared with.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 1 << 20},
+	}
+	c.transports = append(c.transports, transport)
+	return apiconnect.NewBranchyardClient(bearer{transport, "Bearer " + c.options.Token}, baseURL(address),
+		connect.WithCodec(codec.Binary{}), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(codec.MaxMessage))
+}
+
+// begin counts a call as waiting on the gateway, until end.
+func (g *gateway) begin() {
+	if g.waiting.Add(1); len(g.client.gateways) > 1 && !g.watching.Load() && !g.watching.Swap(true) {
+		go g.watch()
+	}
+}
+
+// end takes the call's error. Only success shows that the gateway serves: a caller may have given up.
+func (g *gateway) end(err error) {
+	if g.waiting.Add(-1); err == nil {
+		g.answers.Add(1)
+	}
+}
+
+// watch runs for as long as calls wait.
+func (g *gateway) watch() {
+	const step = probeAfter / 4
+	for quiet := time.Duration(0); ; {
+		answers := g.answers.Load()
+		time.Sleep(step)
+		if g.waiting.Load() == 0 {
+			if g.watching.Store(false); g.waiting.Load() == 0 || g.watching.Swap(true) {
+				return
+			}
+		}
+		if quiet += step; g.answers.Load() != answers {
+			quiet = 0
+		} else if quiet >= probeAfter {
+			if rival := g.outrun(); rival >= 0 && g.answers.Load() == answers {
+				g.leaveFor(rival)
+			}
+			quiet = 0
+		}
+	}
+}
+
+// outrun probes the gateway, and returns the index of one that does much better, or -1.
+func (g *gateway) outrun() int {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	go func() {
+		// One that says it is cut off may mend, so it is asked again.
+		for !g.serves(ctx) && sleep.For(ctx, headStart/4) {
+		}
+		cancel()
+	}()
+	if !sleep.For(ctx, headStart) {
+		return -1
+	}
+	asked, rivals := time.Now(), make(chan int, len(g.client.gateways))
+	for i, other := range g.client.gateways {
+		go func() {
+			for again := other != g; again; again = sleep.For(ctx, headStart) {
+				if other.serves(ctx) {
+					rivals <- i
+					return
+				}
+			}
+		}()
+	}
+	select {
+	case rival := <-rivals:
+		// The slower the rival was, the less its lead proves. Two sleeps let an answer be read that came during a stall of this process.
+		if sleep.For(ctx, headStart/2+time.Since(asked)) && sleep.For(ctx, headStart/2) {
+			return rival
+		}
+	case <-ctx.Done():
+	}
+	return -1
+}
+
+// serves reports whether the gateway answers a call that needs the leader.
+func (g *gateway) serves(ctx context.Context) bool {
+	_, err := g.probes.GetHead(ctx, &api.Empty{})
+	return ctx.Err() == nil && !errors.Is(translate(err), ErrUnavailable)
+}
+
+// leaveFor fails the calls that wait on the gateway. They are then sent to another.
+func (g *gateway) leaveFor(rival int) {
+	c := g.client
+	if current := c.current.Load(); c.gateways[current] == g {
+		c.current.CompareAndSwap(current, int64(rival))
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.leave()
+	g.tenure, g.leave = context.WithCancel(context.Background())
+}
