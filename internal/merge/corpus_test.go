@@ -27,10 +27,10 @@ var traps = strings.Fields(`changelog/textual-01688890 changelog/composer-113802
 	go.sum/certificates-04ec3bfc go.mod/certificates-0b7fa907 package.json/kit-006d402f`)
 
 // TestRealMerges logs, with -v, the reason for refusing each case that git merges.
-func TestRealMerges(t *testing.T) { mergeCorpus(t, false, 25) }
+func TestRealMerges(t *testing.T) { mergeCorpus(t, false, 30) }
 
 // TestRealMergesUnderACheck has what reaches a rule's check judged by the oracle in its place.
-func TestRealMergesUnderACheck(t *testing.T) { mergeCorpus(t, true, 45) }
+func TestRealMergesUnderACheck(t *testing.T) { mergeCorpus(t, true, 56) }
 
 func mergeCorpus(t *testing.T, checked bool, leastRescued int32) {
 	index, err := os.ReadFile(filepath.Join(corpus, "index.tsv"))

@@ -99,6 +99,8 @@ func finish(baseVersion uint64, baseSize int64, splices []*pb.Splice, err error)
 
 // Files merges two descendants of base as a cluster would if theirs committed first and ours second.
 // Any error is a conflict, and says why. It wraps ErrNotUnderstood if one side's change is a replacement.
+//
+// Having both files, it also merges where one side made all of the other's changes: its tool has accepted that result.
 func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	if bytes.Equal(base, theirs) {
 		return ours, nil
@@ -106,6 +108,17 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	if bytes.Equal(base, ours) {
 		return theirs, nil
 	}
+	merged, conflict := rebase(rule, base, ours, theirs)
+	if conflict != nil && rule.Kind == Keys && !rule.Checked {
+		rule.Checked = true
+		if merged, err := rebase(rule, base, ours, theirs); err == nil && (bytes.Equal(merged, ours) || bytes.Equal(merged, theirs)) {
+			return merged, nil
+		}
+	}
+	return merged, conflict
+}
+
+func rebase(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	var history edit.History
 	merged := rope.New(base)
 	var splices []*pb.Splice
