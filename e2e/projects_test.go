@@ -37,7 +37,9 @@ func TestApplyAndRevertJudgeAProjectAsAWhole(t *testing.T) {
 		c.sh(script, "--dry-run", "--id", id)
 	}
 	c.sh("echo version = 3 > other/Cargo.lock") // another project
+	c.sh("mkdir app/new; touch app/new/Cargo.toml; echo version = 4 > app/new/Cargo.lock", "--dry-run", "--id", "nested")
 	c.ok("apply", "narrow", "--id", "narrowed")
+	c.ok("apply", "nested")
 	contains(t, c.aborts(api.ReasonConflict, "apply", "update").Detail, "app/lib/Cargo.toml")
 	c.ok("revert", "narrowed", "--id", "widened")
 	c.ok("apply", "update", "--id", "updated")

@@ -8,12 +8,16 @@ import (
 	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/merge"
 	"github.com/branchyard/branchyard/internal/pb"
 )
+
+const listsAtOnce = 32
 
 // projects judges one change's manifests and lockfiles together with the rest of their projects. A run has its
 // tool's reads for that. A change that was made elsewhere has none, and may have no file in common with its rival.
@@ -23,9 +27,10 @@ type projects struct {
 	// base is what the change was made on, and head what the branch was at first.
 	base, head branch.Snapshot
 	// ours has, for each of the change's manifests and lockfiles, what it makes of the base's content.
-	ours map[string]func(base []byte) ([]byte, error)
-	dirs map[string]*listing
-	err  error // of a listing
+	ours     map[string]func(base []byte) ([]byte, error)
+	ourLocks map[merge.Project]bool
+	dirs     map[string]*listing
+	err      error // of a listing
 }
 
 // A listing is what matters of one directory, in either snapshot.
@@ -38,7 +43,7 @@ type listing struct {
 func (j *Job) newProjects(ctx context.Context, base branch.Snapshot) *projects {
 	return &projects{
 		Job: j, ctx: ctx, base: base, head: j.History.At(j.Tenant.Name, j.Branch.Version()),
-		ours: map[string]func([]byte) ([]byte, error){}, dirs: map[string]*listing{},
+		ours: map[string]func([]byte) ([]byte, error){}, ourLocks: map[merge.Project]bool{}, dirs: map[string]*listing{},
 	}
 }
 
@@ -47,8 +52,9 @@ func (p *projects) roleOf(path string) merge.Role {
 }
 
 func (p *projects) add(path string, after func(base []byte) ([]byte, error)) {
-	if p.roleOf(path).Ecosystem != "" {
-		p.ours[path] = after
+	if role := p.roleOf(path); role.Ecosystem != "" {
+		here := merge.Project{Ecosystem: role.Ecosystem, Dir: keys.Parent(path)}
+		p.ours[path], p.ourLocks[here] = after, p.ourLocks[here] || role.Lockfile
 	}
 }
 
@@ -67,7 +73,7 @@ func (p *projects) judge(diverged *Diverged) error {
 		if !slices.ContainsFunc(changed[project], func(path string) bool { return !p.Branch.RuleOf(path).Rule.Checked }) {
 			continue
 		}
-		paths := slices.Compact(slices.Sorted(slices.Values(p.appendFiles(changed[project], project))))
+		paths := slices.Compact(slices.Sorted(slices.Values(append(p.filesOf(project), changed[project]...))))
 		clashing, err := p.clashing(paths)
 		if err := cmp.Or(p.err, err); err != nil {
 			return err
@@ -77,26 +83,38 @@ func (p *projects) judge(diverged *Diverged) error {
 	return p.err
 }
 
-func (p *projects) list(dir string) *listing {
-	if p.dirs[dir] != nil {
-		return p.dirs[dir]
-	}
-	l, rules := &listing{map[string][2]uint64{}, map[string]bool{}}, access.Rules{Tenant: p.Tenant}
-	p.dirs[dir] = l
-	for side, snapshot := range []branch.Snapshot{p.base, p.head} {
-		entries, err := snapshot.List(p.ctx, dir, false)
-		p.err = cmp.Or(p.err, err)
-		for _, e := range entries {
-			if path := keys.Child(dir, e.Name); e.Kind == pb.Entry_DIRECTORY {
-				l.subdirs[path] = true
-			} else if p.roleOf(path).Ecosystem != "" && rules.CanRead(path) {
-				versions := l.versions[path]
-				versions[side] = e.Version
-				l.versions[path] = versions
-			}
+// fetch lists whichever of some directories it has not yet.
+func (p *projects) fetch(dirs ...string) {
+	var group errgroup.Group
+	group.SetLimit(listsAtOnce)
+	for _, dir := range dirs {
+		if p.dirs[dir] == nil {
+			l := &listing{map[string][2]uint64{}, map[string]bool{}}
+			p.dirs[dir] = l
+			group.Go(func() error { return cmp.Or(p.fill(l, dir, 0, p.base), p.fill(l, dir, 1, p.head)) })
 		}
 	}
-	return l
+	p.err = cmp.Or(p.err, group.Wait())
+}
+
+func (p *projects) fill(l *listing, dir string, side int, at branch.Snapshot) error {
+	entries, err := at.List(p.ctx, dir, false)
+	rules := access.Rules{Tenant: p.Tenant}
+	for _, e := range entries {
+		if path := keys.Child(dir, e.Name); e.Kind == pb.Entry_DIRECTORY && rules.CanSee(path) {
+			l.subdirs[path] = true
+		} else if e.Kind == pb.Entry_FILE && p.roleOf(path).Ecosystem != "" && rules.CanRead(path) {
+			versions := l.versions[path]
+			versions[side] = e.Version
+			l.versions[path] = versions
+		}
+	}
+	return err
+}
+
+func (p *projects) list(dir string) *listing {
+	p.fetch(dir)
+	return p.dirs[dir]
 }
 
 func (p *projects) locked(project merge.Project) bool {
@@ -105,20 +123,25 @@ func (p *projects) locked(project merge.Project) bool {
 			return true
 		}
 	}
-	return false
+	return p.ourLocks[project]
 }
 
-func (p *projects) appendFiles(paths []string, project merge.Project) []string {
-	l := p.list(project.Dir)
-	for path := range l.versions {
-		if p.roleOf(path).Ecosystem == project.Ecosystem {
-			paths = append(paths, path)
+// filesOf returns the files that a project has in either snapshot.
+func (p *projects) filesOf(project merge.Project) (paths []string) {
+	for level := []string{project.Dir}; len(level) > 0 && p.err == nil; {
+		var below []string
+		for _, dir := range level {
+			for path := range p.list(dir).versions {
+				if p.roleOf(path).Ecosystem == project.Ecosystem {
+					paths = append(paths, path)
+				}
+			}
+			if project.HasMembers() {
+				below = slices.AppendSeq(below, maps.Keys(p.list(dir).subdirs))
+			}
 		}
-	}
-	for _, dir := range slices.Sorted(maps.Keys(l.subdirs)) {
-		if below := (merge.Project{Ecosystem: project.Ecosystem, Dir: dir}); !p.locked(below) {
-			paths = p.appendFiles(paths, below)
-		}
+		p.fetch(below...)
+		level = slices.DeleteFunc(below, func(dir string) bool { return p.locked(merge.Project{Ecosystem: project.Ecosystem, Dir: dir}) })
 	}
 	return paths
 }

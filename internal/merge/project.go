@@ -82,14 +82,17 @@ func (c ProjectEdit) Unlocked(commit []ProjectEdit) bool {
 	})
 }
 
-// A Project is the files of one ecosystem in a directory, and in those beneath it that have no lockfile of their own.
+// A Project is the files of one ecosystem in a directory, and those of its members.
 type Project struct{ Ecosystem, Dir string }
+
+// HasMembers reports whether the directories beneath it belong to it, unless they have a lockfile of their own.
+func (p Project) HasMembers() bool { return p.Ecosystem != "Go" }
 
 // ProjectOf returns a file's project. Locked says whether a directory has a lockfile of an ecosystem.
 // A file with none above it is in the root's project.
 func ProjectOf(file, ecosystem string, locked func(Project) bool) Project {
 	p := Project{ecosystem, keys.Parent(file)}
-	for p.Dir != "" && !locked(p) {
+	for p.HasMembers() && p.Dir != "" && !locked(p) {
 		p.Dir = keys.Parent(p.Dir)
 	}
 	return p
