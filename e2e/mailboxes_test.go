@@ -121,16 +121,18 @@ func TestAMailboxIsKeptThoughItsFirstMessageCommitsAfterTheTenantIsMade(t *testi
 	red.sh("branchyard message send plans/a first", "--dry-run", "--id", "dry")
 	red.ok("run", "--id", "live", "--detach", "--", "sh", "-ec", "branchyard message send notes first; echo ready; branchyard message receive go --wait 5m")
 	red.awaitOutput("live", "ready")
-	for _, name := range []string{"notes", "plans", "blue"} {
-		c.ok("tenant", "set", name)
+	for _, name := range []string{"notes", "plans", "go"} {
+		contains(t, c.ok("tenant", "set", name), "red already had")
 	}
-	c.ok("message", "send", "red/go", "now")
+	c.ok("tenant", "set", "blue")
+	red.ok("message", "send", "notes", "meanwhile")
+	red.ok("message", "send", "go", "now")
 	ended(t, c.receipt("live"), api.Committed, "")
 	c.ok("apply", "dry")
 	// Naming red's mailbox in full changes no meaning.
 	c.as("blue").ok("message", "send", "red/blue", "x")
 	red.sh("for box in notes plans/a blue; do branchyard message send $box second; done")
-	red.prints("first\nsecond\n", "message", "list", "notes")
+	red.prints("meanwhile\nfirst\nsecond\n", "message", "list", "notes")
 	red.prints("first\nsecond\n", "message", "list", "plans/a")
 	c.prints("", "message", "list", "tenant:notes")
 	c.prints("second\n", "message", "list", "tenant:blue")

@@ -68,6 +68,8 @@ type Options struct {
 	Operator bool
 	// Tenants are those that existed when the run began, which give mailboxes' names their meaning. Nil means the current ones.
 	Tenants map[string]*api.Tenant
+	// UsesMailbox, if set, hears of each of Effects.OwnMailboxes when it is first used.
+	UsesMailbox func(ctx context.Context, name string) error
 	// DryRun says that the branch will not be submitted.
 	DryRun bool
 	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.

@@ -22,7 +22,7 @@ type Effects struct {
 	// Merged lists the files changed by an edit, and Excused the files whose read a rule excuses.
 	Merged, Excused []string
 	Ignored         Ignored
-	// OwnMailboxes has the first part of each short name that a message was sent to as the tenant's own.
+	// OwnMailboxes has the first part of each short name that was used for one of the tenant's own mailboxes.
 	OwnMailboxes []string
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64

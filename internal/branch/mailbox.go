@@ -39,7 +39,13 @@ func (b *Branch) openMailbox(name string, reading bool) (string, error) {
 	case reading && !readable:
 		return "", b.forbid("read the mailbox", name)
 	}
-	return fullName, checkKey(fullName)
+	if err := checkKey(fullName); err != nil {
+		return "", err
+	}
+	if first, _, _ := strings.Cut(name, "/"); len(fullName) > len(name) && b.data.noteOwn(first) && b.options.UsesMailbox != nil {
+		return fullName, b.stored(b.options.UsesMailbox(b.ctx, first))
+	}
+	return fullName, nil
 }
 
 // Send implements agent.Calls.
@@ -49,11 +55,7 @@ func (b *Branch) Send(name string, message []byte) error {
 		if err != nil {
 			return err
 		}
-		err = b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
-		if first, _, _ := strings.Cut(name, "/"); err == nil && len(fullName) > len(name) {
-			b.data.noteOwn(first)
-		}
-		return err
+		return b.data.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_SEND, Key: fullName, Value: bytes.Clone(message)})
 	})
 }
 
@@ -66,13 +68,15 @@ func (b *Branch) KeepOwnMailboxes(names []string) {
 	}
 }
 
-func (d *data) noteOwn(name string) {
-	if d.own == nil {
+// noteOwn reports whether the name is new, and one that a tenant could have.
+func (d *data) noteOwn(name string) bool {
+	if d.own[name] || len(name) > limits.NameLength || !utf8.ValidString(name) || len(d.own) == limits.CommitPaths {
+		return false
+	} else if d.own == nil {
 		d.own = map[string]bool{}
 	}
-	if len(name) <= limits.NameLength && utf8.ValidString(name) { // or else no tenant can have it
-		d.own[name] = true
-	}
+	d.own[name] = true
+	return true
 }
 
 func (d *data) ownNames() []string {

@@ -168,7 +168,13 @@ func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name strin
 			return nil, err
 		}
 	}
-	return next, g.configure(ctx, who.fence(fence, "the tenant "+name), configure)
+	if err := g.configure(ctx, who.fence(fence, "the tenant "+name), configure); err != nil {
+		return nil, err
+	}
+	if made := g.currentRoster().tenants[name]; previous == nil && made != nil {
+		next.ShadowedFor = made.ShadowedFor // the leader knows of more
+	}
+	return next, nil
 }
 
 func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*api.Token, error) {

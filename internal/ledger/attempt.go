@@ -37,6 +37,7 @@ func (l *Leader) decideForAttempt(c *call) {
 	case c.malformed != nil:
 		l.answer(c, invalid(c.malformed))
 	case request.GetCheck() != nil:
+		l.keepMailboxes(r.Tenant, request.GetCheck().OwnMailboxes, inUse)
 		l.answer(c, l.check(request.GetCheck()))
 	case request.GetAddChunk() != nil:
 		l.logged += request.GetAddChunk().SizeVT()

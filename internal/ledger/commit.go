@@ -58,7 +58,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if contested != nil && !s.reservations.Acquire(r.reserver(), reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
 		return nil
 	}
-	l.keepMailboxes(r.Tenant, submit.OwnMailboxes)
+	l.keepMailboxes(r.Tenant, submit.OwnMailboxes, commit.Version)
 	receipt := l.commit(r, submit, commit)
 	if contested != nil {
 		l.noteForHandover(commit)

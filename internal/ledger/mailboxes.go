@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
@@ -9,7 +10,8 @@ import (
 )
 
 // Making a tenant takes no mailbox from those that use its name for their own. The gateway finds them in a snapshot.
-// The leader adds those whose first message commits after that, be it before the tenant is made or later.
+// The leader adds those whose first message commits after that, be it before the tenant is made or later, and those
+// whose programs have told it that they use the name. A new leader has forgotten those, until they commit.
 
 // rememberedNames bounds ownNames.
 const rememberedNames = 1 << 16
@@ -24,15 +26,19 @@ type ownName struct{ tenant, name string }
 
 var errScanAgain = errors.New("mailboxes were used while the tenant was being made: try again")
 
-// keepMailboxes comes just before a commit that sends to some of its tenant's own names.
-func (l *Leader) keepMailboxes(sender string, names []string) {
+// inUse is the version of a use that no snapshot shows.
+const inUse = math.MaxUint64
+
+// keepMailboxes hears that a tenant uses some short names for its own mailboxes, from a version on.
+func (l *Leader) keepMailboxes(sender string, names []string, version uint64) {
 	for _, name := range names {
 		switch namesake := l.state.tenants[name]; {
 		case namesake == nil:
 			if len(l.ownNames.last) == rememberedNames {
 				l.ownNames = ownNames{l.state.head, map[ownName]uint64{}}
 			}
-			l.ownNames.last[ownName{sender, name}] = l.state.head + 1
+			key := ownName{sender, name}
+			l.ownNames.last[key] = max(l.ownNames.last[key], version)
 		case name != sender && !slices.Contains(namesake.ShadowedFor, sender):
 			next := namesake.CloneVT()
 			next.ShadowedFor = append(next.ShadowedFor, sender)

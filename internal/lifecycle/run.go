@@ -225,6 +225,9 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	// The operator's check may well run an agent's code, so no program gets a branch that has the operator's rights.
 	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.request.Operator && !r.NeedsSandbox()}
 	options.RunsChecks = r.NeedsSandbox() && !r.spec.DryRun
+	if len(r.spec.Command) > 0 { // other runs are too short to need it
+		options.UsesMailbox = r.announceMailbox
+	}
 	options.Oversize = r.spec.Revert != nil && !r.spec.DryRun
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
 	if options.DryRun = r.spec.DryRun; !options.DryRun {

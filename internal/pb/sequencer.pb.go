@@ -1220,9 +1220,11 @@ func (x *Footprint) GetNames() []string {
 // Check asks whether keys are unchanged since a version. OK means that they, and all that the attempt
 // holds, are unchanged at head. CONFLICT lists every one that changed.
 type Check struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Since         uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
-	Keys          []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	Keys  []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// As in Submit, for names that a program has begun to use.
+	OwnMailboxes  []string `protobuf:"bytes,3,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1269,13 @@ func (x *Check) GetSince() uint64 {
 func (x *Check) GetKeys() []uint64 {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Check) GetOwnMailboxes() []string {
+	if x != nil {
+		return x.OwnMailboxes
 	}
 	return nil
 }
@@ -1399,7 +1408,7 @@ type Submit struct {
 	Receipt *api.Receipt  `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Output  *Body         `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
 	Proofs  []*StageProof `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
-	// The first part of each short name that a message was sent to as the tenant's own.
+	// The first part of each short name that was used for one of the tenant's own mailboxes.
 	OwnMailboxes  []string `protobuf:"bytes,5,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2559,10 +2568,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12!\n" +
 	"\fblind_writes\x18\x03 \x03(\x06R\vblindWrites\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"1\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\"V\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\x06R\x04keys\"n\n" +
+	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +
+	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\"n\n" +
 	"\aReserve\x125\n" +
 	"\x06wanted\x18\x01 \x01(\v2\x1d.branchyard.cluster.FootprintR\x06wanted\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +
