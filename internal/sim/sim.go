@@ -35,6 +35,7 @@ const (
 	Committed     Event = "run committed"
 	Refused       Event = "run refused"
 	Merged        Event = "edit merged"
+	Rewritten     Event = "rewrite sent as a delta"
 	Conflicted    Event = "attempt conflicted"
 	Reserved      Event = "new path reserved"
 	Parked        Event = "commit parked"
@@ -64,7 +65,7 @@ func Events() []Event {
 	events := []Event{
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
-		LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
+		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)

@@ -62,6 +62,11 @@ func (n *workerNode) execute(request *pb.Execute, reply func(*pb.Executed, error
 // Call implements lifecycle.Sequencer.
 func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	n.sim.reached(Submitting, n.Machine, request.GetSubmit().SizeVT())
+	for _, m := range request.GetSubmit().GetCommit().GetMutations() {
+		if len(m.Body.GetDelta()) > 0 {
+			n.sim.Events[Rewritten]++
+		}
+	}
 	if request.GetReserve() != nil {
 		n.sim.Events[Reserved]++
 	}
