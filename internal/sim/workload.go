@@ -72,7 +72,7 @@ func (s *simulation) firstRun() *trace.Run {
 // randomMix returns a few ways to offer a run, so that in some seeds one kind of run meets itself all the time.
 func (s *simulation) randomMix() (mix []func()) {
 	for range 1 + s.IntN(8) {
-		kind := world.Pick(s.World, s.mixedRun, s.mixedRun, s.mixedRun, s.mergingRun, s.mergingRun, s.hotRun, s.wanderingRun, s.chasingRun, s.duellingRun, s.listingRun)
+		kind := world.Pick(s.World, s.mixedRun, s.mixedRun, s.mixedRun, s.mergingRun, s.mergingRun, s.hotRun, s.wanderingRun, s.chasingRun, s.duellingRun, s.listingRun, s.rewritingRun, s.rewritingRun)
 		mix = append(mix, func() { s.offer(kind()) })
 	}
 	if s.Chance(0.5) {
@@ -137,6 +137,20 @@ func (s *simulation) listingRun() *trace.Run {
 	return s.newRun("listing", steps{
 		{Op: script.List, Path: "queue"}, s.think(1000), {Op: script.Write, Path: fmt.Sprint("queue/", len(s.workload.runs)), Text: "{sum}\n"},
 	})
+}
+
+// rewritingRun changes a little of a staged file, so deltas pile up on one body until they outgrow it or the file is replaced.
+func (s *simulation) rewritingRun() *trace.Run {
+	page := s.some("pages/%d", 2)
+	all := steps{{Op: script.Read, Path: page}, s.think(300)}
+	if s.Chance(0.2) {
+		all = append(all, script.Step{Op: script.Write, Path: page, Text: "{sum}\n", Number: 5 + s.Int64N(40)})
+	}
+	return s.newRun("rewriting", append(all, world.Pick(s.World,
+		script.Step{Op: script.Add, Path: page, Number: s.Int64N(1000)},
+		script.Step{Op: script.Append, Path: page, Text: "{digest}"},
+		script.Step{Op: script.EditLine, Path: page, Number: s.Int64N(5), Text: "{next}"},
+	)))
 }
 
 func (s *simulation) mergingRun() *trace.Run {
