@@ -55,7 +55,9 @@ func TestOnlyACheckThatRunsLetsAProjectMerge(t *testing.T) {
 	c := upWithProject(t, `check = "! grep -q '~1.2' app/lib/Cargo.toml || grep -q 1.2.0 app/Cargo.lock"`)
 	c.sh(narrow, "--dry-run", "--id", "narrow")
 	c.sh(`sed -i 's/^x = "1"/x = ">=1.1"/' app/lib/Cargo.toml`, "--dry-run", "--id", "raise")
+	c.sh("rm app/Cargo.toml", "--dry-run", "--id", "remove")
 	c.sh(update + describe)
+	c.aborts(api.ReasonConflict, "apply", "remove", "--check", "true") // a removal starts no rule's check
 	c.aborts(api.ReasonCheckFailed, "apply", "narrow", "--check", "true")
 	c.aborts(api.ReasonConflict, "apply", "raise")
 	c.ok("apply", "raise", "--check", "true")

@@ -66,7 +66,7 @@ func (s *sealer) limitMerges(checked bool) (again bool) {
 		if ecosystem := merge.RoleOf(m.Key, match.Rule).Ecosystem; ecosystem != "" {
 			c := merge.ProjectEdit{Path: m.Key, Rule: match.Rule, Edit: m.Edit}
 			commit, changed[ecosystem] = append(commit, c), true
-			further[ecosystem] = further[ecosystem] || !m.Creates && !match.Rule.Checked && c.ReachesFurther()
+			further[ecosystem] = further[ecosystem] || !m.Creates && !s.hasRuleCheck(e) && c.ReachesFurther()
 		}
 	}
 	if len(commit) == 0 {

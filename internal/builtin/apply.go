@@ -53,7 +53,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
 	projects := j.newProjects(ctx, fork)
 	for _, m := range files {
-		projects.add(m.Key, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
+		projects.add(m, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
 	}
 	if err := projects.judge(&diverged); err != nil {
 		return err

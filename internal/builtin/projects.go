@@ -30,7 +30,9 @@ type projects struct {
 	ours     map[string]func(base []byte) ([]byte, error)
 	ourLocks map[merge.Project]bool
 	dirs     map[string]*listing
-	err      error // of a listing
+	// checked has the files for whose sake a rule's check will run.
+	checked map[string]bool
+	err     error // of a listing
 }
 
 // A listing is what matters of one directory, in either snapshot.
@@ -44,6 +46,7 @@ func (j *Job) newProjects(ctx context.Context, base branch.Snapshot) *projects {
 	return &projects{
 		Job: j, ctx: ctx, base: base, head: j.History.At(j.Tenant.Name, j.Branch.Version()),
 		ours: map[string]func([]byte) ([]byte, error){}, ourLocks: map[merge.Project]bool{}, dirs: map[string]*listing{},
+		checked: map[string]bool{},
 	}
 }
 
@@ -51,10 +54,13 @@ func (p *projects) roleOf(path string) merge.Role {
 	return merge.RoleOf(path, p.Branch.RuleOf(path).Rule)
 }
 
-func (p *projects) add(path string, after func(base []byte) ([]byte, error)) {
+// add takes a mutation that is being made or undone.
+func (p *projects) add(m *pb.Mutation, after func(base []byte) ([]byte, error)) {
+	path := m.Key
 	if role := p.roleOf(path); role.Ecosystem != "" {
 		here := merge.Project{Ecosystem: role.Ecosystem, Dir: keys.Parent(path)}
 		p.ours[path], p.ourLocks[here] = after, p.ourLocks[here] || role.Lockfile
+		p.checked[path] = p.Branch.RuleOf(path).Rule.Checked && !m.Creates && m.Op != pb.Mutation_DELETE_FILE
 	}
 }
 
@@ -70,7 +76,7 @@ func (p *projects) judge(diverged *Diverged) error {
 	}
 	for _, project := range order {
 		// The rules' checks will see the whole project.
-		if !slices.ContainsFunc(changed[project], func(path string) bool { return !p.Branch.RuleOf(path).Rule.Checked }) {
+		if !slices.ContainsFunc(changed[project], func(path string) bool { return !p.checked[path] }) {
 			continue
 		}
 		paths := slices.Compact(slices.Sorted(slices.Values(append(p.filesOf(project), changed[project]...))))

@@ -114,7 +114,7 @@ func (u *undoer) undoCommit(version uint64) error {
 		if err != nil {
 			return err
 		} else if path := m.Key; changesFile(m) {
-			projects.add(path, func([]byte) ([]byte, error) { return projects.read(u.before, path) })
+			projects.add(m, func([]byte) ([]byte, error) { return projects.read(u.before, path) })
 		} else if err := u.undoValue(version, m); err != nil {
 			return err
 		}
