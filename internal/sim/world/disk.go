@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -195,6 +196,9 @@ func listFiles(fs vfs.FS, dir string) (paths []string) {
 	for _, name := range names {
 		path := fs.PathJoin(dir, name)
 		info, err := fs.Stat(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue // a background thread has just deleted it
+		}
 		must(err)
 		if info.IsDir() {
 			paths = append(paths, listFiles(fs, path)...)
