@@ -28,6 +28,7 @@ const (
 	ordersUndone
 	blackouts
 	witnessRestored
+	wideCrashes
 	storyCount
 	storyCycle = 24
 )
@@ -44,6 +45,7 @@ func (s *simulation) startStory() {
 		ordersUndone:     s.undoOrders,
 		blackouts:        func() { s.underLoad(s.blackout) },
 		witnessRestored:  func() { s.underLoad(s.restoreWitness) },
+		wideCrashes:      s.crashAtEachStepInTurn,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {
@@ -194,6 +196,13 @@ func (s *simulation) underLoad(inject func()) {
 		}
 		s.Sleep(4 * time.Second)
 	}
+}
+
+// crashAtEachStepInTurn aims at the next step in each of its seeds, with a first commit of 800 files, whose bodies are all staged.
+func (s *simulation) crashAtEachStepInTurn() {
+	s.shape.inlineBytes, s.faults.trap = 0, commitSteps[s.Seed/storyCycle%uint64(len(commitSteps))]
+	s.offer(s.wideRun())
+	s.within(20*time.Second, func() bool { return s.faults.trap == "" })
 }
 
 // A removal is who takes which part in shrinkGroup. The rest is for a planted bug.
