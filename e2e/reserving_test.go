@@ -9,19 +9,19 @@ import (
 // exclusively just in case, the readers of a popular file would form a line that never shortens.
 func TestRunsThatLoseAFileWhichTheyOnlyReadShareIt(t *testing.T) {
 	c := up(t, "--workers", "1")
-	c.put("popular", "")
+	c.sh("touch popular1 popular2 popular3 popular4")
 	runs := []string{"first", "second"}
 	for _, id := range runs {
-		c.ok("run", "--detach", "--id", id, "--", "sh", "-c", `cat popular; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
+		c.ok("run", "--detach", "--id", id, "--", "sh", "-c", `cat popular1 popular2 popular3 popular4; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
 		defer c.try("kill", id)
 	}
-	// Losing it three times makes both reserve, and neither ends, so both fourth attempts start only if they share it.
-	for attempt := 1; attempt <= 4; attempt++ {
+	// Losing four times makes both reserve, and neither ends, so both fifth attempts start only if they share the files.
+	for attempt := 1; attempt <= 5; attempt++ {
 		for _, id := range runs {
 			c.awaitOutput(id, fmt.Sprint("attempt ", attempt))
 		}
-		if attempt < 4 {
-			c.sh("echo changed >> popular")
+		if attempt < 5 {
+			c.sh(fmt.Sprint("echo changed >> popular", attempt))
 		}
 	}
 	contains(t, c.ok("reservations"), "first", "second", "holding")

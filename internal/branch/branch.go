@@ -123,6 +123,7 @@ type Branch struct {
 	data  data
 	space space
 	guard guardState
+	pause pause
 	owed  map[string]bool // stale names that a repair has yet to read again
 }
 
@@ -147,6 +148,7 @@ func (b *Branch) clear() {
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
 	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
 	b.space.retained, b.space.values = 0, 0
+	b.pause = pause{lastKey: b.world.Now()}
 }
 
 func (b *Branch) moveTo(version uint64) {

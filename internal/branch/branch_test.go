@@ -18,7 +18,6 @@ import (
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 const rules = `
@@ -433,7 +432,7 @@ func TestALargeDoomedAttemptIsStoppedOnlyOnceItFindsNoNewKeys(t *testing.T) {
 	w := workspace(t)
 	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
 	must(t, look("Read", "n")(b))
-	for i := range reserve.BroadKeys {
+	for i := range 128 {
 		must(t, write(fmt.Sprint("new", i), "")(b))
 	}
 	land(t, w, write("n", "6"))
@@ -444,23 +443,5 @@ func TestALargeDoomedAttemptIsStoppedOnlyOnceItFindsNoNewKeys(t *testing.T) {
 	b.Refresh()
 	if _, err := b.ReadFile("dir/one"); !errors.Is(err, syscall.ESTALE) {
 		t.Fatalf("an attempt that had settled went on, and got %v", err)
-	}
-}
-
-func TestADeferredFootprintIsReservedWholeAtItsFirstWrite(t *testing.T) {
-	w := workspace(t)
-	deferred := &pb.Footprint{Reads: []keys.Key{keys.File("n"), keys.File("text"), keys.File("dir/one")}, Writes: []keys.Key{keys.File("n")}}
-	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Reserving: true, Deferred: deferred}})
-	must(t, look("Read", "dir/one")(b))
-	if slices.Contains(w.Reserved(), keys.File("text")) {
-		t.Fatal("a read took the whole footprint")
-	}
-	land(t, w, write("n", "6"))
-	if got := outcome(b.ReadFile("n")); got != `"[54]"` || !slices.Contains(w.Reserved(), keys.File("text")) {
-		t.Fatalf("it read %s, and reserved %x", got, w.Reserved())
-	}
-	before := len(w.Reserved())
-	if must(t, look("Read", "text")(b)); len(w.Reserved()) > before {
-		t.Fatal("it asked again for a key of its footprint")
 	}
 }

@@ -97,6 +97,7 @@ func (b *Branch) record(key keys.Key, name string) {
 	if _, recorded := b.otherNames[key]; recorded {
 		return
 	}
+	b.notePause()
 	if b.otherNames == nil {
 		b.otherNames = map[keys.Key]string{}
 	}

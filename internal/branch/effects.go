@@ -54,6 +54,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	defer func() { b.checking = checking }()
 	b.checking = false
 
+	b.notePause()
 	s := sealer{Branch: b, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
 	// This may read .gitignore files, which adds entries.
 	var err error

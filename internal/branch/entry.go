@@ -82,6 +82,7 @@ func baseName(path string) string { return path[strings.LastIndexByte(path, '/')
 func (b *Branch) entryAt(path string) *entry {
 	e := b.paths[path]
 	if e == nil {
+		b.notePause()
 		if len(b.spare) == 0 {
 			b.spare = make([]entry, entryBatch)
 		}

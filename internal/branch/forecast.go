@@ -47,5 +47,5 @@ func (f FS) Confirm(forecast *Forecast, tell func()) bool {
 
 // admitsAtOnce reports whether only the snapshot knows a path, and fetch would ask it with nothing to do first.
 func (b *Branch) admitsAtOnce(path string) bool {
-	return b.needsLookup(path) && !b.guard.Reserving && !b.shouldAdvance() && b.canSpend(1) && len(b.entries) < maxEntries
+	return b.needsLookup(path) && !b.guard.Reserving && !b.guard.Held.Pending() && !b.shouldAdvance() && b.canSpend(1) && len(b.entries) < maxEntries
 }

@@ -12,8 +12,12 @@ import (
 	"github.com/branchyard/branchyard/internal/reserve"
 )
 
-// freshFor is how long after a check a new key is served without another.
-const freshFor = 250 * time.Millisecond
+const (
+	// freshFor is how long after a check a new key is served without another.
+	freshFor = 250 * time.Millisecond
+	// manyKeys is how many reads make it worth knowing the rest of a doomed attempt's.
+	manyKeys = 128
+)
 
 // Judge is the sequencer, as a running attempt sees it. Both calls return a head, and which of the
 // keys changed between since and that head.
@@ -39,10 +43,10 @@ type Guard struct {
 	StopEarly bool
 	Reserving bool
 	Token     bool
-	// Held is what the attempt had reserved, for reading or for writing, when it started.
-	Held *pb.Footprint
-	// Deferred is what it reserves, all at once, when it first needs one of the writes.
-	Deferred *pb.Footprint
+	// Unexplained has keys whose change does not stop the attempt early. See reserve.Footprint.Unexplained.
+	Unexplained []keys.Key
+	// Held is what the attempt holds, and what it is yet to ask for.
+	Held *reserve.Holdings
 	// Handed has entries, named by path, that are true at the version where the attempt starts.
 	Handed []*pb.Entry
 }
@@ -50,38 +54,17 @@ type Guard struct {
 type guardState struct {
 	Guard
 	checked time.Time
-	held    map[keys.Key]bool
-	// deferredWrites is emptied once they are asked for.
-	deferredWrites map[keys.Key]bool
-	pinned         bool // something served has changed, so the snapshot can never advance
-	settled        int  // how many keys had been served at the last Refresh
+	pinned  bool // something served has changed, so the snapshot can never advance
+	settled int  // how many keys had been served at the last Refresh
 }
 
-func (g *guardState) holds(key keys.Key) bool {
-	if g.held == nil {
-		g.held, g.deferredWrites = map[keys.Key]bool{}, map[keys.Key]bool{}
-		g.noteHeld(g.Held)
-		for _, key := range g.Deferred.GetWrites() {
-			g.deferredWrites[key] = true
-		}
-	}
-	return g.held[key]
-}
+func (g *guardState) holds(key keys.Key) bool { return g.Held.Holds(key) }
 
 func (g *guardState) noteHeld(footprint *pb.Footprint) {
-	for _, key := range slices.Concat(footprint.GetReads(), footprint.GetWrites()) {
-		g.held[key] = true
+	if g.Held == nil {
+		g.Held = &reserve.Holdings{}
 	}
-}
-
-// footprintFor returns what to reserve when keys are wanted.
-func (g *guardState) footprintFor(wanted []keys.Key, name string) *pb.Footprint {
-	if !slices.ContainsFunc(wanted, func(key keys.Key) bool { return g.deferredWrites[key] }) {
-		return &pb.Footprint{Reads: wanted, Names: []string{name}}
-	}
-	all := g.Deferred.CloneVT()
-	all.Reads, g.deferredWrites = append(all.Reads, wanted...), nil
-	return all
+	g.Held.Note(slices.Concat(footprint.Reads, footprint.Writes))
 }
 
 // Conflict is the error of an attempt that cannot commit, because what it read has changed.
@@ -106,10 +89,12 @@ func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
 	if err := b.spend(count, name); err != nil {
 		return err
 	}
-	switch {
-	case b.guard.Reserving:
-		return b.reserve(wanted(), name)
-	case b.shouldAdvance():
+	if b.guard.Reserving || b.guard.Held.Pending() {
+		if err := b.reserve(wanted(), name); err != nil {
+			return err
+		}
+	}
+	if b.shouldAdvance() {
 		return b.check()
 	}
 	return nil
@@ -123,7 +108,7 @@ func (b *Branch) shouldAdvance() bool {
 // admitCurrent stands in for admit and a lookup, unless it returns nothing. It spares a call to the sequencer,
 // because a snapshot need not advance for names that the stores know to be unchanged.
 func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*pb.Entry, error) {
-	if !b.shouldAdvance() {
+	if !b.shouldAdvance() || b.guard.Held.Pending() {
 		return nil, nil
 	} else if err := b.spend(len(names), name); err != nil {
 		return nil, err
@@ -132,18 +117,27 @@ func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*p
 	return found, b.stored(err)
 }
 
+// reserve holds what must be held before the wanted keys are served.
 func (b *Branch) reserve(wanted []keys.Key, name string) error {
 	g := &b.guard
-	if wanted = slices.DeleteFunc(wanted, g.holds); len(wanted) == 0 {
+	footprint := &pb.Footprint{Writes: g.Held.Due(wanted), Names: []string{name}}
+	if g.Reserving {
+		footprint.Reads = slices.DeleteFunc(wanted, g.holds)
+	}
+	if len(footprint.Reads)+len(footprint.Writes) == 0 {
 		return nil
 	}
-	footprint := g.footprintFor(wanted, name)
+	g.noteHeld(footprint)
+	return b.hold(footprint)
+}
+
+func (b *Branch) hold(footprint *pb.Footprint) error {
+	g := &b.guard
 	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
 	if err != nil {
 		return b.fail(err)
 	}
-	g.noteHeld(footprint)
-	if len(stale) == 0 {
+	if g.checked = b.world.Now(); len(stale) == 0 && g.Reserving {
 		return nil
 	}
 	served := b.keyNames(0)
@@ -168,7 +162,11 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 		}
 		return nil
 	}
-	if !g.StopEarly || b.readCount >= reserve.BroadKeys && b.readCount > g.settled && !g.Reserving {
+	if !g.StopEarly || b.readCount >= manyKeys && b.readCount > g.settled && !g.Reserving {
+		return nil
+	}
+	if slices.ContainsFunc(stale, func(s *pb.Stale) bool { return slices.Contains(g.Unexplained, s.Key) }) && !g.Reserving {
+		g.StopEarly = false
 		return nil
 	}
 	forgivable := map[keys.Key]bool{}

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/keys"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 func TestAMailboxIsAQueueWhateverWasCommittedOrWaitedFor(t *testing.T) {
@@ -61,8 +62,8 @@ func TestAWaitThatRanOutConflictsWithASendButReservesNoSender(t *testing.T) {
 	if len(w.Commit(b)) == 0 {
 		t.Fatal("an attempt that found the mailbox empty committed after a send")
 	}
-	b.Footprint(func(key keys.Key, hold branch.Hold, name string) {
-		if hold == branch.Read && key == keys.Newest(strings.TrimPrefix(name, "mailbox:")) {
+	b.Footprint(nil, func(key keys.Key, hold reserve.Use, name string) {
+		if hold == reserve.Read && key == keys.Newest(strings.TrimPrefix(name, "mailbox:")) {
 			t.Errorf("the next attempt would park the senders to %s", name)
 		}
 	})

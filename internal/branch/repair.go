@@ -117,16 +117,14 @@ func (b *Branch) dependOnEntriesSet() {
 // recheck finds which served keys have changed. A reserving attempt first holds them, so that they stay as they are.
 func (b *Branch) recheck() (head uint64, stale []*pb.Stale, err error) {
 	g, served := &b.guard, b.servedKeys()
-	if !g.Reserving {
+	wanted := &pb.Footprint{Writes: g.Held.All()}
+	if !g.Reserving && len(wanted.Writes) == 0 {
 		return g.Judge.Check(b.ctx, b.version, served)
 	}
-	wanted := &pb.Footprint{}
 	if g.Token {
 		wanted.Reads = slices.DeleteFunc(slices.Clone(served), g.holds)
-		for _, key := range wanted.Reads {
-			g.held[key] = true
-		}
 	}
+	g.noteHeld(wanted)
 	return g.Judge.Reserve(b.ctx, wanted, b.version, served)
 }
 

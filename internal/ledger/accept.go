@@ -91,7 +91,7 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 
 func started(r *run) *pb.Response {
 	start := &pb.Start{
-		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), Defers: r.began.GetDefers(),
+		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), HoldsWrites: r.began.GetHoldsWrites(),
 		LostToOthers: r.lostToOthers,
 	}
 	return &pb.Response{Start: start}

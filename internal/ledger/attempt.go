@@ -67,14 +67,25 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 	if err := errors.Join(l.checkFork(call.Since), checkFootprint(r, wanted)); err != nil {
 		return invalid(err)
 	}
-	if request := s.missing(r, reserve.Extend, wanted); len(request.Shared)+len(request.Exclusive) > 0 {
-		if !s.reservations.Acquire(r.reserver(), request) {
-			return nil
-		}
+	request := s.missing(r, reserve.Extend, reserve.All, wanted)
+	switch {
+	case len(request.Shared)+len(request.Exclusive) == 0:
+	case len(request.Exclusive) == 0 && !r.began.GetReserving():
+		l.protect(r, request, call)
+	case s.reservations.Acquire(r.reserver(), request):
 		l.hold(r, request, wanted.Names)
+	default:
+		return nil
 	}
 	read := distinct(slices.Concat(wanted.GetReads(), wanted.GetWrites(), call.Served))
 	return &pb.Response{Stale: s.appendStale(nil, call.Since, read...)}
+}
+
+// protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
+func (l *Leader) protect(r *run, request reserve.Request, call *pb.Reserve) {
+	if l.parking.Allows() && !r.tenant.over && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
+		l.hold(r, request, call.Wanted.Names)
+	}
 }
 
 // retry counts an abort, and starts the next attempt. It returns nil if that must wait.
@@ -91,32 +102,26 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: abort}})
 		l.noteAbort(r, retry.Conflicts)
 	}
-	began := &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair}
+	level := reserve.All
 	switch {
 	case r.between() && len(retry.Conflicts) == 0:
 		return &pb.Response{Status: pb.Response_FENCED}
 	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
 		return started(r)
-	case !r.between():
-		began.Reserving = true
-	case !r.PlainRetry:
-		loser := reserve.Loser{
-			Aborts: r.aborts, Keys: len(retry.Footprint.GetReads()), Writes: len(retry.Footprint.GetWrites()), Lost: len(retry.Conflicts),
-			Reserved: r.began.GetReserving() || r.owner.Waits(),
-			Hot:      s.wantsHotKey(r, retry.Footprint), Behind: l.behind(r.tenant),
-		}
-		began.Reserving, began.Token = l.policy.Decide(loser)
-		began.Defers = !retry.Repair && !r.tenant.over && l.policy.Defers(loser)
+	case r.between():
+		level = l.nextLevel(r, retry.Footprint)
 	}
-	if !began.Reserving {
+	began := &pb.Began{
+		Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair,
+		HoldsWrites: level == reserve.Writes, Reserving: level >= reserve.All, Token: level == reserve.Token,
+	}
+	if level == reserve.Optimistic {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
-		return started(r)
+		response := started(r)
+		response.Start.Rivals = slices.ContainsFunc(retry.Footprint.GetLost(), s.reservations.HasWriter)
+		return response
 	}
-	footprint := retry.Footprint
-	if began.Defers {
-		footprint = nil
-	}
-	request := s.missing(r, reserve.Start, footprint)
+	request := s.missing(r, reserve.Start, level, retry.Footprint)
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
@@ -124,11 +129,23 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
-	l.hold(r, request, footprint.GetNames())
+	l.hold(r, request, retry.Footprint.GetNames())
 	l.noteReserving(r, retry.Footprint)
 	response := started(r)
 	response.Start.Files = l.handover(request.Exclusive)
 	return response
+}
+
+// nextLevel returns how much a run holds after an abort. That never falls, in line or from one attempt to the next.
+func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reserve.Level {
+	if r.PlainRetry {
+		return reserve.Optimistic
+	}
+	if r.began.GetReserving() || l.behind(r.tenant) {
+		r.level = max(r.level, reserve.All)
+	}
+	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))
+	return r.level
 }
 
 func checkFootprint(r *run, footprint *pb.Footprint) error {
@@ -136,22 +153,14 @@ func checkFootprint(r *run, footprint *pb.Footprint) error {
 }
 
 // missing returns the keys of a footprint that the run does not hold yet, each once and in the way it needs them.
-func (s *State) missing(r *run, purpose reserve.Purpose, footprint *pb.Footprint) reserve.Request {
+func (s *State) missing(r *run, purpose reserve.Purpose, level reserve.Level, footprint *pb.Footprint) reserve.Request {
 	needless := func(key keys.Key) bool {
 		return key == reserve.TokenKey || r.owner.Count() > 0 && s.reservations.Holds(r.owner, key)
 	}
-	written := distinct(slices.Concat(footprint.GetWrites(), footprint.GetBlindWrites()))
-	request := reserve.Request{Purpose: purpose, Exclusive: slices.Clone(footprint.GetWrites())}
-	for _, key := range distinct(slices.Clone(footprint.GetReads())) {
-		if _, found := slices.BinarySearch(written, key); found {
-			request.Exclusive = append(request.Exclusive, key)
-		} else {
-			request.Shared = append(request.Shared, key)
-		}
+	plan := reserve.Plan(level, footprint)
+	return reserve.Request{
+		Purpose: purpose, Shared: slices.DeleteFunc(plan.Shared, needless), Exclusive: slices.DeleteFunc(plan.Exclusive, needless), Later: plan.Later, Firm: plan.Firm,
 	}
-	request.Shared = slices.DeleteFunc(request.Shared, needless)
-	request.Exclusive = slices.DeleteFunc(distinct(request.Exclusive), needless)
-	return request
 }
 
 func (l *Leader) hold(r *run, request reserve.Request, names []string) {
@@ -168,26 +177,4 @@ func numbered(conflicts []*api.Conflict, attempt uint32) (kept []*api.Conflict) 
 		}
 	}
 	return kept
-}
-
-// wantsHotKey reports whether a run has rivals for one key, and has not just been unlucky.
-//
-// One run in ten that reads ten files and loses twice loses the same one. Those are slow runs that were stopped before
-// they wrote anything, and they would hold popular files for long. So they need a line at some key, or a third loss.
-func (s *State) wantsHotKey(r *run, footprint *pb.Footprint) bool {
-	hasLine, writes := s.reservations.HasLine, footprint.GetWrites()
-	return slices.ContainsFunc(writes, hasLine) || lostSamePath(r, 3) ||
-		lostSamePath(r, 2) && (len(writes) > 0 || slices.ContainsFunc(footprint.GetReads(), hasLine))
-}
-
-// lostSamePath reports whether the run's last few attempts all conflicted on one path.
-func lostSamePath(r *run, attempts uint32) bool {
-	return r.aborts >= attempts && slices.ContainsFunc(r.conflicts, func(last *api.Conflict) bool {
-		for attempt := r.aborts - attempts + 1; attempt <= r.aborts; attempt++ {
-			if !slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool { return c.Attempt == attempt && c.Path == last.Path }) {
-				return false
-			}
-		}
-		return true
-	})
 }

@@ -29,6 +29,9 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 		return nil
 	}
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
+		if r.state == queued { // another optimistic attempt would only be parked again
+			r.level = max(r.level, reserve.Writes)
+		}
 		return conflict(stale)
 	}
 	if l.holdCommit(r) {
@@ -55,10 +58,12 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy,
 	}
 	contested := l.contested(r, commit)
-	if contested != nil && !s.reservations.Acquire(r.reserver(), reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
+	request := reserve.Request{Purpose: reserve.Commit, Exclusive: contested, Firm: !r.owner.Waits() && !l.parking.Allows()}
+	if contested != nil && !s.reservations.Acquire(r.reserver(), request) {
 		return nil
 	}
 	l.keepMailboxes(r.Tenant, submit.OwnMailboxes, commit.Version)
+	l.noteLanding(r)
 	receipt := l.commit(r, submit, commit)
 	if contested != nil {
 		l.noteForHandover(commit)

@@ -60,5 +60,5 @@ func work(request *pb.Request) uint64 {
 }
 
 func footprintSize(f *pb.Footprint) int {
-	return len(f.GetReads()) + len(f.GetWrites()) + len(f.GetBlindWrites())
+	return len(f.GetReads()) + len(f.GetWrites())
 }

@@ -244,7 +244,7 @@ func (a *agent) reserve(reads, writes []keys.Key) *answer {
 
 // retry reports the loss of a path, or with no path reserves before the attempt begins.
 func (a *agent) retry(lost string, reads, writes []keys.Key) *answer {
-	retry := &pb.Retry{Footprint: &pb.Footprint{Reads: reads, Writes: writes}}
+	retry := &pb.Retry{Footprint: &pb.Footprint{Reads: reads, Writes: writes, Lost: files(lost)}}
 	if lost != "" {
 		retry.Conflicts = []*api.Conflict{{Path: lost}}
 	}

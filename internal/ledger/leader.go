@@ -57,6 +57,7 @@ type Leader struct {
 	state   *State
 	options Options
 	policy  reserve.Policy
+	parking reserve.Budget
 
 	now, began time.Time
 	clock      time.Duration // since the term began
@@ -251,6 +252,9 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 	}
 	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
 	l.winners.name(response.Stale)
+	if start := response.Start; start != nil && !start.Reserving && l.policy.Protect {
+		start.ProtectAfterMs = uint32(l.parking.ProtectAfter(start.Attempt-1, l.policy.ReserveAfter).Milliseconds())
+	}
 	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
 		l.refusals.add(accept, response.Refusal)
 	}

@@ -32,6 +32,7 @@ func TestACommitParksBehindAHolder(t *testing.T) {
 	c.pass(time.Second)
 	holder.submit(files("x"), create("z")).commits()
 	same(t, parked.commits().ParkedUs, 1e6)
+	c.pass(time.Second / 2)
 	same(t, younger.ok().Head, 3)
 }
 
@@ -64,21 +65,16 @@ func TestTheLadder(t *testing.T) {
 	c := newCluster(t, Options{})
 	same(t, c.start("three").losing(3).start.Reserving, false)
 	same(t, c.start("four").losing(4).start.Reserving, true)
-	hot, reader := c.start("hot").losing(1), c.start("reader").losing(1)
-	same(t, hot.began(hot.retry("path0", nil, files("path0"))).start.Reserving, true)
-	same(t, reader.began(reader.retry("path0", files("r"), nil)).start.Reserving, false)
-	same(t, reader.began(reader.retry("path0", files("r"), nil)).start.Reserving, true)
 	same(t, c.start("large").retry("x", manyFiles("large"), nil).ok().Start.Reserving, true)
+	same(t, c.start("unlucky").retry("r", files("r"), files("w")).ok().Start.HoldsWrites, false)
 
-	holder := c.start("holder").holding(nil, files("n"))
-	same(t, c.start("alone").retry("n", nil, files("n")).ok().Start.Reserving, false)
-	waiter := c.start("waiter")
-	turn := waiter.retry("", nil, files("n")).waits()
-	joined := c.start("joiner").retry("n", nil, files("n")).waits()
-	c.start("stopped early").losing(1).retry("path0", files("n"), nil).waits()
-	holder.submit(nil).commits()
-	waiter.began(turn).submit(nil).commits()
-	same(t, joined.ok().Start.Reserving, true)
+	first, second := c.start("first"), c.start("second")
+	first.began(first.retry("n", files("r"), files("n")))
+	same(t, fmt.Sprint(first.start.HoldsWrites, first.start.Reserving), "true false")
+	turn := second.retry("n", files("r"), files("n")).waits()
+	c.start("bystander").submit(nil, create("r")).commits()
+	first.submit(nil).commits()
+	same(t, turn.ok().Start.HoldsWrites, true)
 
 	request := c.acceptance("", "plain")
 	request.GetAccept().PlainRetry = true
@@ -129,56 +125,6 @@ func manyFiles(prefix string) (list []keys.Key) {
 		list = append(list, keys.File(fmt.Sprint(prefix, i)))
 	}
 	return list
-}
-
-func TestAWideWriterTakesItsFilesOnlyWhenItNeedsThem(t *testing.T) {
-	c := newCluster(t, Options{})
-	wide := manyFiles("f")
-	holder, a := c.start("holder").holding(files("f0"), nil), c.start("wide")
-	same(t, a.began(a.retry("f1", wide, wide)).start.Defers, true)
-	c.failOver()
-	c.start("bystander").submit(nil, create("f2")).commits()
-	turn := a.reserve(wide, wide).waits()
-	holder.submit(files("f0")).commits()
-	same(t, turn.ok().Stale[0].Key, keys.File("f2"))
-	c.start("late").submit(nil, create("f3")).waits()
-
-	rival := c.start("rival").losing(1)
-	rival.retry("path0", wide, wide).waits() // without a sandbox, since it lost the same path twice
-}
-
-func TestAWideWriterThatWaitsClosesItsFilesToAllButItsLike(t *testing.T) {
-	c := newCluster(t, Options{})
-	wide := func(id string, paths []keys.Key) *answer {
-		a := c.start(id)
-		return a.began(a.retry("lost", paths, paths)).reserve(paths, paths)
-	}
-	long := c.start("long").holding(append(manyFiles("read"), keys.File("f0")), nil)
-	first := wide("first", append(manyFiles("f"), keys.File("both"))).waits()
-	small := c.start("small").retry("", files("f7"), nil).waits()
-	wide("second", append(manyFiles("g"), keys.File("both"))).ok()
-	c.start("second").submit(nil).commits()
-	long.submit(nil).commits()
-	first.ok()
-	small.waits()
-}
-
-func TestBroadReadersAndWritersTakeTurns(t *testing.T) {
-	c := newCluster(t, Options{})
-	popular := manyFiles("f")
-	first := c.start("first").holding(popular, nil)
-	parked := c.start("writer").submit(nil, create("f0")).waits()
-	second, third := c.start("second"), c.start("third")
-	second.retry("", popular, nil).waits()
-	third.retry("", popular[1:], nil).waits()
-	c.start("elsewhere").holding(manyFiles("g"), nil)
-	c.start("small").holding(files("f0"), nil).submit(files("f0")).commits()
-	c.pass(time.Second)
-	first.submit(popular).commits()
-	parked.commits()
-	c.pass(time.Second)
-	second.holding(popular, nil)
-	third.holding(popular[1:], nil)
 }
 
 func TestSharesOutrankReservations(t *testing.T) {

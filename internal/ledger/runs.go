@@ -46,6 +46,7 @@ type run struct {
 	// Only a leader sets the rest.
 	age    time.Duration // of the attempt, waits left out
 	wait   *wait
+	level  reserve.Level // the least at which its next attempt reserves
 	length time.Duration // of its first attempt, if that lost
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
@@ -73,7 +74,7 @@ func (r *run) reserver() *reserve.Owner {
 	if r.owner == nil {
 		r.owner = &reserve.Owner{Serial: r.Serial}
 	}
-	r.owner.Aborts, r.owner.Defers = r.aborts, r.began.GetDefers() && !r.between()
+	r.owner.Aborts, r.owner.Yields = r.aborts, !r.began.GetReserving()
 	return r.owner
 }
 

@@ -151,6 +151,9 @@ func (s *State) applyEnd(end *pb.End) {
 		s.feed.add(keys.Run(r.Serial))
 	}
 	s.release(r)
+	if r.owner != nil {
+		s.reservations.Withdraw(r.owner)
+	}
 	s.runs.remove(r)
 	r.tenant.live--
 	r.tenant.attached.add(end.Head, end.ChargedBytes)

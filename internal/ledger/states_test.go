@@ -57,9 +57,9 @@ func TestARunThatWasLetPastHoldersDoesNotStayPromoted(t *testing.T) {
 	c := flooded(t)
 	c.startAs("other", "holder").losing(4).reserve(files("f0"), nil).ok()
 	wide, all := c.start("wide"), manyFiles("f")
-	turn := wide.began(wide.retry("f1", all, all)).reserve(all, all).waits()
+	turn := wide.retry("f1", all, all).waits()
 	c.flow(1, map[string]int{"flood": 100})
-	turn.ok()
+	wide.began(turn)
 	c.queue("flood", 0)
 	c.pass(5 * time.Minute)
 	wide.began(wide.retry("f1", nil, nil)) // a later attempt

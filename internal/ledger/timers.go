@@ -34,6 +34,7 @@ func (l *Leader) runTimers() {
 	l.timersDue = l.clock + timerPeriod
 	l.answerOverdue()
 	l.state.reservations.Tick(l.clock)
+	l.parking.Tick(l.clock, l.slowCommits())
 	l.balanceShares()
 	l.expireLeases()
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {

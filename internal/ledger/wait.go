@@ -90,7 +90,7 @@ func (l *Leader) suspend(r *run, barred bool) bool {
 		return false
 	}
 	if r.owner != nil {
-		l.state.reservations.Leave(r.owner)
+		l.state.reservations.Withdraw(r.owner)
 	}
 	l.waitAs(r, suspended)
 	return true
@@ -111,6 +111,24 @@ func (l *Leader) stopWaiting(r *run, response *pb.Response) {
 	moved.wait.place = r.wait.place
 	l.waiting[r.wait.place] = moved
 	l.waiting[last], l.waiting, r.wait = nil, l.waiting[:last], nil
+}
+
+// noteLanding tells the budget of a commit.
+func (l *Leader) noteLanding(r *run) {
+	if r.aborts == 0 && r.wait == nil {
+		l.parking.Lasted(l.now.Sub(time.Unix(0, r.UnixNs)))
+	}
+	l.parking.Landed(r.wait != nil && l.clock-r.wait.since > reserve.SlowCommit)
+}
+
+// slowCommits counts the commits that have been parked for long enough to show in commit latency.
+func (l *Leader) slowCommits() (count int) {
+	for _, r := range l.waiting {
+		if r.wait.parked() && l.clock-r.wait.since > reserve.SlowCommit {
+			count++
+		}
+	}
+	return count
 }
 
 func (l *Leader) resumeReady() {

@@ -48,7 +48,7 @@ func (l *Leader) makeWay(r *run) {
 	}
 	switch stuck := other.tenant.Paused; {
 	case !stuck && !l.outranks(t, other.tenant):
-	case isFence || !stuck && other.aborts > 0 && other.aborts < limits.Attempts-1:
+	case isFence || !stuck && (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1:
 		l.state.reservations.LetPass(r.owner)
 	case stuck || t.lag() >= 2*behindLag:
 		l.killRun(other, api.ReasonFairness, fmt.Sprintf(

@@ -102,12 +102,12 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	if !lost || s.ctx.Err() != nil {
 		return c.because(err)
 	}
-	s.remember(c.branch)
+	s.remember(c.branch, nil)
 	if stale := among(conflict.Stale, s.effects.Reads); len(stale) > 0 {
 		return &branch.Conflict{Stale: stale}
 	}
 	s.leaveSlot()
-	s.remember(s.branch)
+	s.remember(s.branch, nil)
 	s.watch.restart()
 	c.effects = s.effects // what is kept if this was the last attempt
 	if err := c.retry(conflict, true); err != nil {

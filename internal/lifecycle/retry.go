@@ -12,59 +12,11 @@ import (
 	"github.com/branchyard/branchyard/internal/builtin"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
-const (
-	// namedConflicts is how many of one attempt's conflicts its receipt names.
-	namedConflicts = 16
-	// namedKeys is how many reserved keys `reservations` can name.
-	namedKeys = 8
-	// footprintKeys bounds what a run remembers of its attempts. A reserving attempt asks for the rest as it goes.
-	footprintKeys = 250_000
-)
-
-// footprint is everything that a run's attempts have touched, in order of first touch.
-type footprint struct {
-	holds map[keys.Key]branch.Hold
-	order []keys.Key
-	names []string
-}
-
-func (f *footprint) add(key keys.Key, hold branch.Hold, name string) {
-	if f.holds == nil {
-		f.holds = map[keys.Key]branch.Hold{}
-	}
-	if f.holds[key] == 0 {
-		if len(f.order) == footprintKeys {
-			return
-		}
-		f.order = append(f.order, key)
-	}
-	f.holds[key] |= hold
-	f.name(name)
-}
-
-func (f *footprint) name(name string) {
-	if name != "" && len(f.names) < namedKeys && !slices.Contains(f.names, name) {
-		f.names = append(f.names, name)
-	}
-}
-
-func (f *footprint) encode() *pb.Footprint {
-	encoded := &pb.Footprint{Names: f.names}
-	for _, key := range f.order {
-		hold := f.holds[key]
-		if hold&branch.Read != 0 {
-			encoded.Reads = append(encoded.Reads, key)
-		}
-		if hold&branch.Write != 0 {
-			encoded.Writes = append(encoded.Writes, key)
-		} else if hold&branch.BlindWrite != 0 && hold&branch.Read != 0 {
-			encoded.BlindWrites = append(encoded.BlindWrites, key)
-		}
-	}
-	return encoded
-}
+// namedConflicts is how many of one attempt's conflicts its receipt names.
+const namedConflicts = 16
 
 // prepare reserves, before the first attempt, the files that the caller named.
 func (r *Run) prepare() error {
@@ -73,7 +25,7 @@ func (r *Run) prepare() error {
 	}
 	b := r.look(r.ctx, r.attempt.Load().head)
 	defer b.Close()
-	write := func(file string) { r.footprint.add(keys.File(file), branch.Write, r.Output.secrets.mask(file)) }
+	write := func(file string) { r.footprint.Add(keys.File(file), reserve.Write, r.Output.secrets.mask(file)) }
 	for _, pattern := range r.spec.Reserve {
 		matches, err := b.Glob(pattern)
 		if err != nil {
@@ -86,13 +38,13 @@ func (r *Run) prepare() error {
 			write(match.Path)
 		}
 	}
-	r.remember(b)
+	r.remember(b, nil)
 	return r.sendRetry(&pb.Retry{})
 }
 
-func (r *Run) remember(b *branch.Branch) {
-	b.Footprint(func(key keys.Key, hold branch.Hold, name string) {
-		r.footprint.add(key, hold, r.Output.secrets.mask(name))
+func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
+	b.Footprint(stale, func(key keys.Key, use reserve.Use, name string) {
+		r.footprint.Add(key, use, r.Output.secrets.mask(name))
 	})
 }
 
@@ -108,10 +60,7 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	if s.lastAttempt() {
 		return s.noteFork(s.outOfAttempts(conflicts))
 	}
-	for _, stale := range conflict.Stale {
-		s.footprint.name(s.Output.secrets.mask(names[stale.Key])) // before the rest, which may not be shown
-	}
-	s.remember(s.branch)
+	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()
 	s.effects = nil
 	return s.sendRetry(&pb.Retry{Conflicts: conflicts, Repair: repair})
@@ -119,7 +68,7 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 
 func (r *Run) sendRetry(retry *pb.Retry) error {
 	if !r.spec.PlainRetry || len(retry.Conflicts) == 0 {
-		retry.Footprint = r.footprint.encode()
+		retry.Footprint = r.footprint.Encode()
 	}
 	response, err := r.wait(r.ctx, &pb.Request{Call: &pb.Request_Retry{Retry: retry}})
 	if err == nil {

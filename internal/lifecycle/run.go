@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 	"github.com/branchyard/branchyard/internal/script"
 )
 
@@ -41,7 +42,7 @@ type Run struct {
 	chunks  atomic.Uint32 // logged so far
 
 	// Only whoever drives the run uses the rest.
-	footprint footprint
+	footprint reserve.Footprint
 	repairs   uint32 // of the current branch
 	ordinal   uint32 // of the last body staged
 	staged    staging
@@ -61,10 +62,13 @@ type tally struct{ waited, cpu atomic.Int64 }
 // attempt is what the sequencer said when it let an attempt start.
 type attempt struct {
 	*pb.Start
-	head, index    uint64
-	held, deferred *pb.Footprint
-	handed         []*pb.Entry // true at head
+	head, index uint64
+	footprint   *pb.Footprint // for which it was started
+	handed      []*pb.Entry   // true at head
 }
+
+// holds reports whether others may be waiting for the attempt.
+func (a *attempt) holds() bool { return a.Reserving || a.HoldsWrites }
 
 // New returns a run that has not been accepted yet. lease ends when this incarnation is given up for lost.
 // The error says what is wrong with the request.
@@ -139,12 +143,7 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 }
 
 func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
-	next := &attempt{Start: response.Start, head: response.Head, index: response.Index}
-	if next.Defers {
-		next.deferred = footprint
-	} else if next.Reserving {
-		next.held, next.handed = footprint, next.Files
-	}
+	next := &attempt{Start: response.Start, head: response.Head, index: response.Index, footprint: footprint, handed: response.Start.Files}
 	r.attempt.Store(next)
 	r.Output.begin(next.Attempt)
 }

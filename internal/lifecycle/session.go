@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/builtin"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/reserve"
 )
 
 // errAgain ends a session whose run goes on with a new branch.
@@ -103,11 +104,11 @@ func (s *session) noteFork(err error) error {
 // enterSlot waits for a slot, and returns the version to start from.
 func (s *session) enterSlot() (version uint64, err error) {
 	attempt, start := s.attempt.Load(), s.host.Clock.Now()
-	if s.leave, err = s.machine.Enter(s.ctx, attempt.Reserving); err != nil {
+	if s.leave, err = s.machine.Enter(s.ctx, attempt.holds()); err != nil {
 		return 0, err
 	}
 	s.waitedSince(start)
-	if attempt.Reserving || s.host.Clock.Now().Sub(start) < longWait {
+	if attempt.holds() || s.host.Clock.Now().Sub(start) < longWait {
 		return attempt.head, nil
 	}
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
@@ -136,7 +137,7 @@ func (s *session) guard() branch.Guard {
 	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
 	return branch.Guard{
 		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token,
-		Held: attempt.held, Deferred: attempt.deferred, Handed: attempt.handed,
+		Held: reserve.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,
 	}
 }
 

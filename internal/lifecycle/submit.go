@@ -83,7 +83,7 @@ func (s *session) submit(staged func()) error {
 // placeContents is place for each file of some effects. A chunk can hold no deltas.
 func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads []snapshot.Upload, err error) {
 	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
-	if s.attempt.Load().Reserving && effects.FileBytes <= inlineReserved {
+	if s.attempt.Load().holds() && effects.FileBytes <= inlineReserved {
 		largest = inlineReserved
 	}
 	for _, content := range effects.Contents {

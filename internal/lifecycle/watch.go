@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	// A watch looks at its attempt after half of the attempt's age, from two beats up to longestLook.
 	// A worker's watches fall on a common beat, and so share their wake-ups and packets.
 	watchBeat, longestLook = 200 * time.Millisecond, 4 * time.Second
+	shortestLook           = 10 * time.Millisecond
 	// An attempt that has subscribed to invalidations polls this seldom, in case one was lost.
 	subscribedPolls = 15 * time.Second
 )
@@ -39,6 +41,7 @@ type watch struct {
 	ended   bool
 	stop    func() bool
 
+	protected   uint32 // the last attempt that asked to hold its reads
 	polled      time.Time
 	subscribed  int  // how many reads the subscription covers
 	invalidated bool // or it could not subscribe. It then polls at each look
@@ -56,7 +59,16 @@ func (w *watch) start(s *session) {
 func (w *watch) arm() {
 	host, used := w.session.host, w.elapsedLocked()
 	interval := onBeat(host.Name, host.Clock.Now(), min(max(used/2, 2*watchBeat), longestLook))
-	w.stop = host.Clock.AfterFunc(min(interval, max(w.session.timeLimit()-used, 10*time.Millisecond)), w.tick)
+	w.stop = host.Clock.AfterFunc(min(interval, max(min(w.session.timeLimit(), w.protectAt())-used, shortestLook)), w.tick)
+}
+
+// protectAt returns the age at which the attempt is to hold what it has read.
+func (w *watch) protectAt() time.Duration {
+	attempt := w.session.attempt.Load()
+	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || !w.session.optimized() {
+		return math.MaxInt64
+	}
+	return time.Duration(attempt.ProtectAfterMs) * time.Millisecond
 }
 
 // onBeat shortens a wait so that it ends on a worker's beat. Workers are out of step, or all their calls would come at once.
@@ -130,6 +142,10 @@ func (w *watch) tick() {
 	look := running && !expired && !w.looking
 	w.looking = w.looking || look
 	now := s.host.Clock.Now()
+	protect := look && w.elapsedLocked() >= w.protectAt()
+	if protect {
+		w.protected = s.attempt.Load().Attempt
+	}
 	poll := look && (w.invalidated || now.Sub(w.polled) >= subscribedPolls)
 	if poll {
 		w.polled = now
@@ -139,6 +155,9 @@ func (w *watch) tick() {
 	}
 	w.mu.Unlock()
 
+	if protect {
+		s.branch.Protect()
+	}
 	switch {
 	case expired:
 		s.stop(timedOut(s.timeLimit()))

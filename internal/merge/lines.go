@@ -23,10 +23,10 @@ func diffLines(before, after string) ([]*pb.Splice, error) {
 	}
 	from, to := splitLines(before), splitLines(after)
 	hunks := certainHunks(from.lines, to.lines)
-	splices := make([]*pb.Splice, len(hunks))
+	splices, names := make([]*pb.Splice, len(hunks)), anchorNames(from.lines, hunks)
 	for i, h := range hunks {
 		splices[i] = spliceOf(from, to, h)
-		splices[i].Exclusive, splices[i].Writes = true, []string{lineNumbers}
+		splices[i].Exclusive, splices[i].Writes = true, append([]string{lineNumbers}, names[i]...)
 	}
 	return splices, nil
 }

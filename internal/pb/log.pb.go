@@ -494,8 +494,10 @@ type Began struct {
 	Token     bool                   `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// The attempt keeps edits made on earlier forks, so what they need stays remembered.
 	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	// Older logs have this. It meant nothing to the sequencer once the attempt had begun.
+	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
 	// See Start.
-	Defers        bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
+	HoldsWrites   bool `protobuf:"varint,7,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -568,6 +570,13 @@ func (x *Began) GetRepair() bool {
 func (x *Began) GetDefers() bool {
 	if x != nil {
 		return x.Defers
+	}
+	return false
+}
+
+func (x *Began) GetHoldsWrites() bool {
+	if x != nil {
+		return x.HoldsWrites
 	}
 	return false
 }
@@ -1431,14 +1440,15 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\aunix_ns\x18\v \x01(\x03R\x06unixNs\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x9d\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xc0\x01\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x16\n" +
-	"\x06defers\x18\x06 \x01(\bR\x06defers\"j\n" +
+	"\x06defers\x18\x06 \x01(\bR\x06defers\x12!\n" +
+	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\"j\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +

@@ -223,6 +223,7 @@ func (m *Began) CloneVT() *Began {
 	r.Token = m.Token
 	r.Repair = m.Repair
 	r.Defers = m.Defers
+	r.HoldsWrites = m.HoldsWrites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -975,6 +976,9 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.Defers != that.Defers {
+		return false
+	}
+	if this.HoldsWrites != that.HoldsWrites {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1999,6 +2003,16 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HoldsWrites {
+		i--
+		if m.HoldsWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Defers {
 		i--
@@ -3103,6 +3117,9 @@ func (m *Began) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Defers {
+		n += 2
+	}
+	if m.HoldsWrites {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4588,6 +4605,26 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Defers = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7920,6 +7957,26 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Defers = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,6 +10,9 @@
 //   - A reserving attempt starts out holding the footprint of its Retry. It sends Reserve before it is served
 //     any key that it does not hold, several at once where it can. Writing a key that it holds shared needs no
 //     call, nor does a blind write. It too sends Check when it is invalidated, to learn of a kill or a breach.
+//   - An attempt that reserves, or holds its writes, does not start out with the late ones. It sends Reserve for
+//     them all when it first needs a late key.
+//   - An attempt that does not reserve sends Reserve with reads, once, when it has run for protect_after_ms. That does not wait.
 //   - An attempt with the token holds File of each file that it edits, unless it only appends.
 //   - After CONFLICT from any call, send Retry, or Finish with the reason "conflict" if no attempt is left.
 //   - Time spent in a call that waits does not count towards the time limit. Hold no sandbox during Retry,
@@ -797,8 +800,12 @@ type Start struct {
 	Token bool `protobuf:"varint,4,opt,name=token,proto3" json:"token,omitempty"`
 	// Some of the files that it holds, as they are at the head, with their paths as names.
 	Files []*Entry `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
-	// It holds nothing yet, and asks for its whole footprint when it first needs one of the writes.
-	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
+	// It is optimistic in what it reads, but holds its footprint's writes.
+	HoldsWrites bool `protobuf:"varint,6,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
+	// When to protect what it has read. Zero means never.
+	ProtectAfterMs uint32 `protobuf:"varint,7,opt,name=protect_after_ms,json=protectAfterMs,proto3" json:"protect_after_ms,omitempty"`
+	// Others take turns at a key that the run has lost.
+	Rivals bool `protobuf:"varint,8,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	// The last attempt lost to another tenant's commit.
 	LostToOthers  bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -870,9 +877,23 @@ func (x *Start) GetFiles() []*Entry {
 	return nil
 }
 
-func (x *Start) GetDefers() bool {
+func (x *Start) GetHoldsWrites() bool {
 	if x != nil {
-		return x.Defers
+		return x.HoldsWrites
+	}
+	return false
+}
+
+func (x *Start) GetProtectAfterMs() uint32 {
+	if x != nil {
+		return x.ProtectAfterMs
+	}
+	return 0
+}
+
+func (x *Start) GetRivals() bool {
+	if x != nil {
+		return x.Rivals
 	}
 	return false
 }
@@ -1146,15 +1167,17 @@ func (x *Accept) GetChallenge() uint64 {
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
-// directory, an increment, a send, a merged edit) cannot go stale, so it is held only if it is also a read,
-// and then exclusively.
+// directory, an increment, a send, a merged edit) cannot go stale, so it is among the writes only if it is also a read.
 type Footprint struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Reads       []uint64               `protobuf:"fixed64,1,rep,packed,name=reads,proto3" json:"reads,omitempty"`
-	Writes      []uint64               `protobuf:"fixed64,2,rep,packed,name=writes,proto3" json:"writes,omitempty"`
-	BlindWrites []uint64               `protobuf:"fixed64,3,rep,packed,name=blind_writes,json=blindWrites,proto3" json:"blind_writes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Reads  []uint64               `protobuf:"fixed64,1,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	Writes []uint64               `protobuf:"fixed64,2,rep,packed,name=writes,proto3" json:"writes,omitempty"`
 	// Names of the first few, for people.
-	Names         []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	Names []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	// Keys that an attempt first needed after it had thought. The writes among them are not held from the start.
+	Late []uint64 `protobuf:"fixed64,5,rep,packed,name=late,proto3" json:"late,omitempty"`
+	// Keys on which attempts were aborted.
+	Lost          []uint64 `protobuf:"fixed64,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,16 +1226,23 @@ func (x *Footprint) GetWrites() []uint64 {
 	return nil
 }
 
-func (x *Footprint) GetBlindWrites() []uint64 {
+func (x *Footprint) GetNames() []string {
 	if x != nil {
-		return x.BlindWrites
+		return x.Names
 	}
 	return nil
 }
 
-func (x *Footprint) GetNames() []string {
+func (x *Footprint) GetLate() []uint64 {
 	if x != nil {
-		return x.Names
+		return x.Late
+	}
+	return nil
+}
+
+func (x *Footprint) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -2531,14 +2561,16 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aINVALID\x10\n" +
 	"\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\v\"\xdc\x01\n" +
+	"SUPERSEDED\x10\v\"\xa9\x02\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
 	"\treserving\x18\x03 \x01(\bR\treserving\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12/\n" +
-	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\x12\x16\n" +
-	"\x06defers\x18\x06 \x01(\bR\x06defers\x12$\n" +
+	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\x12!\n" +
+	"\fholds_writes\x18\x06 \x01(\bR\vholdsWrites\x12(\n" +
+	"\x10protect_after_ms\x18\a \x01(\rR\x0eprotectAfterMs\x12\x16\n" +
+	"\x06rivals\x18\b \x01(\bR\x06rivals\x12$\n" +
 	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
@@ -2563,12 +2595,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06killed\x18\n" +
 	" \x01(\bR\x06killed\x12\x1c\n" +
-	"\tchallenge\x18\f \x01(\x06R\tchallenge\"r\n" +
+	"\tchallenge\x18\f \x01(\x06R\tchallenge\"}\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
-	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12!\n" +
-	"\fblind_writes\x18\x03 \x03(\x06R\vblindWrites\x12\x14\n" +
-	"\x05names\x18\x04 \x03(\tR\x05names\"V\n" +
+	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x12\x12\n" +
+	"\x04late\x18\x05 \x03(\x06R\x04late\x12\x12\n" +
+	"\x04lost\x18\x06 \x03(\x06R\x04lostJ\x04\b\x03\x10\x04\"V\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +

@@ -1,78 +1,93 @@
 package reserve
 
 import (
-	"time"
+	"slices"
 
+	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/pb"
 )
+
+// A Level says how much an attempt holds.
+type Level uint8
 
 const (
-	// BroadKeys is how many shared keys make a holder broad: likely to last, and to be in many writers' way.
-	BroadKeys = 128
-	// A wide writer reads under this many keys for each that it writes. Lookups of directories count.
-	readsPerWrite = 8
-	// A run that lost this many paths at once has rivals for the same files, and did not lose by chance.
-	rivalled = 12
-	// patience is the longest that a cohort waits, and that a waiter's fences may be passed.
-	patience = 10 * time.Minute
+	// Optimistic attempts hold nothing.
+	Optimistic Level = iota
+	// Writes holds what earlier attempts changed, so that rivals for a key take turns. Reads may still go stale.
+	Writes
+	// All holds all that earlier attempts touched, and each new key before it is served.
+	All
+	// Token is All with the cluster's one token, whose holder cannot lose.
+	Token
 )
 
-// A Policy says when attempts reserve and how waiters take turns. Every policy keeps the bound on aborts.
+// A Policy says when attempts reserve. Every policy keeps the bound on aborts.
 type Policy struct {
-	// ReserveAfter is how many aborts make any run reserve.
+	// ReserveAfter is how many aborts make a run hold all that it touches.
 	ReserveAfter uint32
-	// LargeFootprint is how many keys make a run reserve after its first abort. Zero turns that off.
-	LargeFootprint int
-	// HotKeys makes a run reserve once it has lost the same path twice running, or writes a key that has a line.
-	HotKeys bool
-	// Cohorts starts broad readers together.
-	Cohorts bool
-	// LongestGap bounds the time left to writers between cohorts, as a multiple of the time that the last one took.
-	LongestGap float64
-	// OverdueGap raises that bound to this part of the longest wait of a writer in the cohort's way.
-	OverdueGap float64
-	// Backfill lets small requests pass a waiter that is behind a broad holder.
-	Backfill bool
-	// Defer lets a run that writes many keys take them only when it first needs one.
-	Defer bool
-	// CloseAll has such a run fence all that it writes while it waits, even against backfill.
-	CloseAll bool
+	// Turns makes a run hold what it changes, once it has lost a key that it changes.
+	Turns bool
+
+	// Protect lets an attempt that has run for long hold its reads. See Budget.
+	Protect    bool
+	LargeAfter uint32
+	Gap        float64
 }
+
+// A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
+const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, LargeFootprint: BroadKeys, HotKeys: true, Cohorts: true, LongestGap: 1, OverdueGap: 0.5, Backfill: true, Defer: true, CloseAll: true}
+	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5}
 }
 
-// A Loser describes a run that is about to try again.
-type Loser struct {
-	Aborts uint32
-	// Keys is the size of its footprint so far, and Writes is how many of those it changes.
-	Keys, Writes int
-	// Lost is on how many paths its last attempt conflicted.
-	Lost int
-	// Reserved says that its last attempt reserved, or that it is in line already.
-	Reserved bool
-	// Hot says that its last two attempts lost the same path, or that it writes a key that has a line.
-	Hot bool
-	// Behind says that its tenant lacks part of its share.
-	Behind bool
+// Decide returns the level of a run's next attempt.
+func (p Policy) Decide(aborts uint32, footprint *pb.Footprint) Level {
+	switch {
+	case aborts >= limits.Attempts-1:
+		return Token
+	case aborts >= p.ReserveAfter, aborts >= p.LargeAfter && len(footprint.GetReads()) >= max(manyReads, readsPerWrite*len(footprint.GetWrites())):
+		return All
+	case p.Turns && lostAWrite(footprint):
+		return Writes
+	}
+	return Optimistic
 }
 
-// Decide says whether a run's next attempt reserves, and whether it needs the token.
-func (p Policy) Decide(run Loser) (reserves, token bool) {
-	token = run.Aborts >= limits.Attempts-1
-	reserves = token || run.Behind || run.Reserved || run.Aborts >= p.ReserveAfter ||
-		p.HotKeys && run.Hot || p.LargeFootprint > 0 && run.Keys >= p.LargeFootprint
-	return reserves, token
+func lostAWrite(footprint *pb.Footprint) bool {
+	lost := sorted(footprint.GetLost())
+	return slices.ContainsFunc(footprint.GetWrites(), func(key keys.Key) bool { return has(lost, key) })
 }
 
-// Defers reports whether a run's next attempt starts at once, and takes its footprint only when it first needs a key
-// that it writes. Wide writers are in each other's way, and everyone else's, for as long as they hold their keys,
-// and an agent may think for long before it writes. But it then waits in its sandbox, so runs that have to take
-// turns at the same files do not defer.
-func (p Policy) Defers(run Loser) bool {
-	reserves, token := p.Decide(run)
-	wide := run.Writes >= BroadKeys && run.Keys < readsPerWrite*run.Writes
-	return p.Defer && reserves && !token && wide && !run.Hot && run.Lost < rivalled
+// Plan returns what an attempt asks for. Each list is sorted, and no key is in two.
+func Plan(level Level, footprint *pb.Footprint) Request {
+	var request Request
+	if level == Optimistic {
+		return request
+	}
+	read, written, late := sorted(footprint.GetReads()), sorted(footprint.GetWrites()), sorted(footprint.GetLate())
+	for _, key := range written {
+		if has(late, key) {
+			request.Later = append(request.Later, key)
+		} else {
+			request.Exclusive = append(request.Exclusive, key)
+		}
+	}
+	if request.Firm = level >= All; request.Firm {
+		request.Shared = slices.DeleteFunc(read, func(key keys.Key) bool { return has(written, key) })
+	}
+	return request
+}
+
+func sorted(list []keys.Key) []keys.Key {
+	list = slices.Clone(list)
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+func has(sorted []keys.Key, key keys.Key) bool {
+	_, found := slices.BinarySearch(sorted, key)
+	return found
 }

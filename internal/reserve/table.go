@@ -5,8 +5,8 @@
 // waits for whom, so a rule that lets someone pass can cost time but cannot make a wrong commit.
 //
 // What is held follows from the log and is the same on every sequencer (Hold, Release). Who waits is known
-// only to the leader (Acquire, Ready), and is rebuilt after a failover as callers ask again: a place in line
-// is a run's serial, so nobody loses theirs. The package has no clock, goroutine or random order.
+// only to the leader (Acquire, Ready), and is rebuilt after a failover as callers ask again.
+// The package has no clock, goroutine or random order. journal/reservation-policy.md has the reasons for its rules.
 package reserve
 
 import (
@@ -26,13 +26,18 @@ type Owner struct {
 	Serial uint64
 	// Aborts decides who gives way in a deadlock.
 	Aborts uint32
-	// Defers says that its attempt takes its footprint late. See Policy.Defers.
-	Defers bool
+	// Yields says that its attempt is below the level All. What it holds gives way to others, as wait.go describes.
+	Yields bool
 
 	shared, exclusive []keys.Key
 	token             bool
-	wait              *wait
-	dependents        []*Owner // those whose wait names this owner
+	granted           uint64 // the table's count of tickets when it began to hold reads
+
+	// ticket orders readers and writers by when they came. It lasts, with the intents, until the run ends.
+	ticket     uint64
+	intents    []keys.Key
+	wait       *wait
+	dependents []*Owner // those whose wait names this owner
 }
 
 // Held returns what the owner holds. Later changes leave the result as it is.
@@ -46,28 +51,22 @@ func (o *Owner) Count() int {
 	return len(o.shared) + len(o.exclusive)
 }
 
-// A claim is a hold, or a fence: the mark by which a waiter keeps younger runs from taking a key first.
-type claim struct {
-	owner     *Owner
-	exclusive bool
-}
-
 type lock struct {
-	holders []claim
-	fences  []claim // oldest owner first
+	readers, writers []*Owner // hold it shared, and exclusively
+	intents          []*Owner // are going to change it, in order of ticket
+	line             []*Owner // wait for its writers to let go, oldest first
+	batch            *batch   // of the readers that wait for it together
 }
 
 // A Table holds every reservation. It is not safe for concurrent use.
 type Table struct {
-	policy Policy
-	locks  map[keys.Key]*lock
-	broad  []*Owner // holders of many keys
-	ready  []*Owner // youngest first, when sorted
-	sorted bool
-	cohort *cohort
-	now    time.Duration
-	queued int    // waiters that are not in a cohort
-	waits  uint64 // how many there have been
+	policy  Policy
+	locks   map[keys.Key]*lock
+	ready   []*Owner // last to go first, when sorted
+	sorted  bool
+	batches []*batch
+	now     time.Duration
+	tickets uint64
 }
 
 // NewTable returns an empty table with the default policy.
@@ -79,30 +78,29 @@ func (t *Table) SetPolicy(policy Policy) { t.policy = policy }
 // Len returns how many keys are held or waited for.
 func (t *Table) Len() int { return len(t.locks) }
 
-// Touches reports whether any of the keys is held or waited for. It is all that most commits pay.
+// Touches reports whether any of the keys is held. It is all that most commits pay.
 func (t *Table) Touches(changed []keys.Key) bool {
-	return slices.ContainsFunc(changed, func(key keys.Key) bool { return t.locks[key] != nil })
+	return slices.ContainsFunc(changed, func(key keys.Key) bool {
+		l := t.locks[key]
+		return l != nil && len(l.readers)+len(l.writers) > 0
+	})
 }
 
-// HasLine reports whether writers are taking turns at a key: one holds it and another waits to.
-func (t *Table) HasLine(key keys.Key) bool {
-	l := t.locks[key]
-	return l != nil && slices.ContainsFunc(l.holders, func(c claim) bool { return c.exclusive }) &&
-		slices.ContainsFunc(l.fences, func(c claim) bool { return c.exclusive && c.owner.wait.purpose == Start })
-}
+// HasWriter reports whether anyone holds a key exclusively.
+func (t *Table) HasWriter(key keys.Key) bool { return t.locks[key] != nil && len(t.locks[key].writers) > 0 }
 
 // Holds reports whether the owner holds a key, in either way.
 func (t *Table) Holds(o *Owner, key keys.Key) bool {
 	l := t.locks[key]
-	return l != nil && slices.ContainsFunc(l.holders, func(c claim) bool { return c.owner == o })
+	return l != nil && (slices.Contains(l.writers, o) || slices.Contains(l.readers, o))
 }
 
 // Holders yields those who hold a key. The table must not change meanwhile.
 func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 	return func(yield func(*Owner) bool) {
 		if l := t.locks[key]; l != nil {
-			for _, c := range l.holders {
-				if !yield(c.owner) {
+			for _, o := range slices.Concat(l.readers, l.writers) {
+				if !yield(o) {
 					return
 				}
 			}
@@ -112,33 +110,29 @@ func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 
 // Hold records that the owner holds more keys, none of which it held before.
 func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
-	wasBroad := o.broad()
+	if len(o.shared) == 0 {
+		o.granted = t.tickets
+	}
 	for _, key := range shared {
 		l := t.lock(key)
-		l.holders = append(l.holders, claim{o, false})
+		l.readers = append(l.readers, o)
 	}
 	for _, key := range exclusive {
 		l := t.lock(key)
-		l.holders = append(l.holders, claim{o, true})
+		l.writers = append(l.writers, o)
 		o.token = o.token || key == TokenKey
 	}
 	o.shared, o.exclusive = append(o.shared, shared...), append(o.exclusive, exclusive...)
-	if o.broad() && !wasBroad {
-		t.broad = append(t.broad, o)
-	}
 }
 
-// Release drops all that the owner holds.
+// Release ends the owner's attempt: it drops all that it holds or waits for. Its intents stay for the next.
 func (t *Table) Release(o *Owner) {
-	if o.broad() {
-		t.releasedBroad(o)
+	t.Leave(o)
+	for _, key := range o.shared {
+		t.update(key, func(l *lock) { l.readers = without(l.readers, o) })
 	}
-	for _, held := range [][]keys.Key{o.shared, o.exclusive} {
-		for _, key := range held {
-			l := t.locks[key]
-			l.holders = without(l.holders, o)
-			t.tidy(key, l)
-		}
+	for _, key := range o.exclusive {
+		t.update(key, func(l *lock) { l.writers = without(l.writers, o) })
 	}
 	o.shared, o.exclusive, o.token = nil, nil, false
 	t.wakeDependents(o)
@@ -153,16 +147,14 @@ func (t *Table) lock(key keys.Key) *lock {
 	return l
 }
 
-func (t *Table) tidy(key keys.Key, l *lock) {
-	if len(l.holders)+len(l.fences) == 0 {
+// update takes something out of a key's lock, and drops the lock if that was all.
+func (t *Table) update(key keys.Key, change func(*lock)) {
+	l := t.locks[key]
+	if change(l); len(l.readers)+len(l.writers)+len(l.intents)+len(l.line) == 0 && l.batch == nil {
 		delete(t.locks, key)
 	}
 }
 
-func without(claims []claim, o *Owner) []claim {
-	return slices.DeleteFunc(claims, func(c claim) bool { return c.owner == o })
-}
-
-func remove(owners []*Owner, o *Owner) []*Owner {
+func without(owners []*Owner, o *Owner) []*Owner {
 	return slices.DeleteFunc(owners, func(other *Owner) bool { return other == o })
 }

@@ -24,19 +24,26 @@ func newPlayer(random *rand.Rand, serial uint64) *player {
 		}
 		return taken
 	}
-	if random.IntN(4) > 0 {
-		start := Request{Start, take(), take()}
+	extend := func(shared, exclusive []keys.Key) Request {
+		return Request{Purpose: Extend, Shared: shared, Exclusive: exclusive}
+	}
+	switch start := (Request{Exclusive: take(), Later: take()}); random.IntN(4) {
+	case 0:
+	case 1:
+		p.Yields, p.requests = true, []Request{start, extend(nil, start.Later), extend(take(), nil)}
+	default:
+		start.Firm, start.Shared = true, take()
 		switch random.IntN(8) {
 		case 0:
 			start.Exclusive = append(start.Exclusive, TokenKey)
 		case 1:
-			for i := range BroadKeys {
+			for i := range manyReads {
 				start.Shared = append(start.Shared, keys.Key(100+i))
 			}
 		}
-		p.requests = []Request{start, {Extend, take(), take()}, {Extend, take(), take()}}
+		p.requests = []Request{start, extend(take(), start.Later), extend(take(), take()), extend(take(), take())}
 	}
-	p.requests = append(p.requests, Request{Commit, nil, []keys.Key{10 + random.Uint64N(12), 10 + random.Uint64N(100)}})
+	p.requests = append(p.requests, Request{Purpose: Commit, Exclusive: []keys.Key{10 + random.Uint64N(12), 10 + random.Uint64N(100)}})
 	return p
 }
 
@@ -62,7 +69,7 @@ func TestRandomCrowds(t *testing.T) {
 				return
 			}
 			table.Release(&p.Owner)
-			table.Leave(&p.Owner)
+			table.Withdraw(&p.Owner)
 			live = slices.DeleteFunc(live, func(other *player) bool { return other == p })
 			for _, key := range request.Exclusive {
 				for holder := range table.Holders(key) {
@@ -73,7 +80,7 @@ func TestRandomCrowds(t *testing.T) {
 			}
 		}
 		for now := time.Duration(0); len(live) > 0; now += 10 * time.Millisecond {
-			if now > patience/2 {
+			if now > 5*time.Minute {
 				t.Fatalf("seed %d: %d players are stuck", seed, len(live))
 			}
 			if p := live[random.IntN(len(live))]; !p.Waits() {
@@ -87,7 +94,7 @@ func TestRandomCrowds(t *testing.T) {
 				t.Fatalf("seed %d: there are two tokens", seed)
 			}
 		}
-		if table.Len()+table.queued+len(table.broad) != 0 {
+		if table.Tick(time.Hour); table.Len()+len(table.batches) != 0 {
 			t.Fatalf("seed %d: the table is not empty", seed)
 		}
 	}
@@ -138,25 +145,23 @@ func TestLeaveToPassAHolderEndsWhenThatTakesTheToken(t *testing.T) {
 	}
 }
 
-func TestTheGapGrowsForAWriterThatHasWaitedLong(t *testing.T) {
-	var popular []keys.Key
-	for i := range BroadKeys {
-		popular = append(popular, keys.Key(100+i))
+func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
+	var b Budget
+	if b.Allows() || b.ProtectAfter(3, 4) != 0 {
+		t.Fatal("a new budget allows parking")
 	}
-	table, first, slow, next := NewTable(), &Owner{Serial: 1}, &Owner{Serial: 2}, &Owner{Serial: 4}
-	table.Hold(first, popular, nil)
-	table.Hold(slow, popular[:1], nil)
-	writer, write := &Owner{Serial: 3}, Request{Purpose: Commit, Exclusive: popular[:1]}
-	table.Acquire(writer, write)
-	table.Tick(190 * time.Second)
-	table.Acquire(next, Request{Shared: popular})
-	table.Tick(200 * time.Second)
-	table.Release(first)
-	table.Acquire(table.Ready(), write)
-	if table.Tick(230 * time.Second); table.Ready() != nil {
-		t.Fatal("the cohort gave the writer no longer than the holders took")
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 10_000 {
+		b.Lasted(time.Duration(random.Int64N(int64(20 * time.Second))))
+		b.Landed(false)
 	}
-	if table.Tick(500 * time.Second); table.Ready() != next {
-		t.Fatal("the cohort never started")
+	if first := b.ProtectAfter(0, 4); first < 17*time.Second || first > 22*time.Second || b.ProtectAfter(1, 4) >= first || b.ProtectAfter(3, 4) != soonest {
+		t.Fatalf("attempts are protected after %v, %v and %v", first, b.ProtectAfter(1, 4), b.ProtectAfter(3, 4))
+	}
+	for b.Allows() {
+		b.Landed(true)
+	}
+	if b.parked < 50 || b.parked >= b.commits/100 {
+		t.Fatalf("it parked %v of %v commits", b.parked, b.commits)
 	}
 }

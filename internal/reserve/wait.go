@@ -3,20 +3,24 @@ package reserve
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
 // Waiting
 //
-// A waiter sleeps on one other owner: the first that it found in its way. When that one releases, is granted
-// or leaves, the waiter becomes ready and its caller asks again. A line on one key is thus a chain in which
-// each sleeps on the one before, so a release wakes one waiter however long the line is.
+// A waiter sleeps on one other owner: the first that it found in its way. When that one moves on, the waiter becomes
+// ready and its caller asks again. A line on one key is thus a chain in which each sleeps on the one before, so a
+// release wakes one waiter however long the line is.
 //
-// A waiter fences each key that has blocked it. Fences pile up until nothing younger can get in its way, so
-// everyone is served in the end. Keys that never blocked it stay open, which keeps one long wait from spreading.
-// But some of a wide writer's keys would always be taken again before the rest came free, so it fences them all.
+// Waiting must not spread, or parked commits park others until nothing moves. So a waiter stands in the way of as few
+// as will still let it through in the end:
+//
+//   - A commit waits only for holders.
+//   - A writer that waits declares an intent on its keys. That keeps later readers from holding them, and nobody else.
+//   - One that waits for an exclusive holder gets in line at that key, and keeps the places that it has in other lines.
+//     It gives them all up while it waits for a reader or an intent, which may take much longer than a turn.
+//   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
 
 // A Purpose says what a request is for.
 type Purpose uint8
@@ -34,29 +38,42 @@ const (
 type Request struct {
 	Purpose           Purpose
 	Shared, Exclusive []keys.Key
+	// Later has the keys that a starting attempt will ask for, exclusively, after it has thought.
+	Later []keys.Key
+	// Firm marks a start at the level All or above, and a commit that waits for no reader that yields.
+	Firm bool
 }
 
 type wait struct {
 	purpose Purpose
-	since   time.Duration
-	number  uint64 // in order of joining the queue
-	fenced  []keys.Key
 	obstacle
 	place       int // among its blocker's dependents
 	ready       bool
-	closesAll   bool     // it fences every key that it would write
-	behindBroad bool     // it cannot go before some broad holder ends
-	inCohort    bool     // it waits for its cohort to start
-	passFences  bool     // its cohort has started
-	barges      bool     // a fence had it in a deadlock
-	overrides   []*Owner // holders that had it in a deadlock
+	declared    bool       // its intents
+	lines       []keys.Key // those that it is in
+	batch       *batch     // that it waits with
+	batchOpened uint64     // the ticket of the batch that it started with
+	changes     []keys.Key // what it will change, while it waits with a batch
+	goesFirst   bool       // it changes what its batch reads
+	passed      []*Owner
 }
 
 type obstacle struct {
 	blocker *Owner
 	key     keys.Key
-	fence   bool
+	kind    obstacleKind
 }
+
+type obstacleKind uint8
+
+const (
+	aReader obstacleKind = iota
+	aWriter
+	anIntent
+	aPlaceInLine
+)
+
+func (o obstacle) holds() bool { return o.kind <= aWriter }
 
 // Acquire reports whether the owner may go ahead now. If so the caller must Hold the keys or commit, and
 // then call Leave. If not, the owner waits, and Ready returns it when it is worth asking again.
@@ -69,56 +86,80 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 		t.Leave(o)
 	}
 	if o.wait == nil {
-		o.wait = &wait{purpose: request.Purpose, since: t.now}
-		t.enqueue(o.wait)
+		o.wait = &wait{purpose: request.Purpose}
 	}
-	if o.wait.inCohort {
+	w := o.wait
+	if w.batch != nil {
 		return false
 	}
-	previous := o.wait.obstacle
+	previous := w.obstacle
 	t.detach(o)
-	broad := len(o.shared)+len(request.Shared) >= BroadKeys
-	found, exclusive := t.firstObstacle(o, request, broad)
-	if broad && t.joinCohort(o, request, found) {
+	found := t.readerInTheWay(o, request)
+	if found.blocker == nil && request.Purpose == Start && request.Firm && w.batchOpened == 0 && t.joinBatch(o, request) {
 		return false
+	}
+	if o.ticket == 0 {
+		o.ticket = t.nextTicket()
 	}
 	if found.blocker == nil {
+		found = t.writerInTheWay(o, request)
+	}
+	if found.blocker == nil {
+		t.declare(o, request.Later)
 		return true
 	}
-	t.sleep(o, found, exclusive)
-	if t.policy.CloseAll && o.Defers && !o.wait.closesAll && len(request.Exclusive) >= BroadKeys {
-		o.wait.closesAll = true
-		for _, key := range request.Exclusive {
-			t.fence(o, key, true)
-		}
+	if !w.declared {
+		w.declared = true
+		t.declare(o, request.Exclusive)
+		t.declare(o, request.Later)
 	}
-	// Callers ask again every few seconds, and only a new link can close a cycle.
-	if found == previous || !t.breakCycle(o) {
-		t.noteBroad(o)
+	t.sleep(o, found)
+	if found != previous { // callers ask again every few seconds
+		if o.yielding() {
+			t.wakeDependents(o)
+		}
+		t.breakCycle(o)
 	}
 	return false
 }
 
-// Leave ends the owner's wait, if it has one.
+// Leave ends the owner's wait, if it has one. Its intents stay.
 func (t *Table) Leave(o *Owner) {
 	w := o.wait
 	if w == nil {
 		return
 	}
-	if w.inCohort {
-		t.cohort.members = remove(t.cohort.members, o)
-	} else {
-		t.dequeue(w)
+	if w.batch != nil {
+		w.batch.members = without(w.batch.members, o)
 	}
 	t.detach(o)
-	t.unfence(o)
+	t.leaveLines(o)
 	o.wait = nil
+	if w.declared {
+		t.wakeDependents(o)
+	}
 }
 
-// Ready returns the oldest owner whose obstacle has gone, or nil.
+// Withdraw ends the owner's wait and its intents, so that only what it holds is in anyone's way.
+func (t *Table) Withdraw(o *Owner) {
+	t.Leave(o)
+	for _, key := range o.intents {
+		t.update(key, func(l *lock) {
+			i := l.intentsBefore(o.ticket)
+			l.intents = slices.Delete(l.intents, i, i+1)
+		})
+	}
+	o.intents, o.ticket = nil, 0
+	t.wakeDependents(o)
+}
+
+// Ready returns an owner whose obstacle has gone, or nil. Commits come first, and then the oldest.
 func (t *Table) Ready() *Owner {
 	if !t.sorted {
-		slices.SortFunc(t.ready, func(a, b *Owner) int { return cmp.Compare(b.Serial, a.Serial) })
+		t.ready = slices.DeleteFunc(t.ready, func(o *Owner) bool { return o.wait == nil })
+		slices.SortFunc(t.ready, func(a, b *Owner) int {
+			return cmp.Or(cmp.Compare(a.wait.precedence(), b.wait.precedence()), cmp.Compare(b.Serial, a.Serial))
+		})
 		t.sorted = true
 	}
 	for len(t.ready) > 0 {
@@ -133,92 +174,133 @@ func (t *Table) Ready() *Owner {
 	return nil
 }
 
-// Blocker returns whom the owner waits for and on which key. It returns nil for one that waits for its cohort.
+func (w *wait) precedence() int {
+	if w.purpose == Start && !w.goesFirst {
+		return -1
+	}
+	return int(w.purpose)
+}
+
+// Waits reports whether the owner is in line. A nil owner is not.
+func (o *Owner) Waits() bool { return o != nil && o.wait != nil }
+
+// Blocker returns whom the owner waits for, if it knows, and on which key.
 func (o *Owner) Blocker() (*Owner, keys.Key) {
-	if o == nil || o.wait == nil {
+	switch {
+	case !o.Waits():
 		return nil, 0
+	case o.wait.batch == nil:
+		return o.wait.blocker, o.wait.key
 	}
-	return o.wait.blocker, o.wait.key
+	if b := o.wait.batch; b.blocker != nil && (b.blocker.Count() > 0 || b.blocker.ticket != 0) { // or it has ended since
+		return b.blocker, b.keys[b.scanned]
+	}
+	return nil, 0
 }
 
-// Obstacle returns whom a waiter sleeps on, if anyone, and whether that is only another waiter's fence.
-func (o *Owner) Obstacle() (blocker *Owner, isFence bool) {
-	if !o.Waits() {
-		return nil, false
-	}
-	return o.wait.blocker, o.wait.fence
+// Obstacle returns whom a waiter waits for, if anyone, and whether that one only came first and holds nothing that it needs.
+func (o *Owner) Obstacle() (blocker *Owner, cameFirst bool) {
+	blocker, _ = o.Blocker()
+	return blocker, blocker != nil && (o.wait.batch != nil || !o.wait.holds())
 }
 
-func (t *Table) firstObstacle(o *Owner, request Request, broad bool) (found obstacle, exclusive bool) {
-	for _, key := range request.Shared {
-		if found = t.obstacleAt(o, key, false, broad); found.blocker != nil {
-			return found, false
+func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
+
+func (o *Owner) yielding() bool {
+	return o.Yields && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
+}
+
+// last returns the last of the owners that the waiter must wait for, of those that count.
+func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts func(*Owner) bool) obstacle {
+	for _, other := range slices.Backward(owners) {
+		if other != o && counts(other) && (other.token || !slices.Contains(o.wait.passed, other)) {
+			return obstacle{other, key, kind}
 		}
 	}
-	for _, key := range request.Exclusive {
-		if found = t.obstacleAt(o, key, true, broad); found.blocker != nil {
-			return found, true
-		}
-	}
-	return obstacle{}, false
+	return obstacle{}
 }
 
-// obstacleAt prefers the nearest fence ahead of the owner, and then a broad holder, which will last longest.
-func (t *Table) obstacleAt(o *Owner, key keys.Key, exclusive, broad bool) obstacle {
-	l := t.locks[key]
-	if l == nil {
-		return obstacle{}
-	}
-	if w := o.wait; w.purpose != Commit && !w.barges {
-		for _, c := range slices.Backward(l.fences[:l.place(o)]) {
-			if (exclusive || c.exclusive) && !t.passes(o, broad, c.owner.wait) {
-				return obstacle{c.owner, key, true}
+// find returns the first obstacle at any of the keys.
+func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obstacle {
+	for _, key := range wanted {
+		if l := t.locks[key]; l != nil {
+			if found := at(key, l); found.blocker != nil {
+				return found
 			}
 		}
 	}
-	var holder *Owner
-	for _, c := range slices.Backward(l.holders) {
-		if c.owner == o || !exclusive && !c.exclusive || !c.owner.token && slices.Contains(o.wait.overrides, c.owner) {
-			continue
-		}
-		if c.owner.broad() {
-			return obstacle{c.owner, key, false}
-		}
-		holder = cmp.Or(holder, c.owner)
-	}
-	return obstacle{holder, key, false}
+	return obstacle{}
 }
 
-// place returns how many of the lock's fences are older than the owner.
-func (l *lock) place(o *Owner) int {
-	i, _ := slices.BinarySearchFunc(l.fences, o.Serial, func(c claim, serial uint64) int {
-		return cmp.Compare(c.owner.Serial, serial)
-	})
+func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
+	reader := func(key keys.Key, l *lock) obstacle {
+		urgent := request.Purpose != Commit || request.Firm || o.Count() > 0 || l.batch != nil && l.batch.drainedAt != 0
+		return o.last(l.readers, key, aReader, func(other *Owner) bool {
+			cameLater := o.ticket != 0 && other.granted >= o.ticket
+			return !other.Yields || !urgent && !cameLater && !other.yielding()
+		})
+	}
+	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
+}
+
+func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
+	intent := func(key keys.Key, l *lock) obstacle {
+		return o.last(l.intents[:l.intentsBefore(o.ticket)], key, anIntent, func(other *Owner) bool {
+			return other.parked() || other.ticket < o.wait.batchOpened
+		})
+	}
+	holder := func(key keys.Key, l *lock) obstacle {
+		return o.last(l.writers, key, aWriter, func(other *Owner) bool { return !other.yielding() })
+	}
+	turn := func(key keys.Key, l *lock) obstacle {
+		return cmp.Or(o.last(l.line[:l.olderInLine(o)], key, aPlaceInLine, (*Owner).Waits), holder(key, l))
+	}
+	switch request.Purpose {
+	case Commit:
+		return t.find(request.Exclusive, holder)
+	case Start:
+		if found := t.find(request.Shared, intent); found.blocker != nil {
+			return found
+		}
+	}
+	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
+}
+
+func (l *lock) intentsBefore(ticket uint64) int {
+	i, _ := slices.BinarySearchFunc(l.intents, ticket, func(o *Owner, ticket uint64) int { return cmp.Compare(o.ticket, ticket) })
 	return i
 }
 
-func (t *Table) sleep(o *Owner, found obstacle, exclusive bool) {
-	w, blocker := o.wait, found.blocker
-	w.obstacle, w.place = found, len(blocker.dependents)
-	blocker.dependents = append(blocker.dependents, o)
-	t.fence(o, found.key, exclusive)
+func (l *lock) olderInLine(o *Owner) int {
+	i, _ := slices.BinarySearchFunc(l.line, o.Serial, func(o *Owner, serial uint64) int { return cmp.Compare(o.Serial, serial) })
+	return i
 }
 
-func (t *Table) fence(o *Owner, key keys.Key, exclusive bool) {
-	w, l := o.wait, t.lock(key)
-	if i := l.place(o); i == len(l.fences) || l.fences[i].owner != o {
-		l.fences = slices.Insert(l.fences, i, claim{o, exclusive})
-		w.fenced = append(w.fenced, key)
+func (t *Table) nextTicket() uint64 {
+	t.tickets++
+	return t.tickets
+}
+
+func (t *Table) declare(o *Owner, changed []keys.Key) {
+	for _, key := range changed {
+		l := t.lock(key)
+		if i := l.intentsBefore(o.ticket); i == len(l.intents) || l.intents[i] != o {
+			l.intents, o.intents = slices.Insert(l.intents, i, o), append(o.intents, key)
+		}
 	}
 }
 
-// noteBroad records whether a waiter is behind a broad holder. If it newly is, those behind it may pass.
-func (t *Table) noteBroad(o *Owner) {
-	w := o.wait
-	was, blocker := w.behindBroad, w.blocker
-	w.behindBroad = !w.fence && blocker.broad() || blocker.wait != nil && blocker.wait.behindBroad
-	if w.behindBroad && !was {
-		t.wakeDependents(o)
+func (t *Table) sleep(o *Owner, found obstacle) {
+	w, blocker := o.wait, found.blocker
+	w.obstacle, w.place = found, len(blocker.dependents)
+	blocker.dependents = append(blocker.dependents, o)
+	if found.kind == aReader || found.kind == anIntent || w.purpose == Commit {
+		t.leaveLines(o)
+		return
+	}
+	l := t.locks[found.key]
+	if i := l.olderInLine(o); i == len(l.line) || l.line[i] != o {
+		l.line, w.lines = slices.Insert(l.line, i, o), append(w.lines, found.key)
 	}
 }
 
@@ -234,17 +316,17 @@ func (t *Table) detach(o *Owner) {
 	w.obstacle, w.ready = obstacle{}, false
 }
 
-func (t *Table) unfence(o *Owner) {
-	if len(o.wait.fenced) == 0 {
+func (t *Table) leaveLines(o *Owner) {
+	if len(o.wait.lines) == 0 {
 		return
 	}
-	for _, key := range o.wait.fenced {
-		l := t.locks[key]
-		i := l.place(o)
-		l.fences = slices.Delete(l.fences, i, i+1)
-		t.tidy(key, l)
+	for _, key := range o.wait.lines {
+		t.update(key, func(l *lock) {
+			i := l.olderInLine(o)
+			l.line = slices.Delete(l.line, i, i+1)
+		})
 	}
-	o.wait.fenced = nil
+	o.wait.lines = nil
 	t.wakeDependents(o)
 }
 
@@ -259,6 +341,3 @@ func (t *Table) wakeDependents(o *Owner) {
 		t.wake(o.dependents[len(o.dependents)-1])
 	}
 }
-
-// Waits reports whether the owner is in line. A nil owner is not.
-func (o *Owner) Waits() bool { return o != nil && o.wait != nil }

@@ -101,7 +101,7 @@ type shape struct {
 func (s shape) policy() *reserve.Policy {
 	policy := reserve.DefaultPolicy()
 	if s.lateReservations {
-		policy.ReserveAfter, policy.HotKeys = limits.Attempts, false
+		policy.ReserveAfter, policy.Turns = limits.Attempts, false
 	}
 	return &policy
 }

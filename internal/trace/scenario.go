@@ -48,6 +48,7 @@ var Scenarios = []Scenario{
 	{Name: "noisy-tenant", Variants: noisyVariants, Scale: 0.02, Duration: 2 * time.Minute, generate: noisyTenant},
 	{Name: "wide-commits", Scale: 0.1, Duration: 20 * time.Second, generate: wideCommits},
 	{Name: "scramble", Scale: 1, Duration: 10 * time.Second, generate: scramble},
+	{Name: "random-mix", Scale: 0.01, Duration: time.Minute, generate: randomMix},
 }
 
 const (

@@ -177,9 +177,9 @@ func (w *Workspace) Check(_ context.Context, since uint64, served []keys.Key) (u
 // Reserve implements branch.Judge. It notes the keys, and holds nobody back.
 func (w *Workspace) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
 	w.mu.Lock()
-	w.reserved = append(w.reserved, wanted.Reads...)
+	w.reserved = slices.Concat(w.reserved, wanted.Reads, wanted.Writes)
 	w.mu.Unlock()
-	return w.Check(ctx, since, slices.Concat(wanted.Reads, served))
+	return w.Check(ctx, since, slices.Concat(wanted.Reads, wanted.Writes, served))
 }
 
 // Reserved returns every key that a branch has asked to reserve.

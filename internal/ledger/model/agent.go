@@ -1,219 +1,301 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/reserve"
+	"github.com/branchyard/branchyard/internal/trace"
 )
 
 const (
-	checkPeriod = time.Second
-	// fileTime is how long it takes to read and rewrite one file, and filesPerCheck take as long as a check stays fresh.
-	fileTime      = time.Millisecond
-	filesPerCheck = 250
+	// startTime is how long a sandbox takes to start, and stopTime how long a doomed attempt takes to hear of it.
+	startTime, stopTime = 12 * time.Millisecond, 32 * time.Millisecond
+	// fileTime is how long it takes to read a file, or to stage one.
+	fileTime    = 300 * time.Microsecond
+	filesAtOnce = 256
+	// freshFor is how long a snapshot stays where it is, and manyKeys how many make a doomed attempt go on while it finds more.
+	freshFor, manyKeys = 250 * time.Millisecond, 128
 )
 
-// An agent is one run and its worker. Each method is a stage of an attempt, and schedules the next.
+// An agent is one run and its worker.
 type agent struct {
 	*world
-	script
-	id        string
-	born      time.Duration
-	attempt   *pb.Attempt
-	start     *pb.Start
-	fork      uint64
-	served    []keys.Key
-	footprint pb.Footprint // of all attempts
-	held      map[keys.Key]bool
-	deferred  bool          // it has yet to ask for its footprint
-	doomed    bool          // it goes on only to show what it touches
-	thought   time.Duration // when the thinking ends
+	*trace.Run
+	born, own time.Duration // own is what one pass of its script thinks
+	footprint reserve.Footprint
+	current   *attempt
 }
 
-// call sends a request until it has a final answer. It handles the run's end and its conflicts itself.
-func (a *agent) call(request *pb.Request, then func(*pb.Response)) {
-	request.Tenant, request.Attempt = a.tenant, a.attempt
+// An attempt stands for a branch and the program on it. Each method is a stage, and schedules the next.
+type attempt struct {
+	*agent
+	id          *pb.Attempt
+	start       *pb.Start
+	held        *reserve.Holdings
+	unexplained []keys.Key
+	step        int
+	watcher     *watcher
+
+	fork              uint64
+	began, advanced   time.Duration
+	served            []touch
+	mutations         []*pb.Mutation
+	stale             []*pb.Stale // of what was served
+	pinned, protected bool
+
+	// Its longest pause so far came after these many touches and mutations.
+	longest                       time.Duration
+	earlyServed, earlyMutations   int
+	thinking, calling, over, done bool
+}
+
+func (a *agent) timeLimit() time.Duration {
+	return time.Duration(cmp.Or(a.TimeoutMs, a.files.header.TimeoutMs)) * time.Millisecond
+}
+
+// call sends a request until it has a final answer. The run's end is heard from the log.
+func (a *agent) call(id *pb.Attempt, request *pb.Request, then func(*pb.Response)) {
+	request.Tenant, request.Attempt = a.Tenant, id
 	a.send(request, func(response *pb.Response) {
-		switch status := response.Status; {
-		case status == pb.Response_ENDED:
-		case status == pb.Response_WAITING || status == pb.Response_NOT_LEADER:
-			a.call(request, then)
-		case status == pb.Response_OK || status == pb.Response_CONFLICT && request.GetCheck() != nil:
+		switch response.Status {
+		case pb.Response_ENDED:
+		case pb.Response_WAITING, pb.Response_NOT_LEADER:
+			a.call(id, request, then)
+		case pb.Response_OK, pb.Response_CONFLICT:
 			then(response)
-		case status == pb.Response_CONFLICT:
-			a.lose(response.Stale)
 		default:
-			panic(fmt.Sprintf("run %s sent %v and got %v", a.id, request, response))
+			panic(fmt.Sprintf("run %s sent %v and got %v", a.ID, request, response))
 		}
 	})
 }
 
 func (a *agent) accept() {
-	accept := &pb.Accept{Run: a.id, Node: workerName, Incarnation: incarnation, AbsentAtIndex: a.index, PlainRetry: a.plain}
-	a.call(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}, a.begin)
+	accept := &pb.Accept{
+		Run: a.ID, Node: workerName, Incarnation: incarnation, AbsentAtIndex: a.index, PlainRetry: a.plain, TimeoutMs: uint32(a.timeLimit().Milliseconds()),
+	}
+	a.call(nil, &pb.Request{Call: &pb.Request_Accept{Accept: accept}}, func(response *pb.Response) { a.begin(response, nil) })
 }
 
-func (a *agent) repairs() bool { return a.repair > 0 && a.start.Attempt > 1 }
+func (a *agent) begin(response *pb.Response, footprint *pb.Footprint) {
+	start := response.Start
+	a.current = &attempt{
+		agent: a, start: start, fork: response.Head, began: a.now, advanced: a.now, held: reserve.NewHoldings(start, footprint), unexplained: a.footprint.Unexplained(start),
+		id: &pb.Attempt{Run: a.ID, Serial: start.Serial, Number: start.Attempt, Incarnation: incarnation},
+	}
+	a.current.watcher = &watcher{a.current}
+	a.bySerial[start.Serial] = a
+	a.current.wait(startTime, a.current.proceed)
+}
 
-func (a *agent) begin(response *pb.Response) {
-	a.start, a.fork, a.served, a.held, a.doomed = response.Start, response.Head, nil, nil, false
-	a.attempt = &pb.Attempt{Run: a.id, Serial: a.start.Serial, Number: a.start.Attempt, Incarnation: incarnation}
-	if a.start.Reserving {
-		a.held = map[keys.Key]bool{}
-		if a.deferred = a.start.Defers; !a.deferred {
-			a.noteHeld(&a.footprint)
-		}
+// protect holds what the attempt has read, and then lets it think for the rest of its time.
+func (a *attempt) protect(rest time.Duration) {
+	wanted := &pb.Footprint{}
+	for _, t := range a.served {
+		wanted.Reads = append(wanted.Reads, cmp.Or(t.hold, t.key))
 	}
-	think := a.think
-	if a.repairs() {
-		think = time.Duration(a.repair * float64(think))
-	} else if a.start.Attempt > 1 {
-		a.redrawPaths(&a.script)
-	}
-	a.serve(a.earlyKeys(&a.script), func() {
-		a.thought = a.now + think
-		a.ponder()
+	a.protected, a.calling = true, true
+	a.call(a.id, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(*pb.Response) {
+		a.calling = false
+		a.stopIfDoomed()
+		a.wait(rest, a.proceed)
 	})
 }
 
-// serve gives the agent keys, which a reserving attempt must hold first. A worker cannot tell
-// which of them the agent will change, so it holds them shared.
-func (a *agent) serve(read []keys.Key, then func()) {
-	if a.served == nil {
-		a.served = read
-	} else {
-		a.served = append(a.served, read...)
-	}
-	if a.start.Reserving {
-		a.reserve(slices.Clone(read), then)
-	} else {
-		then()
-	}
+func (a *attempt) end() { a.over, a.watcher.attempt = true, nil }
+
+func (a *attempt) wait(delay time.Duration, then func()) {
+	a.after(delay, func() {
+		if !a.over {
+			then()
+		}
+	})
 }
 
-func (a *agent) reserve(read []keys.Key, then func()) {
-	if read = slices.DeleteFunc(read, func(key keys.Key) bool { return a.held[key] }); len(read) == 0 {
-		then()
+func (a *attempt) proceed() {
+	a.thinking = false
+	s, found := a.nextStretch()
+	if !found {
+		a.done = true
+		a.wait(time.Duration(len(a.mutations))*fileTime, a.submit)
 		return
 	}
-	wanted := &pb.Footprint{Reads: read}
-	if a.oneAtATime {
-		wanted.Reads = read[:1]
-	}
-	if a.deferred && slices.Contains(a.footprint.Writes, read[0]) {
-		wanted, a.deferred = &a.footprint, false
-	}
-	a.call(&pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(response *pb.Response) {
-		a.fork = response.Head
-		a.noteHeld(wanted)
-		a.reserve(read, then)
+	a.admit(s.touches, func() {
+		a.serve(s.touches)
+		a.wait(time.Duration(len(s.touches))*fileTime, func() { a.pause(s) })
 	})
 }
 
-func (a *agent) noteHeld(footprint *pb.Footprint) {
-	for _, key := range slices.Concat(footprint.Reads, footprint.Writes) {
-		a.held[key] = true
+func (a *attempt) pause(s stretch) {
+	if s.pause > max(a.longest, 100*time.Millisecond) {
+		a.longest, a.earlyServed, a.earlyMutations = s.pause, len(a.served), len(a.mutations)
 	}
-}
-
-// check asks whether the attempt is still current, and if so moves its fork. If not, it stops the attempt,
-// unless the agent will repair.
-func (a *agent) check(then func()) {
-	check := &pb.Check{Since: a.fork}
-	if !a.start.Reserving {
-		check.Keys = a.served
-	}
-	a.call(&pb.Request{Call: &pb.Request_Check{Check: check}}, func(response *pb.Response) {
-		switch {
-		case response.Status == pb.Response_OK:
-			a.fork = response.Head
-		case a.goOn && !a.start.Reserving && a.now > a.thought && len(a.served) >= reserve.BroadKeys:
-			a.doomed = true
-		case a.repair == 0 || a.start.Reserving:
-			a.lose(response.Stale)
-			return
-		}
-		then()
-	})
-}
-
-func (a *agent) ponder() {
-	left := a.thought - a.now
 	switch {
-	case a.plain || a.repairs():
-		a.after(left, a.rewrite)
-	case left > checkPeriod && a.repair == 0:
-		a.after(checkPeriod, func() { a.check(a.ponder) })
+	case s.fails:
+		a.wait(s.pause, func() { a.finish(&api.Receipt{Reason: api.ReasonExit}) })
+	case s.pause > 0:
+		a.thinking = true
+		a.stopIfDoomed()
+		if due := a.began + time.Duration(a.start.ProtectAfterMs)*time.Millisecond - a.now; a.start.ProtectAfterMs > 0 && !a.plain && !a.protected && due < s.pause {
+			a.wait(due, func() { a.protect(s.pause - max(due, 0)) })
+		} else {
+			a.wait(s.pause, a.proceed)
+		}
 	default:
-		a.after(left, func() { a.check(a.rewrite) })
+		a.proceed()
 	}
 }
 
-func (a *agent) rewrite() {
-	if a.class == failing {
-		a.finish(&api.Receipt{Reason: api.ReasonExit})
+// admit holds what must be held before keys are served, and advances the snapshot if it can.
+func (a *attempt) admit(touches []touch, then func()) {
+	wanted := &pb.Footprint{}
+	if a.held != nil {
+		for _, t := range touches {
+			if t.hold != 0 {
+				wanted.Reads = append(wanted.Reads, t.hold)
+			}
+		}
+		wanted.Writes = a.held.Due(wanted.Reads)
+		wanted.Reads = slices.DeleteFunc(wanted.Reads, func(key keys.Key) bool { return !a.start.Reserving || a.held.Holds(key) })
+	}
+	if len(wanted.Reads)+len(wanted.Writes) == 0 {
+		if !a.plain && a.now-a.advanced > freshFor {
+			a.advance()
+		}
+		then()
 		return
 	}
-	read, written := a.lateKeys(&a.script)
-	if a.start.Token && a.class == locking {
-		read = append(read, keys.File(lockfile))
-	}
-	a.work(append(written, read...), func() { a.submit(written) })
-}
-
-// work takes the agent through the keys that it touches after thinking.
-func (a *agent) work(left []keys.Key, then func()) {
-	some := left[:min(len(left), filesPerCheck)]
-	next := func() { a.work(left[len(some):], then) }
-	a.serve(some, func() {
-		a.after(time.Duration(len(some))*fileTime, func() {
-			switch {
-			case len(some) == len(left):
-				then()
-			case a.plain || a.doomed || a.start.Reserving:
-				next()
-			default:
-				a.check(next)
-			}
-		})
+	a.calling = true
+	a.call(a.id, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(response *pb.Response) {
+		if a.calling = false; response.Status == pb.Response_CONFLICT {
+			a.lose(response.Stale)
+		} else if len(a.stale) > 0 {
+			a.lose(a.stale)
+		} else {
+			a.held.Note(slices.Concat(wanted.Reads, wanted.Writes))
+			a.advance()
+			then()
+		}
 	})
 }
 
-func (a *agent) submit(written []keys.Key) {
-	a.footprint.Writes = append(a.footprint.Writes, written...)
-	commit := &pb.Commit{Fork: a.fork, Reads: a.served}
-	if a.class == locking {
-		entry := a.entryKey()
-		commit.Reads = slices.DeleteFunc(slices.Clone(a.served), func(key keys.Key) bool { return key == entry })
+func (a *attempt) advance() {
+	if !a.pinned {
+		a.fork, a.advanced = a.files.head, a.now
 	}
-	commit.Mutations = a.mutations(&a.script, a.lockVersionAt(a.fork))
-	a.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit}}}, nil)
 }
 
-func (a *agent) lose(stale []*pb.Stale) {
+func (a *attempt) serve(touches []touch) {
+	if a.served == nil {
+		a.served = touches
+	} else {
+		a.served = append(a.served, touches...)
+	}
+	for _, t := range touches {
+		if version := a.files.changedAt(t.key); version > a.fork {
+			a.noteStale(t.key, version)
+		} else if !a.plain {
+			a.files.watch(t.key, a)
+		}
+	}
+}
+
+// noteStale hears that something served has changed.
+func (a *attempt) noteStale(key keys.Key, version uint64) {
+	a.pinned = true
+	if !a.plain && slices.ContainsFunc(a.served, func(t touch) bool { return t.key == key && !t.merges }) {
+		a.stale = append(a.stale, &pb.Stale{Key: key, Version: version})
+		a.stopIfDoomed()
+	}
+}
+
+func (a *attempt) stopIfDoomed() {
+	if len(a.stale) == 0 {
+		return
+	}
+	a.wait(stopTime, func() {
+		goesOn := !a.thinking && len(a.served) >= manyKeys ||
+			slices.ContainsFunc(a.stale, func(s *pb.Stale) bool { return slices.Contains(a.unexplained, s.Key) })
+		if !a.done && !a.calling && (a.start.Reserving || !goesOn) {
+			a.lose(a.stale)
+		}
+	})
+}
+
+func (a *attempt) submit() {
+	commit := &pb.Commit{Fork: a.fork, Reads: make([]keys.Key, 0, len(a.served)), Mutations: a.mutations}
+	for _, t := range a.served {
+		if !t.merges {
+			commit.Reads = append(commit.Reads, t.key)
+		}
+	}
+	for _, m := range a.mutations {
+		if m.Edit.GetBaseSize() > 0 {
+			m.Edit.BaseVersion = a.files.editedAt(m.Key, a.fork)
+		}
+	}
+	a.call(a.id, &pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit}}}, func(response *pb.Response) { a.lose(response.Stale) })
+}
+
+func (a *attempt) lose(stale []*pb.Stale) {
 	var conflicts []*api.Conflict
 	for _, s := range stale {
 		conflicts = append(conflicts, &api.Conflict{Path: strconv.FormatUint(s.Key, 36), Version: s.Version})
 	}
-	if a.start.Attempt == limits.Attempts {
+	if a.end(); a.start.Attempt == limits.Attempts {
 		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})
 		return
 	}
-	reads := slices.Concat(a.footprint.Reads, a.served)
-	slices.Sort(reads)
-	a.footprint.Reads = slices.Compact(reads)
-	retry := &pb.Retry{Conflicts: conflicts, Footprint: &a.footprint, Repair: a.repair > 0}
-	a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}, a.begin)
+	retry := &pb.Retry{Conflicts: conflicts}
+	if !a.plain {
+		a.remember(stale)
+		retry.Footprint = a.footprint.Encode()
+	}
+	a.call(a.id, &pb.Request{Call: &pb.Request_Retry{Retry: retry}}, func(response *pb.Response) { a.begin(response, retry.Footprint) })
 }
 
-func (a *agent) finish(receipt *api.Receipt) {
+// remember is branch.Footprint for a modelled attempt.
+func (a *attempt) remember(stale []*pb.Stale) {
+	add := func(key keys.Key, use reserve.Use) { a.footprint.Add(key, use, "") }
+	for i, s := range stale {
+		if !slices.ContainsFunc(stale[:i], func(other *pb.Stale) bool { return other.Key == s.Key }) {
+			add(s.Key, reserve.Lost)
+		}
+	}
+	for _, t := range a.served {
+		add(cmp.Or(t.hold, t.key), reserve.Read)
+	}
+	canBeLate := a.longest > 0 && !slices.ContainsFunc(a.served[:a.earlyServed], func(t touch) bool { return t.merges })
+	early := map[keys.Key]bool{}
+	for _, t := range a.served[:a.earlyServed] {
+		early[t.key] = true
+	}
+	for i, m := range a.mutations {
+		key := keys.File(m.Key)
+		if m.Op == pb.Mutation_PUT_CONTEXT {
+			key = keys.Context(m.Key)
+		}
+		late := canBeLate && i >= a.earlyMutations && !early[key]
+		if late {
+			add(key, reserve.Late)
+			add(keys.Base(m.Key), reserve.Late)
+		}
+		if a.done || m.Op == pb.Mutation_PUT_FILE {
+			branch.MutationFootprint(m, late, slices.ContainsFunc(stale, func(s *pb.Stale) bool { return s.Key == key }), add)
+		}
+	}
+}
+
+func (a *attempt) finish(receipt *api.Receipt) {
 	receipt.Outcome = api.Aborted
-	a.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: receipt}}}, nil)
+	a.end()
+	a.call(a.id, &pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: receipt}}}, nil)
 }

@@ -2,6 +2,9 @@ package main
 
 import (
 	"bytes"
+	"fmt"
+	"iter"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +13,8 @@ import (
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/trace"
 )
 
 // An audit replays the log with a plain map, and counts reads that were not current.
@@ -36,8 +41,8 @@ func TestTheAuditNoticesAStaleRead(t *testing.T) {
 }
 
 // playChecked plays an experiment beside an audit and a follower.
-func playChecked(t *testing.T, s settings) *report {
-	w, follower, audit := newWorld(s), ledger.NewState(12), &audit{changed: map[keys.Key]uint64{}}
+func playChecked(t *testing.T, s settings, source trace.Source) *report {
+	w, follower, audit := newWorld(s, source), ledger.NewState(12), &audit{changed: map[keys.Key]uint64{}}
 	w.observe = func(index uint64, batch *pb.Batch) {
 		follower.Apply(index, batch)
 		for _, record := range batch.Records {
@@ -46,7 +51,10 @@ func playChecked(t *testing.T, s settings) *report {
 			}
 		}
 	}
-	r := w.play()
+	r, err := w.play()
+	if err != nil {
+		t.Fatal(err)
+	}
 	var leading, following bytes.Buffer
 	_, _ = w.state.Snapshot().WriteTo(&leading)
 	_, _ = follower.Snapshot().WriteTo(&following)
@@ -60,33 +68,83 @@ func playChecked(t *testing.T, s settings) *report {
 	return r
 }
 
-func TestEveryRunLandsWherePlainRetryStarvesLongOnes(t *testing.T) {
+func generate(t *testing.T, s settings) trace.Source {
+	source, err := trace.Generate(&s.Options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return source
+}
+
+func (r *report) allLanded() bool {
+	return r.all.landed == len(r.all.waits) && r.maxAborts < limits.Attempts
+}
+
+func TestEveryRunLandsWherePlainRetryStarvesSome(t *testing.T) {
 	t.Parallel()
 	s := defaults()
-	s.scale, s.duration, s.longShare = 0.005, 20*time.Minute, 0.001
-	r := playChecked(t, s)
-	if all := r.valid(); all.landed != all.runs || r.classes[long].runs == 0 || r.maxAborts >= limits.Attempts {
+	s.Scenario, s.Scale, s.Duration = "tidewater", 0.05, 3*time.Minute
+	if r := playChecked(t, s, generate(t, s)); !r.allLanded() || r.labels["long"].landed == 0 {
 		t.Error("some run did not land")
 	}
 	s.plain = true
-	if starved := playChecked(t, s).classes[long]; starved.landed > starved.runs/2 {
+	if starved := playChecked(t, s, generate(t, s)).labels["wide"]; starved.landed > len(starved.waits)/2 {
 		t.Error("the mix is too easy")
 	}
 }
 
-// Agents that choose all their paths anew in a crowded workspace defeat reservations made in advance, deadlock,
+func TestRandomMixesLand(t *testing.T) {
+	for seed := range int64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := defaults()
+			s.Scale, s.Duration, s.drain = 0.02, 2*time.Minute, 10*time.Minute
+			s = newTrial(s, seed).settings
+			if !playChecked(t, s, generate(t, s)).allLanded() {
+				t.Error("some run did not land")
+			}
+		})
+	}
+}
+
+// wanderers is a trace whose runs choose their paths by what they have read, in a crowded workspace.
+type wanderers struct {
+	trace.Source
+	seed uint64
+}
+
+func (wanderers) Header() *trace.Header {
+	return &trace.Header{DurationMs: 60_000, TimeoutMs: 60_000, Tenants: []trace.Tenant{{ID: "t", Weight: 1}}}
+}
+
+func (w wanderers) Runs() iter.Seq2[*trace.Run, error] {
+	return func(yield func(*trace.Run, error) bool) {
+		random := rand.New(rand.NewPCG(w.seed, 0))
+		fixed := func() string { return fmt.Sprint("f", random.IntN(sums)) }
+		for i := range int64(240) {
+			steps := []script.Step{
+				{Op: script.Read, Path: fixed()}, {Op: script.Read, Path: "f{sum}"}, {Op: script.Read, Path: "f{sum}"},
+				{Op: script.Think, Number: random.Int64N(8000)}, {Op: script.Read, Path: "f{sum}"}, {Op: script.Add, Path: "f{sum}"},
+			}
+			if !yield(&trace.Run{ID: fmt.Sprint("r", i), Tenant: "t", AtMs: 250 * i, Steps: steps}, nil) {
+				return
+			}
+		}
+	}
+}
+
+// Agents that choose paths anew in a crowded workspace defeat reservations made in advance, deadlock,
 // and need the token, while leaders come and go.
-func TestNoSixthAbortForAgentsThatRedraw(t *testing.T) {
+func TestNoSixthAbortForAgentsThatWander(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		s := defaults()
-		s.seed, s.scale, s.crowding, s.duration, s.drain = seed, 0.001, 50, time.Minute, 10*time.Hour
-		s.redraw, s.redrawAll, s.oneAtATime, s.failover = 1, true, seed%2 == 1, 7*time.Second
-		r := playChecked(t, s)
-		if r.maxAborts >= limits.Attempts || r.valid().landed+r.killed != r.valid().runs {
+		s.drain, s.failover = 10*time.Hour, 7*time.Second
+		r := playChecked(t, s, wanderers{seed: seed})
+		if !r.allLanded() {
 			t.Errorf("seed %d: a run passed five aborts or never ended", seed)
 		}
-		if r.tokenRuns == 0 || r.breaches == 0 {
+		if r.token == 0 || r.breaches == 0 {
 			t.Errorf("seed %d: the mix is too easy", seed)
 		}
 	}

@@ -2,49 +2,54 @@ package main
 
 import (
 	"bytes"
-	"runtime"
+	"cmp"
+	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/trace"
 )
 
 const (
-	step        = 4 * time.Millisecond
-	wheelSlots  = 1 << 14 // enough for the longest think
+	tick        = 4 * time.Millisecond
+	wheelSlots  = 1 << 14
 	workerName  = "worker"
 	incarnation = 1
 	chunkFiles  = 10_000
-	// collapse is how many seconds' worth of arrivals may be live before the experiment is given up.
-	collapse = 60
 )
 
 // A world is a leader, the agents that call it, and a clock.
 type world struct {
-	*mix
-	admission
+	settings
+	source trace.Source
+	files  *workspace
+
 	state   *ledger.State
 	leader  *ledger.Leader
 	now     time.Duration
 	index   uint64
 	wheel   [wheelSlots][]func()
-	replies []ledger.Reply // delivered in the next step
+	replies []ledger.Reply // delivered in the next tick
+	// There is no leader until then. Callers find the next one at random times soon after.
+	leaderless time.Duration
+	random     *rand.Rand
 
-	live         map[string]*agent
-	lockVersions []uint64
-	token        uint64 // the serial of its holder
-	report       *report
+	live     map[string]*agent
+	bySerial map[uint64]*agent
+	report   *report
 	// observe, if set, sees every batch.
 	observe func(index uint64, batch *pb.Batch)
 }
 
-func newWorld(s settings) *world {
-	w := &world{mix: newMix(s), state: ledger.NewState(12), live: map[string]*agent{}, lockVersions: []uint64{1}, report: &report{}}
-	w.admission = admission{queue: fair.NewQueue[*agent](fair.Options{})}
+func newWorld(s settings, source trace.Source) *world {
+	w := &world{
+		settings: s, source: source, files: newWorkspace(source.Header()), state: ledger.NewState(12), random: rand.New(rand.NewPCG(uint64(s.Seed), 0)),
+		live: map[string]*agent{}, bySerial: map[uint64]*agent{}, report: &report{labels: map[string]*tally{}},
+	}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
 	return w
 }
@@ -52,27 +57,40 @@ func newWorld(s settings) *world {
 func (w *world) time() time.Time { return time.Unix(1e9, int64(w.now)) }
 
 func (w *world) after(delay time.Duration, do func()) {
-	slot := &w.wheel[(w.now+max(delay, step))/step%wheelSlots]
+	const longest = (wheelSlots - 1) * tick
+	if delay > longest {
+		w.after(longest, func() { w.after(delay-longest, do) })
+		return
+	}
+	slot := &w.wheel[(w.now+max(delay, tick))/tick%wheelSlots]
 	*slot = append(*slot, do)
 }
 
 func (w *world) send(request *pb.Request, reply func(*pb.Response)) {
+	const search = 300 * time.Millisecond
+	if w.now < w.leaderless {
+		w.after(w.leaderless-w.now+time.Duration(w.random.Int64N(int64(search)))+tick, func() { w.send(request, reply) })
+		return
+	}
 	w.leader.Handle(w.time(), request, reply)
 }
 
-// advance plays one step.
+// advance plays one tick.
 func (w *world) advance() {
-	w.now += step
+	w.now += tick
 	replies := w.replies
 	w.replies = nil
 	for _, reply := range replies {
 		reply.To(reply.Response)
 	}
-	slot := &w.wheel[w.now/step%wheelSlots]
+	slot := &w.wheel[w.now/tick%wheelSlots]
 	due := *slot
 	*slot = nil
 	for _, do := range due {
 		do()
+	}
+	if w.now < w.leaderless {
+		return
 	}
 	for w.leader.Tick(w.time()); w.leader.Pending(); {
 		batch, replies := w.leader.Flush(w.index + 1)
@@ -89,31 +107,25 @@ func (w *world) logged(batch *pb.Batch) {
 		w.observe(w.index, batch)
 	}
 	for _, record := range batch.Records {
-		if began := record.GetBegan(); began.GetToken() {
-			w.token = began.Serial
-		}
-		if record.GetBreached() != nil {
-			w.report.breaches++
+		w.report.note(record)
+		if breached := record.GetBreached(); breached != nil {
+			if a := w.bySerial[breached.Serial].current; !a.over {
+				a.stale, a.pinned = append(a.stale, &pb.Stale{Key: breached.Key, Version: breached.Version}), true
+				a.stopIfDoomed()
+			}
 		}
 		end := record.GetEnd()
-		a := w.live[end.GetReceipt().GetId()]
-		if a == nil {
-			continue
+		if a := w.live[end.GetReceipt().GetId()]; a != nil {
+			delete(w.live, a.ID)
+			delete(w.bySerial, end.Serial)
+			if w.report.count(a, end.Receipt); a.current != nil {
+				a.current.end()
+			}
 		}
-		delete(w.live, a.id)
-		w.report.count(a, end.Receipt)
-		if end.Serial == w.token {
-			w.token = 0
-		}
-		if end.Commit != nil && a.class == locking {
-			w.lockVersions = append(w.lockVersions, end.Commit.Version)
+		if end.GetCommit() != nil {
+			w.files.apply(end.Commit)
 		}
 	}
-}
-
-func (w *world) lockVersionAt(fork uint64) uint64 {
-	after, _ := slices.BinarySearch(w.lockVersions, fork+1)
-	return w.lockVersions[after-1]
 }
 
 // ask makes one call and waits for its answer.
@@ -126,7 +138,7 @@ func (w *world) ask(request *pb.Request) (response *pb.Response) {
 }
 
 func (w *world) heartbeat() {
-	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true, Demands: w.demands()}
+	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
 	w.send(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}}, func(*pb.Response) {})
 	w.after(time.Second, w.heartbeat)
 }
@@ -134,13 +146,13 @@ func (w *world) heartbeat() {
 // load makes the tenants, and imports the workspace as version 1.
 func (w *world) load() {
 	w.heartbeat()
-	for _, t := range w.tenants {
-		w.queue.SetWeight(t.ID, uint32(t.Weight))
-		w.ask(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: t.ID, Weight: uint32(t.Weight)}}}})
+	for _, t := range w.source.Header().Tenants {
+		tenant := &api.Tenant{Name: t.ID, Weight: uint32(t.Weight), MaxLiveRuns: 1 << 30}
+		w.ask(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: tenant}}})
 	}
 	accepted := w.ask(&pb.Request{Call: &pb.Request_Accept{Accept: &pb.Accept{Run: "import", Node: workerName, Incarnation: incarnation}}})
 	attempt, commit := &pb.Attempt{Run: "import", Serial: accepted.Start.Serial, Number: 1, Incarnation: incarnation}, &pb.Commit{}
-	for paths := range slices.Chunk(slices.Concat(w.paths, []string{changelog, lockfile}), chunkFiles) {
+	for paths := range slices.Chunk(w.files.skeleton(), chunkFiles) {
 		chunk := &pb.AddChunk{Number: commit.Chunks}
 		for _, path := range paths {
 			chunk.Mutations = append(chunk.Mutations, &pb.Mutation{Key: path, Creates: true, Body: emptyBody})
@@ -153,7 +165,7 @@ func (w *world) load() {
 	}
 }
 
-// failOver replaces the leader with one that has only a snapshot. The last step's replies are lost.
+// failOver replaces the leader, after an outage, with one that has only a snapshot. The last tick's replies are lost.
 func (w *world) failOver() {
 	var saved bytes.Buffer
 	_, err := w.state.Snapshot().WriteTo(&saved)
@@ -166,55 +178,52 @@ func (w *world) failOver() {
 	for i := range w.replies {
 		w.replies[i].Response = &pb.Response{Status: pb.Response_NOT_LEADER}
 	}
-	w.replies = append(w.replies, w.leader.Depose()...)
-	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
+	w.replies, w.leaderless = append(w.replies, w.leader.Depose()...), w.now+w.outage
+	w.leader = ledger.NewLeader(w.state, w.time().Add(w.outage), ledger.Options{Policy: &w.policy})
 }
 
-func (w *world) play() *report {
-	w.load()
-	rate, began, report := w.rate(), w.now, w.report
-	arrival, end, floods := began, began+w.duration, 0
-	report.began = began
-	for runs := 0; w.now < end || len(w.live) > 0 && w.now < end+w.drain && !w.memory; {
-		for ; arrival <= w.now && arrival < end; runs++ {
-			id := "r" + strconv.Itoa(runs)
-			w.offer(&agent{world: w, script: w.next(w.random, id), id: id, born: w.now})
-			arrival += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second))
-		}
-		for ; float64(floods) < w.flood*rate*(min(w.now, end)-began-w.floodFrom).Seconds(); floods++ {
-			id := "f" + strconv.Itoa(floods)
-			w.offer(&agent{world: w, script: w.flooding(id), id: id, born: w.now})
-		}
-		w.admit()
+func (w *world) playUntil(done func() bool) {
+	r := w.report
+	for !done() {
 		w.advance()
-		if w.failover > 0 && w.now%w.failover < step {
+		if w.failover > 0 && (w.now-r.began)%w.failover < tick && w.now < r.began+r.duration {
 			w.failOver()
 		}
-		if w.now%time.Second < step && w.now < end {
-			report.sample(w, int(quarters*(w.now-began)/w.duration))
-		}
-		if float64(len(w.live)) > max(collapse*rate, 10_000) {
-			report.collapsedAt = w.now
-			break
+		if w.now%time.Second < tick {
+			r.sample(w)
 		}
 	}
-	if w.memory {
-		with := heapSize()
-		w.leader, w.state = nil, nil
-		report.leaderBytes = with - heapSize()
-	}
-	for _, a := range w.live {
-		report.count(a, nil)
-	}
-	if w.shares {
-		report.judge(w)
-	}
-	return report
 }
 
-func heapSize() uint64 {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return stats.HeapAlloc
+func (w *world) offer(run *trace.Run) {
+	a := &agent{world: w, Run: run, born: w.now}
+	for _, step := range run.Steps {
+		if step.Op == script.Think {
+			a.own += time.Duration(step.Number) * time.Millisecond
+		}
+	}
+	w.live[a.ID] = a
+	a.accept()
 }
+
+func (w *world) play() (*report, error) {
+	w.load()
+	r := w.report
+	r.began, r.duration = w.now, w.source.Header().Duration()
+	for run, err := range w.source.Runs() {
+		if err != nil {
+			return nil, err
+		}
+		w.playUntil(func() bool { return w.now >= r.began+time.Duration(run.AtMs)*time.Millisecond })
+		w.offer(run)
+	}
+	end := r.began + r.duration
+	w.playUntil(func() bool { return w.now >= end && len(w.live) == 0 || w.now >= end+w.drain })
+	r.drained = w.now - end
+	for _, a := range w.live {
+		r.count(a, nil)
+	}
+	return r, nil
+}
+
+func label(run *trace.Run) string { return cmp.Or(run.Label, "unlabelled") }
