@@ -24,7 +24,7 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	// A tenant's weight doubles for each doublingLag of its share that it lacks, up to mostBoost times, and halves likewise.
-	doublingLag, mostBoost = 0.1, 4
+	doublingLag, mostBoost = 0.05, 4
 	// Runs arrive in clumps. A tenant within its share need not wait a whole round for the second of two.
 	burst = 7 * time.Millisecond
 	// A tenant has a backlog once a run has waited this long.

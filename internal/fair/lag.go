@@ -16,8 +16,8 @@ import (
 const (
 	// Step is how often a Book must be balanced.
 	Step = 200 * time.Millisecond
-	// Horizon is half the window of the promise, so that a shortfall is seen while it can be mended.
-	Horizon = 5 * time.Second
+	// Horizon is the window of the promise.
+	Horizon = 10 * time.Second
 	steps   = int(Horizon / Step)
 )
 
@@ -86,8 +86,8 @@ func (b *Book) Balance(accounts []*Account, spare float64) {
 		for _, served := range a.recent {
 			a.received += served
 		}
-		// A young book scales up what it has seen, or every tenant would look idle to it.
-		a.received = max(a.received, 0) * float64(steps) / float64(min(b.step+1, steps))
+		// A young book scales what it has seen up to half a horizon, or every tenant would look idle to it.
+		a.received = max(a.received, 0) * max(float64(steps/2)/float64(b.step+1), 1)
 	}
 	b.step, b.wanting = b.step+1, wanting
 }

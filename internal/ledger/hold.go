@@ -20,7 +20,7 @@ const (
 	// A tenant's arrears grow by owedPart of its share, and its stock covers a scatter of this many standard deviations.
 	owedPart, deviations = 1 - behindLag, 3.5
 	// A held commit's reads go stale, so it waits no longer than this.
-	longestHold = fair.Horizon
+	longestHold = fair.Horizon / 2
 	// smoothing is how far a mean moves in one step.
 	smoothing = 1.0 / 16
 )
@@ -63,8 +63,8 @@ func (l *Leader) holdCommit(r *run) bool {
 // releaseCommits is called at each step. It lands a tenant's held commits that are due, and those that are too many.
 func (l *Leader) releaseCommits(t *tenant) {
 	t.share += smoothing * (t.landed.Earned()/fair.Step.Seconds() - t.share)
-	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*shareWindow.Seconds()
-	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*fair.Horizon.Seconds()); t.queued == 0 {
+	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*fair.Horizon.Seconds()
+	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
 		t.wanted, t.arrears = 0, 0
 	}
 	t.stocked = slices.DeleteFunc(t.stocked, func(r *run) bool { return r.state != held || r.wait == nil })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -131,7 +132,7 @@ func TestSharesOutrankReservations(t *testing.T) {
 	setUp := func(t *testing.T, held keys.Key) *cluster {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})
-		c.pass(shareWindow)
+		c.pass(fair.Horizon)
 		for i := range 300 {
 			c.start(fmt.Sprint("before", i)).submit(nil).commits()
 		}
@@ -142,7 +143,7 @@ func TestSharesOutrankReservations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := setUp(t, keys.Tree(""))
 			if agents < fewestWaiting {
-				c.pass(shareWindow)
+				c.pass(2 * fair.Horizon)
 				c.queue("hog", 1000)
 			}
 			var parked *answer

@@ -18,11 +18,10 @@ const (
 	// The cluster is saturated while this part of a window's commits is waiting. Yielding throws paid work away, so
 	// fewer than fewestWaiting runs prove nothing.
 	saturatedPart, fewestWaiting = 0.05, 20
-	shareWindow                  = 2 * fair.Horizon
 	// Workers do not hear of less lag than this.
-	leastLag = 0.005
+	leastLag = 0.002
 	// Shares as small as these, over the horizon, move weights half as much.
-	smallWork, smallCommits = 1e6, 50
+	smallWork, smallCommits = 2e6, 100
 )
 
 // A standing is what a leader knows of one tenant's share.
@@ -32,7 +31,8 @@ type standing struct {
 	queued       float64 // runs, at workers
 	losing       float64 // runs that have lost twice, the second time to another tenant
 	heldUp       float64 // the cost of its commits that reservations hold up, less those that race each other
-	hampered     float64 // that, and the rest of what would have landed but for other tenants
+	blocked      float64 // that, and the racers that are due
+	hampered     float64 // that, and what conflicts and mustWaitToReserve keep from landing
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // even an ideal server would have a second of its runs waiting
 	stock
@@ -41,13 +41,18 @@ type standing struct {
 	credit   float64       // the cost that it may meanwhile reserve for
 }
 
-// lag returns the part of its share that a tenant lacks because other tenants' runs are in its way. It may go without one commit.
-func (s *standing) lag() float64 { return s.landed.Part(max(min(s.landed.Owed(), s.hampered)-1, 0)) }
+// lacks returns the part of its share that a tenant lacks for want of some commits. It may go without one.
+func (s *standing) lacks(commits float64) float64 {
+	return s.landed.Part(max(min(s.landed.Owed(), commits)-1, 0))
+}
+
+// lag returns the part that it lacks because other tenants' runs are in its way.
+func (s *standing) lag() float64 { return s.lacks(s.hampered) }
 
 // startLag returns the lag by which workers weigh a tenant. Work is what they divide, so that where tenants' runs are
 // unlike, some must be short of commits. Those get a little more work, since the promise excuses only a full share of it.
 func (s *standing) startLag() float64 {
-	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag)
+	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag/2)
 }
 
 // shares is what a leader knows of them all.
@@ -70,7 +75,7 @@ func (l *Leader) balanceShares() {
 	if l.clock-l.shares.balanced < fair.Step || l.options.FirstComeFirstServed {
 		return
 	}
-	l.shares.balanced, l.use = l.clock, nil
+	l.shares.balanced, l.use = max(l.shares.balanced+fair.Step, l.clock-fair.Step), nil
 	settings := l.state.config.Tenants
 	tenants, work, commits := make([]*tenant, len(settings)), make([]*fair.Account, len(settings)), make([]*fair.Account, len(settings))
 	for i := range settings {
@@ -89,6 +94,7 @@ func (l *Leader) balanceShares() {
 			spare += max(claim.heldUp-t.heldUp, 0)
 		}
 		t.heldUp, t.hampered = claim.heldUp, claim.heldUp+claim.inTurn()+claim.suspended+t.losing-claim.losing
+		t.blocked = claim.heldUp + claim.inTurn()
 		t.landed.Waiting = t.hampered + t.queued + float64(len(t.stocked))
 	}
 	l.shares.work.Balance(work, 0)
@@ -97,7 +103,7 @@ func (l *Leader) balanceShares() {
 		perSecond := commits[i].Received() / fair.Horizon.Seconds()
 		t.over = t.landed.Waiting-t.landed.Owed() > max(perSecond, fewestWaiting)
 		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
-		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+perSecond*shareWindow.Seconds()
+		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}
 	for _, t := range tenants {
 		t.pressed = queued+waiting >= saturatedPart*received && queued+min(claims[t].runs+t.losing, t.landed.Owed()) >= fewestWaiting

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -13,25 +14,21 @@ import (
 
 // Who yields
 //
-// While the cluster is saturated, a tenant that lags outranks one that lags less, and a tenant within its share
-// outranks one that is over its share and does not lag. A run goes past whatever it waits for, if that belongs to a
-// tenant that it outranks. Passing a holder costs that holder an abort. A last attempt cannot be aborted, and a run
-// that asked for its reservation must not be, so those are killed, and only when a share is about to be broken.
+// While the cluster is saturated, a tenant that is behind outranks one that lags less, and a tenant within its share
+// outranks a flood: one that is over its share and not behind. A run goes past any of those that it outranks that are
+// only earlier in line, and past a flood's holders. Passing a holder costs it an abort, so any other is passed only once
+// reservations have put a share at stake. A last attempt cannot be aborted, and a run that asked for its reservation must
+// not be, so those are then killed.
 
 const (
-	// A tenant is behind at this lag. At twice as much it has lost a tenth of a window, half of what it may.
-	behindLag = 0.1
+	// A tenant is behind when it lacks half of what the promise allows, and at stake when it lacks most of that.
+	behindLag, stakeLag = 0.1, 0.16
 	// betweenTurns is the least time between two runs that rewrite one file.
 	betweenTurns = 200 * time.Millisecond
 )
 
 // behind reports whether a tenant's runs should stop risking conflicts.
 func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
-
-func (l *Leader) outranks(t, other *tenant) bool {
-	lead := t.lag() - max(other.lag(), 0)
-	return t.pressed && (lead >= behindLag || !t.over && other.over && other.lag() < behindLag)
-}
 
 // makeWay removes what a run waits for, if its tenant outranks that run's.
 func (l *Leader) makeWay(r *run) {
@@ -44,13 +41,16 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	if !t.over && r.wait.parked() {
-		other.tenant.hindered = l.clock + shareWindow
+		other.tenant.hindered = l.clock + fair.Horizon
 	}
-	switch stuck := other.tenant.Paused; {
-	case !stuck && !l.outranks(t, other.tenant):
-	case isFence || !stuck && (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1:
+	flood := !t.over && other.tenant.over && other.tenant.lag() < behindLag
+	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
+	atStake := outranks && t.lacks(t.blocked) >= stakeLag
+	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
+	switch paused := other.tenant.Paused; {
+	case isFence && (outranks || paused), abortable && (outranks && flood || atStake):
 		l.state.reservations.LetPass(r.owner)
-	case stuck || t.lag() >= 2*behindLag:
+	case atStake || paused:
 		l.killRun(other, api.ReasonFairness, fmt.Sprintf(
 			"Its reservation held back commits that tenant %s needed for its share. Read less, or use --dry-run and then apply.", t.Name))
 	}

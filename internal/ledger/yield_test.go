@@ -107,7 +107,7 @@ func TestALastAttemptIsKilledOnlyOnceAShareIsAtStake(t *testing.T) {
 	c.flow(10, rates)
 	same(t, c.reason("last"), "") // it costs 26, and its tenant lands 300 in a window
 
-	for i := range 30 {
+	for i := range 40 {
 		c.start(fmt.Sprint("large", i)).submit(nil, create(fmt.Sprint("g", i)), create("f2")).waits()
 	}
 	c.flow(4, rates)
