@@ -216,8 +216,9 @@ func (s *simulation) offerRunsAndFaults() {
 	s.startFaults()
 	s.RunUntil(s.shape.faultyFor, func() bool { return s.failure != nil })
 	// A story takes longer, and has a little work beside it.
-	for end := s.Elapsed() + longestStory; s.faults.inStory && s.failure == nil && s.Elapsed() < end; s.Run(s.Between(0, 5*time.Second)) {
+	for end := s.Elapsed() + longestStory; s.faults.inStory && s.failure == nil && s.Elapsed() < end; {
 		world.Pick(s.World, mix...)()
+		s.RunUntil(s.Between(0, 5*time.Second), func() bool { return s.failure != nil })
 	}
 }
 
