@@ -12,6 +12,8 @@ type History interface {
 	Changed(version uint64) ([]string, error)
 	// Sides returns one of those files before and after the change.
 	Sides(version uint64, path string) (before, after Side, err error)
+	// SetMessage gives the run its commit message, unless its caller gave one.
+	SetMessage(message string) error
 }
 
 // Uncommitted stands for the branch's own changes, which come after every version.
@@ -67,3 +69,6 @@ func (c *Client) Sides(version uint64, path string) (before, after Side, err err
 	}
 	return Side{uint32(number(f[0])), number(f[1]), f[2]}, Side{uint32(number(f[3])), number(f[4]), f[5]}, nil
 }
+
+// SetMessage implements History.
+func (c *Client) SetMessage(message string) error { return c.do("describe", []byte(message)) }

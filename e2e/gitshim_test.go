@@ -73,7 +73,7 @@ func TestGitInARunKeepsToReadPrefixes(t *testing.T) {
 func TestGitInARunLeavesTheRestToGit(t *testing.T) {
 	c := up(t)
 	c.put("dir/a", "1\n", "go.mod", "module example.com/m\n\ngo 1.21\n", "main.go", "package main\n\nfunc main() { println(`built`) }\n")
-	for _, command := range []string{"git commit -am x", "git add .", "git checkout -b x", "git init", "cd /tmp; git -C /workspace stash"} {
+	for _, command := range []string{"git push", "git rebase main", "git checkout -b x", "git init", "cd /tmp; git -C /workspace stash"} {
 		contains(t, c.exits(1, "run", "--", "sh", "-c", command).stderr, "not a git repository", "lands when the agent exits 0")
 	}
 	contains(t, c.exits(1, "run", "--", "git", "diff", "v1.0").stderr, "bad revision")
@@ -86,4 +86,36 @@ func TestGitInARunLeavesTheRestToGit(t *testing.T) {
 		t.Skip("a sandbox does not see this Go toolchain")
 	}
 	contains(t, c.sh("go build -o /tmp/m . && /tmp/m 2>&1"), "built")
+}
+
+func TestGitInARunStagesAndCommitsAsGitDoes(t *testing.T) {
+	c := up(t)
+	repo := writeFiles(t, ".gitignore", "*.log\n", "a", "1\n", "b", "1\n", "c", "1\n", "gone", "gone\n", "swap", "file\n",
+		"dir/x", "x\n", "dir/y", "y\n", "old/p", "p\n", "old/q/r", "r\n", "other/z", "z\n")
+	shell(t, repo, "git init -q -b main; git config user.name a; git config user.email a@b; git add .; git commit -qm First")
+	c.ok("import", repo, "-m", "First")
+	const script = `show() { echo "== $1"; git status -s | sed 's/^??/ A/' | sort; git diff --cached --name-status; git log --format=%s; }
+		echo 2 >> a; echo 2 >> b; echo new > new; echo x > x.log; git ls-files --others --exclude-standard; git ls-files -m
+		git add a c other; show add; git diff --cached; git diff b
+		echo 3 >> a; git diff a; git restore a; cat a; git restore --staged a; show unstaged
+		git add -A; git commit -m 'One' -m 'Its reason.' | sed 's/main [0-9a-f]*/main/'; show one; git commit -qm none >/dev/null || echo nothing $?
+		git rm gone; git rm -rq old; test ! -e old; git mv dir moved; git mv c moved/; show moved
+		echo 4 >> b; git rm b 2>/dev/null || echo kept; git rm other 2>/dev/null || echo kept; git mv a b 2>/dev/null || echo kept
+		git add missing 2>/dev/null || echo missing; git checkout -q -- b; cat b
+		(cd moved; echo 5 >> x; git add .; git commit -qm Two); show two; git show --format=%s --stat HEAD~1; git diff HEAD~2 --name-status
+		rm swap; mkdir swap; echo f > swap/f; git add swap; git commit -q --amend -m 'Two, amended'; show amended
+		rm a; chmod +x b; git restore .; cat a; test ! -x b; git log --format=%s -- swap
+		echo 6 >> b; git commit -qam Three; git reset -q --soft HEAD~1; show soft; git reset -q --hard; show hard
+		echo junk > junk; git clean -fq; git ls-files -co --exclude-standard; cat a b moved/*`
+	if got, want := c.sh(script, "--id", "committer"), shell(t, repo, script); got != want {
+		t.Errorf("git and the run differ:\n%s", shell(t, writeFiles(t, "git", want, "run", got), "diff -u git run || true"))
+	}
+	if got := c.receipt("committer").Message; got != "One\n\nIts reason.\n\nTwo, amended" {
+		t.Errorf("the run's message is %q", got)
+	}
+	if got := c.run("echo 7 >> a; git commit -qam Mine", "-m", "The caller's").Message; got != "The caller's" {
+		t.Errorf("with -m, the run's message is %q", got)
+	}
+	contains(t, c.exits(1, "run", "--", "sh", "-c", "echo > y.log; git add -f y.log").stderr, "never lands")
+	contains(t, c.exits(1, "run", "--", "git", "commit", "--amend", "-m", "x", "--allow-empty").stderr, "cannot be amended")
 }

@@ -28,3 +28,15 @@ On a workspace with the Go toolchain's 11,478 source files, on a busy machine: `
 repository. It found a missing empty line between a custom format and its diff, and that a file replaced by a directory vanished from
 `git diff HEAD`, because `add -N` had dropped it from the index. The first version also passed `git apply` straight to the real git,
 which outside a repository takes paths from the current folder, while `git diff` prints them from the root.
+
+## Staging and committing
+
+Agents end with `git add -A; git commit`, and took exit 128 for a failure of their work. Two ways to let them were weighed.
+
+| option | |
+| --- | --- |
+| Accept the commands and do nothing | `git status` would still show changes after a commit, and agents retry until it is clean. `restore` and `reset` need the index anyway |
+| **Keep an index and commits in the sandbox, over only the changed files** | The real git runs each command in a throwaway repository built from them, and what it changed there is copied back. The agent's commits are the versions after the run's start, so `log`, `show` and `diff HEAD~1` needed no change |
+
+New files are not marked as by `add -N` for these commands, as they are for `status`: `git restore .` would empty them.
+`mv` and `rm` are written out, because they act on unchanged files, which the throwaway repository does not have.

@@ -13,9 +13,6 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 )
 
-// maxMessageText bounds a commit message, which is kept in the log.
-const maxMessageText = 64 << 10
-
 // checkRunID accepts an id that is short, and safe to print and to pass as an argument.
 func checkRunID(id string) error {
 	if id == "" || len(id) > limits.NameLength || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
@@ -36,7 +33,7 @@ func checkMessage(message string) error {
 	if !utf8.ValidString(message) {
 		return invalid("a commit message must be UTF-8")
 	}
-	return limits.Check("a commit message's size", int64(len(message)), maxMessageText)
+	return limits.Check("a commit message's size", int64(len(message)), limits.MessageText)
 }
 
 // checkSpec refuses what no worker could run.

@@ -59,18 +59,6 @@ func (s *shim) diff(args []string) error {
 	return s.compare("diff", versions, a)
 }
 
-// listFiles reads the directories that it lists, as find would.
-func (s *shim) listFiles(args []string) error {
-	if i := slices.IndexFunc(args, func(word string) bool {
-		return strings.HasPrefix(word, "-") && !slices.Contains([]string{"--", "-z", "-c", "--cached", "--exclude-standard", "--full-name"}, word)
-	}); i >= 0 {
-		return unsupported("git ls-files " + args[i])
-	}
-	return s.withScratch(func(r scratch) error {
-		return r.print(confine.Workspace, append([]string{"ls-files", "--others", "--exclude-standard"}, args...))
-	})
-}
-
 // apply needs a repository only so that a patch's paths start at the root, wherever the command runs.
 func (s *shim) apply(args []string) error {
 	return s.withScratch(func(r scratch) error { return r.print(confine.Workspace, append([]string{"apply"}, args...)) })

@@ -30,7 +30,7 @@ type shim struct {
 	git     string   // the real one
 	dir     string   // where the command runs, relative to the workspace
 	options []string // those before the command's name, without -C
-	history agent.History
+	local   *local
 }
 
 // Main runs git with these arguments, and returns its exit code.
@@ -73,7 +73,9 @@ func run(args []string) error {
 		return err
 	}
 	defer branch.Close()
-	s.history = branch
+	if s.local, err = loadLocal(branch); err != nil {
+		return err
+	}
 	return answer(s, rest)
 }
 
@@ -86,13 +88,20 @@ var commands = map[string]func(*shim, []string) error{
 	"ls-files":  (*shim).listFiles,
 	"rev-parse": (*shim).revParse,
 	"branch":    (*shim).branch,
+	"add":       (*shim).add,
+	"rm":        (*shim).remove,
+	"mv":        (*shim).move,
+	"checkout":  (*shim).checkout,
+	"restore":   edits("restore"),
+	"reset":     edits("reset"),
+	"clean":     edits("clean"),
+	"commit":    func(s *shim, args []string) error { return s.edit(append([]string{"commit"}, args...), nil) },
 }
 
 func unsupported(what string) error {
 	return fmt.Errorf(`%s does not work in %s, which is a Branchyard branch and not a git repository.
-There is nothing to stage, commit or push: every change lands when the agent exits 0.
-These work here: git status, diff, log, show, grep, ls-files, apply and rev-parse.
-To undo a change: git diff --binary -- PATH | git apply -R
+There are no other branches, and nothing to push: every change lands when the agent exits 0.
+These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, add, mv, rm, restore, reset, clean and commit.
 All of git works in other folders, such as /tmp`, what, confine.Workspace)
 }
 

@@ -20,7 +20,7 @@ import (
 func (s *shim) commits(after, newest uint64, paths []string) iter.Seq2[agent.Commit, error] {
 	return func(yield func(agent.Commit, error) bool) {
 		for limit := 16; newest > after; limit = 256 {
-			page, next, err := s.history.Log(newest, limit, paths)
+			page, next, err := s.local.Log(newest, limit, paths)
 			if err != nil {
 				yield(agent.Commit{}, err)
 				return
@@ -116,14 +116,14 @@ func (s *shim) showOriginal(path string) (err error) {
 			return err
 		}
 	}
-	changed, err := s.history.Changed(agent.Uncommitted)
+	changed, err := s.local.Changed(agent.Uncommitted)
 	if err != nil {
 		return err
 	}
 	var side agent.Side
 	if !slices.Contains(changed, path) {
 		side.Data, err = os.ReadFile(confine.Workspace + "/" + path)
-	} else if side, _, err = s.history.Sides(agent.Uncommitted, path); err == nil && side.Mode == 0 {
+	} else if side, _, err = s.local.Sides(agent.Uncommitted, path); err == nil && side.Mode == 0 {
 		err = fmt.Errorf("path %q exists on disk, but not in HEAD", path)
 	} else if side.Size > int64(len(side.Data)) {
 		err = fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)

@@ -3,6 +3,7 @@ package gitshim
 import (
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"os/exec"
@@ -51,35 +52,32 @@ func (s *shim) withScratch(use func(scratch) error) error {
 	return use(r)
 }
 
-func writeFile(path string, data []byte, mode os.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, mode)
-}
-
-func (r scratch) command(tree string, args ...string) *exec.Cmd {
+func (r scratch) command(dir string, args ...string) *exec.Cmd {
 	command := exec.Command(r.git, args...)
-	command.Dir = tree
-	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+tree, "GIT_INDEX_FILE="+r.root+"/index")
+	command.Dir = dir
+	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+dir, "GIT_INDEX_FILE="+r.root+"/index")
 	return command
 }
 
 // prepare runs a command that the agent does not see, and that its settings do not affect.
-func (r scratch) prepare(tree string, args ...string) error {
-	command := r.command(tree, args...)
-	command.Env = append(command.Env, "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1")
-	if output, err := command.CombinedOutput(); err != nil {
-		return fmt.Errorf("git %s: %w: %s", args[0], err, strings.TrimSpace(string(output)))
+func (r scratch) prepare(dir string, args ...string) (string, error) {
+	var complaint strings.Builder
+	command := r.command(dir, args...)
+	command.Env, command.Stderr = append(command.Env, "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1"), &complaint
+	output, err := command.Output()
+	if err != nil {
+		return "", fmt.Errorf("git %s: %w: %s", args[0], err, strings.TrimSpace(complaint.String()))
 	}
-	return nil
+	return strings.TrimSuffix(string(output), "\n"), nil
 }
 
-// print runs the agent's command, in the folder of tree that corresponds to its own.
-func (r scratch) print(tree string, args []string) error {
-	command := r.command(tree, slices.Concat([]string{"--no-pager"}, r.options, args)...)
-	command.Dir = filepath.Join(tree, r.dir)
-	command.Stdin, command.Stdout, command.Stderr = os.Stdin, os.Stdout, os.Stderr
+// print runs the agent's command, in the folder of a work tree that corresponds to its own.
+func (r scratch) print(dir string, args []string) error { return r.printTo(os.Stdout, dir, args) }
+
+func (r scratch) printTo(out io.Writer, dir string, args []string) error {
+	command := r.command(dir, slices.Concat([]string{"--no-pager"}, r.options, args)...)
+	command.Dir = filepath.Join(dir, r.dir)
+	command.Stdin, command.Stdout, command.Stderr = os.Stdin, out, os.Stderr
 	if err := os.MkdirAll(command.Dir, 0o777); err != nil {
 		return err
 	}
@@ -90,65 +88,64 @@ func (r scratch) print(tree string, args []string) error {
 // before, and whose work tree holds them as they were after. The versions come oldest first.
 // New files are marked as by `git add -N`, because they will land like any other change.
 func (s *shim) compare(name string, versions []uint64, a arguments) error {
-	first, last := map[string]uint64{}, map[string]uint64{}
-	for _, version := range versions {
-		paths, err := s.history.Changed(version)
+	before, after, err := s.sides(versions, a)
+	if err != nil {
+		return err
+	}
+	index, staging := maps.Clone(before), slices.Contains(versions, agent.Uncommitted) && len(s.local.Staged)+len(s.local.Commits) > 0
+	for path := range s.local.Original {
+		if side, staged := s.local.Staged[path]; staged && a.mayMatch(path) {
+			index[path] = side
+		} else if a.mayMatch(path) {
+			index[path] = s.local.after(len(s.local.Commits), path)
+		}
+	}
+	if name == "diff" && (len(a.revisions) > 0 || !staging) {
+		// A file that gave way to a directory has left the index, so only the commit has it.
+		a.options = append(slices.Clone(a.options), "HEAD")
+	}
+	return s.withScratch(func(r scratch) error {
+		err := r.commit(before, "before")
+		if err == nil && staging {
+			err = r.stage(index)
+		}
 		if err != nil {
 			return err
 		}
-		for _, path := range paths {
+		dir, err := r.newTree(after)
+		if err == nil {
+			_, err = r.prepare(dir, "add", "--intent-to-add", "--ignore-removal", "--force", ".")
+		}
+		if err != nil {
+			return err
+		}
+		return r.print(dir, slices.Concat([]string{name}, a.options, a.pathspecs()))
+	})
+}
+
+// sides returns the files that some versions changed, before the first and after the last.
+func (s *shim) sides(versions []uint64, a arguments) (before, after tree, err error) {
+	first, last := map[string]uint64{}, map[string]uint64{}
+	for _, version := range versions {
+		paths, err := s.local.Changed(version)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, path := range slices.DeleteFunc(paths, func(path string) bool { return !a.mayMatch(path) }) {
 			if last[path] = version; first[path] == 0 {
 				first[path] = version
 			}
 		}
 	}
-	return s.withScratch(func(r scratch) error {
-		old, current := r.root+"/old", r.root+"/new"
-		if err := errors.Join(os.Mkdir(old, 0o777), os.Mkdir(current, 0o777)); err != nil {
-			return err
-		}
-		for _, path := range slices.Sorted(maps.Keys(first)) {
-			if !a.mayMatch(path) {
-				continue
-			}
-			before, after, err := s.history.Sides(first[path], path)
-			if err == nil && last[path] != first[path] {
-				_, after, err = s.history.Sides(last[path], path)
-			}
-			if err == nil {
-				err = errors.Join(writeSide(old, path, before), writeSide(current, path, after))
-			}
-			if err != nil {
-				return err
-			}
-		}
-		err := r.prepare(old, "add", "--all", "--force")
-		if err == nil {
-			err = r.prepare(old, "commit", "--quiet", "--allow-empty", "--message=before")
-		}
-		if err == nil {
-			err = r.prepare(current, "add", "--intent-to-add", "--ignore-removal", "--force", ".")
+	before, after = tree{}, tree{}
+	for path := range first {
+		before[path], after[path], err = s.local.Sides(first[path], path)
+		if err == nil && last[path] != first[path] {
+			_, after[path], err = s.local.Sides(last[path], path)
 		}
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
-		if name == "diff" {
-			// A file that gave way to a directory has left the index, so only the commit has it.
-			a.options = append(slices.Clone(a.options), "HEAD")
-		}
-		return r.print(current, slices.Concat([]string{name}, a.options, a.pathspecs()))
-	})
-}
-
-func writeSide(tree, path string, side agent.Side) error {
-	path = filepath.Join(tree, path)
-	switch {
-	case side.Mode == 0:
-		return nil
-	case side.Mode&agent.ModeType == agent.ModeLink:
-		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.Symlink(string(side.Data), path))
-	case side.Size > int64(len(side.Data)):
-		side.Data = fmt.Appendf(nil, "\x00%s: %d bytes, too large to compare", path, side.Size) // binary, and unlike any other
 	}
-	return writeFile(path, side.Data, os.FileMode(side.Mode&0o111|0o644))
+	return before, after, nil
 }

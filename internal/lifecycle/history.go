@@ -1,8 +1,11 @@
 package lifecycle
 
 import (
+	"strings"
+
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/lookback"
 )
 
@@ -29,4 +32,12 @@ func (k socket) Sides(version uint64, path string) (before, after agent.Side, er
 		return k.ChangedFile(path)
 	}
 	return k.past().Sides(k.session.ctx, version, path)
+}
+
+func (k socket) SetMessage(message string) error {
+	if err := limits.Check("a commit message's size", int64(len(message)), limits.MessageText); err != nil {
+		return err
+	}
+	k.session.ownMessage.Store(strings.ToValidUTF8(message, "\uFFFD"))
+	return nil
 }

@@ -54,6 +54,7 @@ type Run struct {
 	borrowed int64 // from the worker's memory
 	// The message of the run whose changes this one applies.
 	inheritedMessage string
+	ownMessage       atomic.Value // the string that the agent gave
 }
 
 // tally adds up over all attempts.

@@ -164,6 +164,7 @@ func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, 
 
 // runAgent returns nil if the agent wants its changes to land.
 func (s *session) runAgent() error {
+	s.ownMessage.Store("")
 	switch {
 	case s.script != nil:
 		s.stopAgent = func() {} // a script returns by itself once it has submitted

@@ -205,8 +205,9 @@ func (r *Run) sendFinish(e *ending) error {
 
 // newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
 func (r *Run) newReceipt() *api.Receipt {
+	own, _ := r.ownMessage.Load().(string)
 	return &api.Receipt{
-		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
+		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
 		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
 		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}

@@ -20,6 +20,7 @@ const (
 	LoggedBytes = 16 << 20 // the paths, edits, messages and context values of one commit or chunk
 	SpecSize    = 16 << 20 // a run's command, environment and standard input
 	PolicySize  = 1 << 20  // the merge policy, of which every node has a copy
+	MessageText = 64 << 10 // a commit message, which is kept in the log
 	OutputSize  = 8 << 20  // the output kept for one run
 )
 

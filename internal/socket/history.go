@@ -31,6 +31,14 @@ func init() {
 		paths, err := h.Changed(version)
 		return each(paths, func(path string) fields { return fields{[]byte(path)} }), err
 	})
+	describe := verbs["describe"]
+	describe.arguments, describe.call = 1, func(b Branch, f fields) (fields, error) {
+		if history, ok := b.(agent.History); ok {
+			return nil, history.SetMessage(string(f[0]))
+		}
+		return nil, invalid(errors.New("describe needs a branch that has a history"))
+	}
+	verbs["describe"] = describe
 	addHistoryVerb("sides", 2, func(h agent.History, version uint64, f fields) (fields, error) {
 		before, after, err := h.Sides(version, string(f[0]))
 		return each([]agent.Side{before, after}, func(side agent.Side) fields {

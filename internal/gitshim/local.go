@@ -1,0 +1,142 @@
+package gitshim
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// localFile lasts as long as the sandbox.
+const localFile = "/tmp/.git-local"
+
+// A tree holds some files by path. A side with no mode stands for a missing one.
+type tree map[string]agent.Side
+
+// local is the index and the commits that the agent has made. It is also the history with those commits on top.
+// None of it decides what lands, which is always the files as they are.
+type local struct {
+	history agent.History
+	saved
+}
+
+type saved struct {
+	// Base is the version below the first commit.
+	Base uint64
+	// Original has each path of the index and the commits as it was before the run.
+	Original tree
+	Commits  []localCommit
+	// Staged has the files in which the index differs from the last commit.
+	Staged tree
+}
+
+type localCommit struct {
+	Message string
+	UnixNs  int64
+	Files   tree // those that are not original
+}
+
+func loadLocal(history agent.History) (*local, error) {
+	l := &local{history: history, saved: saved{Original: tree{}}}
+	data, err := os.ReadFile(localFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return l, gob.NewDecoder(bytes.NewReader(data)).Decode(&l.saved)
+}
+
+func (l *local) save() error {
+	var data bytes.Buffer
+	return errors.Join(gob.NewEncoder(&data).Encode(l.saved), renameio.WriteFile(localFile, data.Bytes(), 0o600))
+}
+
+// message is the run's: those of all its commits, oldest first.
+func (l *local) message() string {
+	var messages []string
+	for _, commit := range l.Commits {
+		messages = append(messages, commit.Message)
+	}
+	return strings.Join(messages, "\n\n")
+}
+
+// after returns a file as it is after some of the commits. The path must be among the originals.
+func (l *local) after(commits int, path string) agent.Side {
+	if commits > 0 {
+		if side, found := l.Commits[commits-1].Files[path]; found {
+			return side
+		}
+	}
+	return l.Original[path]
+}
+
+// number returns which of the agent's commits a version is, from 1, or else 0.
+func (l *local) number(version uint64) int {
+	if version <= l.Base || version > l.Base+uint64(len(l.Commits)) {
+		return 0
+	}
+	return int(version - l.Base)
+}
+
+// Log implements agent.History. The agent's commits are a page of their own.
+func (l *local) Log(newest uint64, limit int, paths []string) (commits []agent.Commit, next uint64, err error) {
+	if len(l.Commits) == 0 || newest <= l.Base {
+		return l.history.Log(newest, limit, paths)
+	}
+	for version := min(newest, l.Base+uint64(len(l.Commits))); version > l.Base; version-- {
+		number := l.number(version)
+		if len(paths) == 0 || slices.ContainsFunc(l.changedBy(number), arguments{paths: paths}.mayMatch) {
+			commit := l.Commits[number-1]
+			commits = append(commits, agent.Commit{
+				Version: version, UnixNs: commit.UnixNs, Message: commit.Message, Run: os.Getenv(agent.RunVariable), Tenant: os.Getenv(agent.TenantVariable),
+			})
+		}
+	}
+	return commits, l.Base, nil
+}
+
+func (l *local) changedBy(number int) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.Original)), func(path string) bool {
+		return sameFile(path, l.after(number-1, path), l.after(number, path))
+	})
+}
+
+// Changed implements agent.History. For what is uncommitted, it may list files that are the same.
+func (l *local) Changed(version uint64) ([]string, error) {
+	if number := l.number(version); number > 0 {
+		return l.changedBy(number), nil
+	}
+	paths, err := l.history.Changed(version)
+	if version == agent.Uncommitted {
+		paths = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(paths, maps.Keys(l.Original)))))
+	}
+	return paths, err
+}
+
+// Sides implements agent.History.
+func (l *local) Sides(version uint64, path string) (before, after agent.Side, err error) {
+	if number := l.number(version); number > 0 {
+		return l.after(number-1, path), l.after(number, path), nil
+	}
+	before, after, err = l.history.Sides(version, path)
+	original, known := l.Original[path]
+	if version != agent.Uncommitted || !known {
+		return before, after, err
+	}
+	if errors.Is(err, fs.ErrNotExist) { // the branch no longer counts it as changed
+		after, err = original, nil
+	}
+	return l.after(len(l.Commits), path), after, err
+}
+
+// SetMessage implements agent.History.
+func (l *local) SetMessage(message string) error { return l.history.SetMessage(message) }
