@@ -43,6 +43,9 @@ func (h *Hasher) Commit(previous []byte, end *pb.End, chunks []byte) []byte {
 	h.bytes(chunks)
 	h.flag(commit != nil && commit.Policy != nil)
 	h.text(commit.GetPolicy())
+	for _, search := range commit.GetSearches() { // last and uncounted, so that a commit with none keeps its hash
+		h.search(search)
+	}
 	return h.sum()
 }
 
@@ -75,6 +78,23 @@ func (h *Hasher) mutations(mutations []*pb.Mutation) {
 			h.bytes(splice.Insert)
 		}
 	}
+}
+
+func (h *Hasher) search(search *pb.Search) {
+	h.number(uint64(len(search.GetQuery())))
+	for _, field := range search.GetQuery() {
+		h.bytes(field)
+	}
+	h.number(uint64(len(search.GetReadable())))
+	for _, prefix := range search.GetReadable() {
+		h.text(prefix)
+	}
+	h.number(uint64(len(search.GetIgnoreFiles())))
+	for _, file := range search.GetIgnoreFiles() {
+		h.text(file.GetPath())
+		h.bytes(file.GetContent())
+	}
+	h.bytes(search.GetSum())
 }
 
 func (h *Hasher) begin(tag byte, previous []byte) {

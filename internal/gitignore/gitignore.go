@@ -15,7 +15,7 @@ const MaxFileSize = 4 << 20
 // A Matcher reads each .gitignore file once, and only those that a question needs.
 type Matcher struct {
 	read  func(path string) ([]byte, error)
-	rules map[string][]rule // by directory
+	rules map[string]Rules  // by directory
 	dirs  map[string]string // what ignores returned for each directory
 }
 
@@ -26,7 +26,7 @@ type rule struct {
 
 // New returns a Matcher. read returns a file's content, or nothing if there is no such file.
 func New(read func(path string) ([]byte, error)) *Matcher {
-	return &Matcher{read: read, rules: map[string][]rule{}, dirs: map[string]string{"": ""}}
+	return &Matcher{read: read, rules: map[string]Rules{}, dirs: map[string]string{"": ""}}
 }
 
 // InGitDir reports whether a path is named .git, or lies under one that is.
@@ -59,15 +59,12 @@ func (m *Matcher) ignores(path, suffix string) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		relative := strings.TrimPrefix(path[len(dir):], "/")
-		for _, r := range slices.Backward(rules) {
-			if (suffix == "" && r.dirOnly) || !r.Matches(relative) {
-				continue
-			}
-			if r.negated {
-				return "", nil
-			}
+		switch rules.Judge(strings.TrimPrefix(path[len(dir):], "/"), suffix != "") {
+		case Excluded:
 			return path + suffix, nil
+		case Included:
+			return "", nil
+		case Unmatched:
 		}
 		if dir == "" {
 			return "", nil
@@ -75,7 +72,7 @@ func (m *Matcher) ignores(path, suffix string) (string, error) {
 	}
 }
 
-func (m *Matcher) load(dir string) ([]rule, error) {
+func (m *Matcher) load(dir string) (Rules, error) {
 	rules, known := m.rules[dir]
 	if known {
 		return rules, nil
@@ -84,6 +81,39 @@ func (m *Matcher) load(dir string) ([]rule, error) {
 	if err != nil {
 		return nil, err
 	}
+	m.rules[dir] = Parse(text)
+	return m.rules[dir], nil
+}
+
+// Rules are the patterns of one ignore file.
+type Rules []rule
+
+// A Verdict is what some rules say of a path.
+type Verdict uint8
+
+// The verdicts. A pattern that starts with "!" includes.
+const (
+	Unmatched Verdict = iota
+	Excluded
+	Included
+)
+
+// Judge takes a path that is relative to the directory of the rules' file. The last pattern that matches decides.
+func (rules Rules) Judge(path string, isDir bool) Verdict {
+	for _, r := range slices.Backward(rules) {
+		switch {
+		case r.dirOnly && !isDir || !r.Matches(path):
+		case r.negated:
+			return Included
+		default:
+			return Excluded
+		}
+	}
+	return Unmatched
+}
+
+// Parse reads an ignore file.
+func Parse(text []byte) (rules Rules) {
 	for line := range strings.SplitSeq(strings.TrimPrefix(string(text), "\ufeff"), "\n") {
 		line, _, _ = strings.Cut(strings.TrimSuffix(line, "\r"), "\x00")
 		if line = trimSpaces(line); line == "" || line[0] == '#' {
@@ -97,8 +127,7 @@ func (m *Matcher) load(dir string) ([]rule, error) {
 			rules = append(rules, r)
 		}
 	}
-	m.rules[dir] = rules
-	return rules, nil
+	return rules
 }
 
 // trimSpaces drops the final spaces that no backslash protects.

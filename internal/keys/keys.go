@@ -55,6 +55,9 @@ func Newest(mailbox string) Key { return hash(11, mailbox) }
 // Policy is the merge policy.
 func Policy() Key { return hash(12, "") }
 
+// Search is the result of a search, which is described by some text. No mutation changes it: see package search.
+func Search(description string) Key { return hash(13, description) }
+
 // Run is whether the leader lets a run's attempt go on. Nothing reads it, and only invalidations carry it.
 func Run(serial uint64) Key { return hash(64, "") ^ serial*0x9e3779b97f4a7c15 }
 

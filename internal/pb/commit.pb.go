@@ -324,7 +324,9 @@ type Commit struct {
 	// Set when the commit also publishes the chunks that its run logged.
 	Chunks uint32 `protobuf:"varint,6,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	// Set when the commit replaces the merge policy.
-	Policy        *string `protobuf:"bytes,7,opt,name=policy,proto3,oneof" json:"policy,omitempty"`
+	Policy *string `protobuf:"bytes,7,opt,name=policy,proto3,oneof" json:"policy,omitempty"`
+	// Each gave the agent the result that it has at the version before this one.
+	Searches      []*Search `protobuf:"bytes,20,rep,name=searches,proto3" json:"searches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *Commit) GetPolicy() string {
 		return *x.Policy
 	}
 	return ""
+}
+
+func (x *Commit) GetSearches() []*Search {
+	if x != nil {
+		return x.Searches
+	}
+	return nil
 }
 
 // End is a run's last record.
@@ -599,7 +608,7 @@ var File_branchyard_cluster_commit_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x17branchyard/v1/run.proto\"\x92\x01\n" +
+	"\x1fbranchyard/cluster/commit.proto\x12\x12branchyard.cluster\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x17branchyard/v1/run.proto\"\x92\x01\n" +
 	"\x04Body\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06sha256\x18\x02 \x01(\fR\x06sha256\x12\x16\n" +
@@ -630,7 +639,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x0eDELETE_CONTEXT\x10\x06\x12\x0f\n" +
 	"\vADD_COUNTER\x10\a\x12\b\n" +
 	"\x04SEND\x10\b\x12\v\n" +
-	"\aRECEIVE\x10\t\"\xdc\x01\n" +
+	"\aRECEIVE\x10\t\"\x94\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12\x14\n" +
@@ -638,7 +647,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x16\n" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
-	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01B\t\n" +
+	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01\x126\n" +
+	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearchesB\t\n" +
 	"\a_policy\"\xea\x02\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
@@ -680,23 +690,25 @@ var file_branchyard_cluster_commit_proto_goTypes = []any{
 	(*End)(nil),         // 4: branchyard.cluster.End
 	(*Chunk)(nil),       // 5: branchyard.cluster.Chunk
 	(*Edit)(nil),        // 6: branchyard.cluster.Edit
-	(*api.Receipt)(nil), // 7: branchyard.v1.Receipt
+	(*Search)(nil),      // 7: branchyard.cluster.Search
+	(*api.Receipt)(nil), // 8: branchyard.v1.Receipt
 }
 var file_branchyard_cluster_commit_proto_depIdxs = []int32{
-	0, // 0: branchyard.cluster.Mutation.op:type_name -> branchyard.cluster.Mutation.Op
-	1, // 1: branchyard.cluster.Mutation.body:type_name -> branchyard.cluster.Body
-	6, // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
-	2, // 3: branchyard.cluster.Commit.mutations:type_name -> branchyard.cluster.Mutation
-	7, // 4: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
-	3, // 5: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
-	1, // 6: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
-	1, // 7: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
-	2, // 8: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: branchyard.cluster.Mutation.op:type_name -> branchyard.cluster.Mutation.Op
+	1,  // 1: branchyard.cluster.Mutation.body:type_name -> branchyard.cluster.Body
+	6,  // 2: branchyard.cluster.Mutation.edit:type_name -> branchyard.cluster.Edit
+	2,  // 3: branchyard.cluster.Commit.mutations:type_name -> branchyard.cluster.Mutation
+	7,  // 4: branchyard.cluster.Commit.searches:type_name -> branchyard.cluster.Search
+	8,  // 5: branchyard.cluster.End.receipt:type_name -> branchyard.v1.Receipt
+	3,  // 6: branchyard.cluster.End.commit:type_name -> branchyard.cluster.Commit
+	1,  // 7: branchyard.cluster.End.output:type_name -> branchyard.cluster.Body
+	1,  // 8: branchyard.cluster.End.kept_changes:type_name -> branchyard.cluster.Body
+	2,  // 9: branchyard.cluster.Chunk.mutations:type_name -> branchyard.cluster.Mutation
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_commit_proto_init() }
@@ -705,6 +717,7 @@ func file_branchyard_cluster_commit_proto_init() {
 		return
 	}
 	file_branchyard_cluster_edit_proto_init()
+	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_commit_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

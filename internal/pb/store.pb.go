@@ -248,7 +248,7 @@ func (x AuditRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AuditRow_Kind.Descriptor instead.
 func (AuditRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // FeedRequest asks a sequencer for committed entries. It waits, for a second at most, until there are some.
@@ -902,6 +902,155 @@ func (x *ListReply) GetNextPage() []byte {
 	return nil
 }
 
+// ScanRequest tries a search on one page of a shard's paths. It applies no ignore file, since those of a
+// directory's ancestors are on other shards.
+type ScanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Search        *Search                `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`
+	Page          []byte                 `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanRequest) Reset() {
+	*x = ScanRequest{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanRequest) ProtoMessage() {}
+
+func (x *ScanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
+func (*ScanRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ScanRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *ScanRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSearch() *Search {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+func (x *ScanRequest) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+type ScanReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the result of the search call.
+	Hits [][]byte `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
+	// What is left to the caller, named by path: ignore files, and files that would take too long.
+	Untried  []*Entry `protobuf:"bytes,2,rep,name=untried,proto3" json:"untried,omitempty"`
+	NextPage []byte   `protobuf:"bytes,3,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// How long the store worked.
+	WorkUs        uint64 `protobuf:"varint,4,opt,name=work_us,json=workUs,proto3" json:"work_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanReply) Reset() {
+	*x = ScanReply{}
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanReply) ProtoMessage() {}
+
+func (x *ScanReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanReply.ProtoReflect.Descriptor instead.
+func (*ScanReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ScanReply) GetHits() [][]byte {
+	if x != nil {
+		return x.Hits
+	}
+	return nil
+}
+
+func (x *ScanReply) GetUntried() []*Entry {
+	if x != nil {
+		return x.Untried
+	}
+	return nil
+}
+
+func (x *ScanReply) GetNextPage() []byte {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
+func (x *ScanReply) GetWorkUs() uint64 {
+	if x != nil {
+		return x.WorkUs
+	}
+	return 0
+}
+
 // ReadRequest reads bytes of the file that a version wrote at a path, or else of a run's body on a shard.
 type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -918,7 +1067,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1079,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1092,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadRequest) GetTenant() string {
@@ -1004,7 +1153,7 @@ type ReadReply struct {
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1165,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1178,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetData() []byte {
@@ -1056,7 +1205,7 @@ type VersionsRequest struct {
 
 func (x *VersionsRequest) Reset() {
 	*x = VersionsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1217,7 @@ func (x *VersionsRequest) String() string {
 func (*VersionsRequest) ProtoMessage() {}
 
 func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1230,7 @@ func (x *VersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsRequest.ProtoReflect.Descriptor instead.
 func (*VersionsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VersionsRequest) GetTenant() string {
@@ -1137,7 +1286,7 @@ type VersionsReply struct {
 
 func (x *VersionsReply) Reset() {
 	*x = VersionsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1298,7 @@ func (x *VersionsReply) String() string {
 func (*VersionsReply) ProtoMessage() {}
 
 func (x *VersionsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1311,7 @@ func (x *VersionsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply.ProtoReflect.Descriptor instead.
 func (*VersionsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VersionsReply) GetChanges() []*VersionsReply_Change {
@@ -1196,7 +1345,7 @@ type EditsRequest struct {
 
 func (x *EditsRequest) Reset() {
 	*x = EditsRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1357,7 @@ func (x *EditsRequest) String() string {
 func (*EditsRequest) ProtoMessage() {}
 
 func (x *EditsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1370,7 @@ func (x *EditsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsRequest.ProtoReflect.Descriptor instead.
 func (*EditsRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EditsRequest) GetTenant() string {
@@ -1284,7 +1433,7 @@ type EditsReply struct {
 
 func (x *EditsReply) Reset() {
 	*x = EditsReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1445,7 @@ func (x *EditsReply) String() string {
 func (*EditsReply) ProtoMessage() {}
 
 func (x *EditsReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1458,7 @@ func (x *EditsReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EditsReply.ProtoReflect.Descriptor instead.
 func (*EditsReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EditsReply) GetEdits() []byte {
@@ -1333,7 +1482,7 @@ type MessagesRequest struct {
 
 func (x *MessagesRequest) Reset() {
 	*x = MessagesRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1494,7 @@ func (x *MessagesRequest) String() string {
 func (*MessagesRequest) ProtoMessage() {}
 
 func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1507,7 @@ func (x *MessagesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesRequest.ProtoReflect.Descriptor instead.
 func (*MessagesRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MessagesRequest) GetTenant() string {
@@ -1406,7 +1555,7 @@ type MessagesReply struct {
 
 func (x *MessagesReply) Reset() {
 	*x = MessagesReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1567,7 @@ func (x *MessagesReply) String() string {
 func (*MessagesReply) ProtoMessage() {}
 
 func (x *MessagesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1580,7 @@ func (x *MessagesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessagesReply.ProtoReflect.Descriptor instead.
 func (*MessagesReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MessagesReply) GetMessages() [][]byte {
@@ -1453,7 +1602,7 @@ type ReceiptRequest struct {
 
 func (x *ReceiptRequest) Reset() {
 	*x = ReceiptRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1614,7 @@ func (x *ReceiptRequest) String() string {
 func (*ReceiptRequest) ProtoMessage() {}
 
 func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1627,7 @@ func (x *ReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptRequest.ProtoReflect.Descriptor instead.
 func (*ReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReceiptRequest) GetTenant() string {
@@ -1513,7 +1662,7 @@ type ReceiptReply struct {
 
 func (x *ReceiptReply) Reset() {
 	*x = ReceiptReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1674,7 @@ func (x *ReceiptReply) String() string {
 func (*ReceiptReply) ProtoMessage() {}
 
 func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1687,7 @@ func (x *ReceiptReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReceiptReply.ProtoReflect.Descriptor instead.
 func (*ReceiptReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReceiptReply) GetEnd() *End {
@@ -1566,7 +1715,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1727,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1740,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EndedRequest) GetTenant() string {
@@ -1619,7 +1768,7 @@ type EndedReply struct {
 
 func (x *EndedReply) Reset() {
 	*x = EndedReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1780,7 @@ func (x *EndedReply) String() string {
 func (*EndedReply) ProtoMessage() {}
 
 func (x *EndedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1793,7 @@ func (x *EndedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedReply.ProtoReflect.Descriptor instead.
 func (*EndedReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EndedReply) GetRuns() []string {
@@ -1676,7 +1825,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1837,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1850,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HistoryRequest) GetTenant() string {
@@ -1749,7 +1898,7 @@ type HistoryReply struct {
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1910,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1923,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryReply) GetEnds() []*End {
@@ -1804,7 +1953,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1965,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1978,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ChunkRequest) GetTenant() string {
@@ -1874,7 +2023,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2035,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2048,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Piece) GetShard() uint32 {
@@ -1948,7 +2097,7 @@ type StageRequest struct {
 
 func (x *StageRequest) Reset() {
 	*x = StageRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2109,7 @@ func (x *StageRequest) String() string {
 func (*StageRequest) ProtoMessage() {}
 
 func (x *StageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2122,7 @@ func (x *StageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRequest.ProtoReflect.Descriptor instead.
 func (*StageRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StageRequest) GetTenant() string {
@@ -1999,7 +2148,7 @@ type StageReply struct {
 
 func (x *StageReply) Reset() {
 	*x = StageReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2160,7 @@ func (x *StageReply) String() string {
 func (*StageReply) ProtoMessage() {}
 
 func (x *StageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2173,7 @@ func (x *StageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageReply.ProtoReflect.Descriptor instead.
 func (*StageReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StageReply) GetIncarnation() uint64 {
@@ -2044,7 +2193,7 @@ type Pieces struct {
 
 func (x *Pieces) Reset() {
 	*x = Pieces{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2205,7 @@ func (x *Pieces) String() string {
 func (*Pieces) ProtoMessage() {}
 
 func (x *Pieces) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2218,7 @@ func (x *Pieces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pieces.ProtoReflect.Descriptor instead.
 func (*Pieces) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Pieces) GetPieces() []*Piece {
@@ -2096,7 +2245,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2257,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[27]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2270,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShardState) GetShard() uint32 {
@@ -2183,7 +2332,7 @@ type StoreState struct {
 
 func (x *StoreState) Reset() {
 	*x = StoreState{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2195,7 +2344,7 @@ func (x *StoreState) String() string {
 func (*StoreState) ProtoMessage() {}
 
 func (x *StoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[28]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2208,7 +2357,7 @@ func (x *StoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreState.ProtoReflect.Descriptor instead.
 func (*StoreState) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StoreState) GetFormat() uint32 {
@@ -2264,7 +2413,7 @@ type CopyRequest struct {
 
 func (x *CopyRequest) Reset() {
 	*x = CopyRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2425,7 @@ func (x *CopyRequest) String() string {
 func (*CopyRequest) ProtoMessage() {}
 
 func (x *CopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[29]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2438,7 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
 func (*CopyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CopyRequest) GetShard() uint32 {
@@ -2321,7 +2470,7 @@ type CopyReply struct {
 
 func (x *CopyReply) Reset() {
 	*x = CopyReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2482,7 @@ func (x *CopyReply) String() string {
 func (*CopyReply) ProtoMessage() {}
 
 func (x *CopyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[30]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2495,7 @@ func (x *CopyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyReply.ProtoReflect.Descriptor instead.
 func (*CopyReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CopyReply) GetState() *ShardState {
@@ -2398,7 +2547,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2559,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[31]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2572,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AuditRequest) GetShard() uint32 {
@@ -2464,7 +2613,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2625,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[32]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2638,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AuditReply) GetRows() []*AuditRow {
@@ -2526,7 +2675,7 @@ type AuditRow struct {
 
 func (x *AuditRow) Reset() {
 	*x = AuditRow{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2687,7 @@ func (x *AuditRow) String() string {
 func (*AuditRow) ProtoMessage() {}
 
 func (x *AuditRow) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[33]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2700,7 @@ func (x *AuditRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRow.ProtoReflect.Descriptor instead.
 func (*AuditRow) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AuditRow) GetKind() AuditRow_Kind {
@@ -2613,7 +2762,7 @@ type StateRequest struct {
 
 func (x *StateRequest) Reset() {
 	*x = StateRequest{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2774,7 @@ func (x *StateRequest) String() string {
 func (*StateRequest) ProtoMessage() {}
 
 func (x *StateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[34]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2787,7 @@ func (x *StateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateRequest.ProtoReflect.Descriptor instead.
 func (*StateRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StateRequest) GetShard() uint32 {
@@ -2659,7 +2808,7 @@ type VersionsReply_Change struct {
 
 func (x *VersionsReply_Change) Reset() {
 	*x = VersionsReply_Change{}
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2820,7 @@ func (x *VersionsReply_Change) String() string {
 func (*VersionsReply_Change) ProtoMessage() {}
 
 func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_store_proto_msgTypes[35]
+	mi := &file_branchyard_cluster_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2833,7 @@ func (x *VersionsReply_Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionsReply_Change.ProtoReflect.Descriptor instead.
 func (*VersionsReply_Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{11, 0}
+	return file_branchyard_cluster_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *VersionsReply_Change) GetEntry() *Entry {
@@ -2705,7 +2854,7 @@ var File_branchyard_cluster_store_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\n" +
-	"\x1ebranchyard/cluster/store.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\"a\n" +
+	"\x1ebranchyard/cluster/store.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1dbranchyard/cluster/edit.proto\x1a\x1fbranchyard/cluster/search.proto\"a\n" +
 	"\vFeedRequest\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x01 \x01(\x04R\tfromIndex\x12\x16\n" +
@@ -2768,7 +2917,18 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\aremoved\x18\t \x01(\bR\aremoved\"]\n" +
 	"\tListReply\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.branchyard.cluster.EntryR\aentries\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\xc7\x01\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x9d\x01\n" +
+	"\vScanRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x122\n" +
+	"\x06search\x18\x04 \x01(\v2\x1a.branchyard.cluster.SearchR\x06search\x12\x12\n" +
+	"\x04page\x18\x05 \x01(\fR\x04page\"\x8a\x01\n" +
+	"\tScanReply\x12\x12\n" +
+	"\x04hits\x18\x01 \x03(\fR\x04hits\x123\n" +
+	"\auntried\x18\x02 \x03(\v2\x19.branchyard.cluster.EntryR\auntried\x12\x1b\n" +
+	"\tnext_page\x18\x03 \x01(\fR\bnextPage\x12\x17\n" +
+	"\awork_us\x18\x04 \x01(\x04R\x06workUs\"\xc7\x01\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -2926,7 +3086,7 @@ func file_branchyard_cluster_store_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_branchyard_cluster_store_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_branchyard_cluster_store_proto_goTypes = []any{
 	(Space)(0),                   // 0: branchyard.cluster.Space
 	(FeedReply_Status)(0),        // 1: branchyard.cluster.FeedReply.Status
@@ -2940,65 +3100,70 @@ var file_branchyard_cluster_store_proto_goTypes = []any{
 	(*LookupReply)(nil),          // 9: branchyard.cluster.LookupReply
 	(*ListRequest)(nil),          // 10: branchyard.cluster.ListRequest
 	(*ListReply)(nil),            // 11: branchyard.cluster.ListReply
-	(*ReadRequest)(nil),          // 12: branchyard.cluster.ReadRequest
-	(*ReadReply)(nil),            // 13: branchyard.cluster.ReadReply
-	(*VersionsRequest)(nil),      // 14: branchyard.cluster.VersionsRequest
-	(*VersionsReply)(nil),        // 15: branchyard.cluster.VersionsReply
-	(*EditsRequest)(nil),         // 16: branchyard.cluster.EditsRequest
-	(*EditsReply)(nil),           // 17: branchyard.cluster.EditsReply
-	(*MessagesRequest)(nil),      // 18: branchyard.cluster.MessagesRequest
-	(*MessagesReply)(nil),        // 19: branchyard.cluster.MessagesReply
-	(*ReceiptRequest)(nil),       // 20: branchyard.cluster.ReceiptRequest
-	(*ReceiptReply)(nil),         // 21: branchyard.cluster.ReceiptReply
-	(*EndedRequest)(nil),         // 22: branchyard.cluster.EndedRequest
-	(*EndedReply)(nil),           // 23: branchyard.cluster.EndedReply
-	(*HistoryRequest)(nil),       // 24: branchyard.cluster.HistoryRequest
-	(*HistoryReply)(nil),         // 25: branchyard.cluster.HistoryReply
-	(*ChunkRequest)(nil),         // 26: branchyard.cluster.ChunkRequest
-	(*Piece)(nil),                // 27: branchyard.cluster.Piece
-	(*StageRequest)(nil),         // 28: branchyard.cluster.StageRequest
-	(*StageReply)(nil),           // 29: branchyard.cluster.StageReply
-	(*Pieces)(nil),               // 30: branchyard.cluster.Pieces
-	(*ShardState)(nil),           // 31: branchyard.cluster.ShardState
-	(*StoreState)(nil),           // 32: branchyard.cluster.StoreState
-	(*CopyRequest)(nil),          // 33: branchyard.cluster.CopyRequest
-	(*CopyReply)(nil),            // 34: branchyard.cluster.CopyReply
-	(*AuditRequest)(nil),         // 35: branchyard.cluster.AuditRequest
-	(*AuditReply)(nil),           // 36: branchyard.cluster.AuditReply
-	(*AuditRow)(nil),             // 37: branchyard.cluster.AuditRow
-	(*StateRequest)(nil),         // 38: branchyard.cluster.StateRequest
-	(*VersionsReply_Change)(nil), // 39: branchyard.cluster.VersionsReply.Change
-	(*Body)(nil),                 // 40: branchyard.cluster.Body
-	(*End)(nil),                  // 41: branchyard.cluster.End
-	(*Edit)(nil),                 // 42: branchyard.cluster.Edit
+	(*ScanRequest)(nil),          // 12: branchyard.cluster.ScanRequest
+	(*ScanReply)(nil),            // 13: branchyard.cluster.ScanReply
+	(*ReadRequest)(nil),          // 14: branchyard.cluster.ReadRequest
+	(*ReadReply)(nil),            // 15: branchyard.cluster.ReadReply
+	(*VersionsRequest)(nil),      // 16: branchyard.cluster.VersionsRequest
+	(*VersionsReply)(nil),        // 17: branchyard.cluster.VersionsReply
+	(*EditsRequest)(nil),         // 18: branchyard.cluster.EditsRequest
+	(*EditsReply)(nil),           // 19: branchyard.cluster.EditsReply
+	(*MessagesRequest)(nil),      // 20: branchyard.cluster.MessagesRequest
+	(*MessagesReply)(nil),        // 21: branchyard.cluster.MessagesReply
+	(*ReceiptRequest)(nil),       // 22: branchyard.cluster.ReceiptRequest
+	(*ReceiptReply)(nil),         // 23: branchyard.cluster.ReceiptReply
+	(*EndedRequest)(nil),         // 24: branchyard.cluster.EndedRequest
+	(*EndedReply)(nil),           // 25: branchyard.cluster.EndedReply
+	(*HistoryRequest)(nil),       // 26: branchyard.cluster.HistoryRequest
+	(*HistoryReply)(nil),         // 27: branchyard.cluster.HistoryReply
+	(*ChunkRequest)(nil),         // 28: branchyard.cluster.ChunkRequest
+	(*Piece)(nil),                // 29: branchyard.cluster.Piece
+	(*StageRequest)(nil),         // 30: branchyard.cluster.StageRequest
+	(*StageReply)(nil),           // 31: branchyard.cluster.StageReply
+	(*Pieces)(nil),               // 32: branchyard.cluster.Pieces
+	(*ShardState)(nil),           // 33: branchyard.cluster.ShardState
+	(*StoreState)(nil),           // 34: branchyard.cluster.StoreState
+	(*CopyRequest)(nil),          // 35: branchyard.cluster.CopyRequest
+	(*CopyReply)(nil),            // 36: branchyard.cluster.CopyReply
+	(*AuditRequest)(nil),         // 37: branchyard.cluster.AuditRequest
+	(*AuditReply)(nil),           // 38: branchyard.cluster.AuditReply
+	(*AuditRow)(nil),             // 39: branchyard.cluster.AuditRow
+	(*StateRequest)(nil),         // 40: branchyard.cluster.StateRequest
+	(*VersionsReply_Change)(nil), // 41: branchyard.cluster.VersionsReply.Change
+	(*Body)(nil),                 // 42: branchyard.cluster.Body
+	(*Search)(nil),               // 43: branchyard.cluster.Search
+	(*End)(nil),                  // 44: branchyard.cluster.End
+	(*Edit)(nil),                 // 45: branchyard.cluster.Edit
 }
 var file_branchyard_cluster_store_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.FeedReply.status:type_name -> branchyard.cluster.FeedReply.Status
 	6,  // 1: branchyard.cluster.FeedReply.entries:type_name -> branchyard.cluster.FeedEntry
 	2,  // 2: branchyard.cluster.Entry.kind:type_name -> branchyard.cluster.Entry.Kind
-	40, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
+	42, // 3: branchyard.cluster.Entry.body:type_name -> branchyard.cluster.Body
 	0,  // 4: branchyard.cluster.LookupRequest.space:type_name -> branchyard.cluster.Space
 	0,  // 5: branchyard.cluster.ListRequest.space:type_name -> branchyard.cluster.Space
 	7,  // 6: branchyard.cluster.ListReply.entries:type_name -> branchyard.cluster.Entry
-	40, // 7: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
-	39, // 8: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
-	41, // 9: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
-	41, // 10: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
-	27, // 11: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
-	27, // 12: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
-	31, // 13: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
-	31, // 14: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
-	27, // 15: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
-	37, // 16: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
-	3,  // 17: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
-	7,  // 18: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
-	7,  // 19: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
-	42, // 20: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	43, // 7: branchyard.cluster.ScanRequest.search:type_name -> branchyard.cluster.Search
+	7,  // 8: branchyard.cluster.ScanReply.untried:type_name -> branchyard.cluster.Entry
+	42, // 9: branchyard.cluster.ReadRequest.body:type_name -> branchyard.cluster.Body
+	41, // 10: branchyard.cluster.VersionsReply.changes:type_name -> branchyard.cluster.VersionsReply.Change
+	44, // 11: branchyard.cluster.ReceiptReply.end:type_name -> branchyard.cluster.End
+	44, // 12: branchyard.cluster.HistoryReply.ends:type_name -> branchyard.cluster.End
+	29, // 13: branchyard.cluster.StageRequest.pieces:type_name -> branchyard.cluster.Piece
+	29, // 14: branchyard.cluster.Pieces.pieces:type_name -> branchyard.cluster.Piece
+	33, // 15: branchyard.cluster.StoreState.shards:type_name -> branchyard.cluster.ShardState
+	33, // 16: branchyard.cluster.CopyReply.state:type_name -> branchyard.cluster.ShardState
+	29, // 17: branchyard.cluster.CopyReply.pieces:type_name -> branchyard.cluster.Piece
+	39, // 18: branchyard.cluster.AuditReply.rows:type_name -> branchyard.cluster.AuditRow
+	3,  // 19: branchyard.cluster.AuditRow.kind:type_name -> branchyard.cluster.AuditRow.Kind
+	7,  // 20: branchyard.cluster.AuditRow.entry:type_name -> branchyard.cluster.Entry
+	7,  // 21: branchyard.cluster.VersionsReply.Change.entry:type_name -> branchyard.cluster.Entry
+	45, // 22: branchyard.cluster.VersionsReply.Change.edit:type_name -> branchyard.cluster.Edit
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_store_proto_init() }
@@ -3008,13 +3173,14 @@ func file_branchyard_cluster_store_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_edit_proto_init()
+	file_branchyard_cluster_search_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_store_proto_rawDesc), len(file_branchyard_cluster_store_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

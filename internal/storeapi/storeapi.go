@@ -44,6 +44,7 @@ var (
 	State    = wire.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
 	Ended    = wire.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
 	Edits    = wire.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
+	Scan     = wire.Method[pb.ScanRequest, pb.ScanReply]{ID: 49, Name: "store.scan"}
 )
 
 // Errors after which no other replica need be asked.
