@@ -16,7 +16,7 @@ const (
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	return (max(0, s.memory+s.drafts+s.retained+s.values+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
+	return (max(0, s.memory+s.drafts+s.retained+s.values+s.searches+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 
 // afford borrows what it takes to hold more bytes, until the current call ends.

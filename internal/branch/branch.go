@@ -29,6 +29,7 @@ import (
 	"github.com/branchyard/branchyard/internal/memory"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/rope"
+	"github.com/branchyard/branchyard/internal/search"
 )
 
 // Snapshot is the workspace at one version. snapshot.Snapshot implements it, and documents each call.
@@ -83,6 +84,8 @@ type Options struct {
 	Memory memory.Share
 	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
 	Charge func(time.Duration)
+	// Searches, if set, answers searches of the snapshot.
+	Searches search.Source
 }
 
 // Branch is one attempt's private view of the workspace. It is safe for concurrent use.
@@ -116,6 +119,7 @@ type Branch struct {
 	otherReads []keys.Key
 	otherNames map[keys.Key]string
 	readCount  int
+	searches   []*recordedSearch
 	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
 	scouted    []scouted
 	pinned     *Settings // set once the policy has been read
@@ -148,6 +152,7 @@ func (b *Branch) clear() {
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
 	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
 	b.space.retained, b.space.values = 0, 0
+	b.searches, b.space.searches = nil, 0
 	b.pause = pause{lastKey: b.world.Now()}
 }
 

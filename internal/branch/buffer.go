@@ -33,6 +33,7 @@ type space struct {
 	share memory.Share
 	// Bytes in memory: of written files, of drafts, of fetched content, and of messages and context values.
 	memory, drafts, retained, values int64
+	searches                         int64 // of their results
 	borrowed                         int64 // from the share
 
 	spill  Spill

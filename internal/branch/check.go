@@ -47,6 +47,9 @@ func (b *Branch) inherit(from *Branch) error {
 	b.moveTo(from.version)
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
+	if err := b.inheritSearches(from); err != nil {
+		return err
+	}
 	b.data.awaited, b.data.own = maps.Clone(from.data.awaited), maps.Clone(from.data.own)
 	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
 	for _, old := range from.entries {

@@ -140,6 +140,9 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 	if g.checked = b.world.Now(); len(stale) == 0 && g.Reserving {
 		return nil
 	}
+	if stale, err = b.judgeSearches(head, stale); err != nil {
+		return err
+	}
 	served := b.keyNames(0)
 	return b.react(head, slices.DeleteFunc(stale, func(s *pb.Stale) bool { return served[s.Key] == "" }))
 }
@@ -148,6 +151,9 @@ func (b *Branch) check() error {
 	head, stale, err := b.guard.Judge.Check(b.ctx, b.version, b.servedKeys())
 	if err != nil {
 		return b.fail(err)
+	}
+	if stale, err = b.judgeSearches(head, stale); err != nil {
+		return err
 	}
 	b.guard.checked = b.world.Now()
 	return b.react(head, stale)
@@ -224,7 +230,7 @@ func (b *Branch) eachServed(yield func(key keys.Key, name string, isDir bool)) {
 func (b *Branch) servedKeys() []keys.Key {
 	served := make([]keys.Key, 0, b.readCount)
 	b.eachServed(func(key keys.Key, _ string, _ bool) { served = append(served, key) })
-	return served
+	return append(served, b.scopeKeys()...)
 }
 
 // keyNames names every served key, in a map with room for more. A listing is its directory with a final slash.

@@ -74,6 +74,9 @@ func (r *repair) run(guard Guard) error {
 	r.dependOnEntriesSet()
 	r.guard, r.sealed = guardState{Guard: guard, checked: r.world.Now()}, nil
 	head, changed, err := r.recheck()
+	if err == nil {
+		changed, err = r.judgeSearches(head, changed)
+	}
 	if err != nil {
 		return r.fail(err)
 	}
@@ -99,6 +102,7 @@ func (r *repair) run(guard Guard) error {
 		}
 	}
 	r.refreshData()
+	r.forgetStaleSearches()
 	return nil
 }
 

@@ -7,7 +7,6 @@
 package gitshim
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/searchshim"
 )
 
 const (
@@ -47,7 +47,7 @@ func Main(args []string) int {
 }
 
 func run(args []string) error {
-	git, err := realGit()
+	git, err := confine.RealProgram("git")
 	if err != nil {
 		return err
 	}
@@ -55,6 +55,9 @@ func run(args []string) error {
 	dir, options, command, err := splitArguments(args)
 	if err != nil || len(command) == 0 || !inWorkspace(dir) || namesRepository(options) {
 		return become(args...)
+	}
+	if code, answered := searchshim.Git(dir, options, command); answered {
+		os.Exit(code)
 	}
 	s := &shim{git: git, dir: relative(dir), options: options}
 	name, rest := command[0], command[1:]
@@ -103,19 +106,6 @@ func unsupported(what string) error {
 There are no other branches, and nothing to push: every change lands when the agent exits 0.
 These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, add, mv, rm, restore, reset, clean and commit.
 All of git works in other folders, such as /tmp`, what, confine.Workspace)
-}
-
-// realGit finds the first git on the PATH that is not this program.
-func realGit() (string, error) {
-	for _, dir := range filepath.SplitList(os.Getenv("PATH")) {
-		if !filepath.IsAbs(dir) || filepath.Clean(dir) == confine.BinaryDir {
-			continue
-		}
-		if git, err := exec.LookPath(filepath.Join(dir, "git")); err == nil {
-			return git, nil
-		}
-	}
-	return "", errors.New("git is not installed: add it to the worker's machine, or to the tenant's root file system")
 }
 
 // splitArguments separates git's own options from the command, and follows -C.

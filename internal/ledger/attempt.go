@@ -42,7 +42,7 @@ func (l *Leader) decideForAttempt(c *call) {
 	case request.GetAddChunk() != nil:
 		l.logged += request.GetAddChunk().SizeVT()
 		l.answer(c, l.addChunk(r, request.GetAddChunk()))
-	default:
+	case !l.keptForLull(r, c):
 		l.tryOrWait(r, c)
 	}
 }

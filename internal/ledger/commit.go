@@ -55,12 +55,15 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	}
 	commit := &pb.Commit{
 		Version: s.head + 1, Fork: submit.Commit.Fork, Reads: submit.Commit.Reads,
-		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy,
+		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy, Searches: submit.Commit.Searches,
 	}
 	contested := l.contested(r, commit)
 	request := reserve.Request{Purpose: reserve.Commit, Exclusive: contested, Firm: !r.owner.Waits() && !l.parking.Allows()}
 	if contested != nil && !s.reservations.Acquire(r.reserver(), request) {
 		return nil
+	}
+	if again := l.searchAgain(r, submit.Searched); again != nil {
+		return again
 	}
 	l.keepMailboxes(r.Tenant, submit.OwnMailboxes, commit.Version)
 	l.noteLanding(r)
@@ -202,6 +205,7 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	for _, m := range commit.Mutations {
 		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
 	}
+	l.logged += searchBytes(commit)
 	l.winners.add(commit.Version, r)
 	l.end(r, end)
 	return receipt

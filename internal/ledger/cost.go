@@ -42,7 +42,7 @@ func work(request *pb.Request) uint64 {
 	switch call := request.Call.(type) {
 	case *pb.Request_Submit:
 		commit := call.Submit.GetCommit()
-		return commitWork(len(commit.GetReads()), commit.GetMutations())
+		return commitWork(len(commit.GetReads())+len(call.Submit.GetSearched().GetScope()), commit.GetMutations()) + uint64(searchBytes(commit))/bytesPerWork
 	case *pb.Request_AddChunk:
 		return commitWork(0, call.AddChunk.GetMutations())
 	case *pb.Request_Check:
@@ -61,4 +61,11 @@ func work(request *pb.Request) uint64 {
 
 func footprintSize(f *pb.Footprint) int {
 	return len(f.GetReads()) + len(f.GetWrites())
+}
+
+func searchBytes(commit *pb.Commit) (size int) {
+	for _, search := range commit.GetSearches() {
+		size += search.SizeVT()
+	}
+	return size
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fair"
@@ -73,6 +74,7 @@ type Leader struct {
 	logged  int // bytes of bodies and values in records
 
 	lastContested *pb.Commit // see handover
+	lull          lull
 	winners       winners
 	refusals      refusals
 
@@ -157,7 +159,7 @@ func (l *Leader) Tick(now time.Time) {
 
 // Pending reports whether Flush has something to do.
 func (l *Leader) Pending() bool {
-	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue
+	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
 }
 
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
@@ -165,6 +167,7 @@ func (l *Leader) Pending() bool {
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	l.prefetch()
 	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
+		l.tendLull()
 		_, c, ok := l.queue.Pop()
 		if !ok {
 			break
@@ -195,7 +198,7 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 // Depose answers NOT_LEADER to every call that Flush has not returned.
 // The leader and its State must not be used again.
 func (l *Leader) Depose() []Reply {
-	for _, c := range l.held {
+	for _, c := range slices.Concat(l.held, l.lull.held, l.lull.line) {
 		l.answer(c, &pb.Response{})
 	}
 	for _, c, ok := l.queue.Pop(); ok; _, c, ok = l.queue.Pop() {

@@ -46,6 +46,8 @@ func checkSubmit(serial uint64, submit *pb.Submit) error {
 	commit := submit.GetCommit()
 	if commit == nil {
 		return errors.New("nothing was submitted")
+	} else if len(commit.Searches) > 0 && len(submit.Searched.GetScope()) == 0 {
+		return errors.New("the commit's searches have no scope")
 	}
 	return errors.Join(
 		limits.Check("the number of keys read", int64(len(commit.Reads)), maxKeys),

@@ -44,6 +44,8 @@ type Host struct {
 	Clock     Clock
 	// Invalidations spares attempts their polls. Without it, they poll.
 	Invalidations Invalidations
+	// Without Searches, the search call fails.
+	Searches Searches
 }
 
 // Sequencer reaches the leader.

@@ -171,7 +171,7 @@ func (*over) Error() string { return "the run has ended" }
 var errFenced = errors.New("the cluster gave this worker up for lost")
 
 // call speaks for the current attempt, for as long as the answer is to wait.
-// A response's status is OK, CONFLICT or STAGE_AGAIN, and any other is an error.
+// A response's status is OK, CONFLICT, STAGE_AGAIN or SEARCH_AGAIN, and any other is an error.
 func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant = r.spec.Tenant
 	request.Attempt = &pb.Attempt{Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt, Incarnation: r.incarnation}
@@ -182,7 +182,7 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 		}
 		switch response.Status {
 		case pb.Response_WAITING:
-		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN:
+		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN, pb.Response_SEARCH_AGAIN:
 			// The policy that a branch merges by must be no older than its snapshot.
 			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch)
 			return response, err
@@ -230,6 +230,7 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	}
 	options.Oversize = r.spec.Revert != nil && !r.spec.DryRun
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
+	options.Searches = r.searchSource()
 	if options.DryRun = r.spec.DryRun; !options.DryRun {
 		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
 	}

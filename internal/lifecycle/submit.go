@@ -72,7 +72,9 @@ func (s *session) submit(staged func()) error {
 	submit.OwnMailboxes = effects.OwnMailboxes
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
-	response, err := s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
+		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	})
 	if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
 		return err

@@ -73,6 +73,8 @@ const (
 	Response_INVALID Response_Status = 10
 	// See Fence. Nothing was done.
 	Response_SUPERSEDED Response_Status = 11
+	// Submit: the scope of a search has changed. Follow the searches up to head, and submit again.
+	Response_SEARCH_AGAIN Response_Status = 20
 )
 
 // Enum value maps for Response_Status.
@@ -90,20 +92,22 @@ var (
 		9:  "FENCED",
 		10: "INVALID",
 		11: "SUPERSEDED",
+		20: "SEARCH_AGAIN",
 	}
 	Response_Status_value = map[string]int32{
-		"OK":          0,
-		"NOT_LEADER":  1,
-		"REFUSED":     2,
-		"CONFLICT":    3,
-		"ENDED":       4,
-		"DUPLICATE":   5,
-		"LOOK_AGAIN":  6,
-		"STAGE_AGAIN": 7,
-		"WAITING":     8,
-		"FENCED":      9,
-		"INVALID":     10,
-		"SUPERSEDED":  11,
+		"OK":           0,
+		"NOT_LEADER":   1,
+		"REFUSED":      2,
+		"CONFLICT":     3,
+		"ENDED":        4,
+		"DUPLICATE":    5,
+		"LOOK_AGAIN":   6,
+		"STAGE_AGAIN":  7,
+		"WAITING":      8,
+		"FENCED":       9,
+		"INVALID":      10,
+		"SUPERSEDED":   11,
+		"SEARCH_AGAIN": 20,
 	}
 )
 
@@ -614,6 +618,8 @@ type Response struct {
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
 	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
+	// With SEARCH_AGAIN: the lull that was asked for has begun.
+	Lull bool `protobuf:"varint,50,opt,name=lull,proto3" json:"lull,omitempty"`
 	// Heartbeat, with FENCED: the incarnation that has the name.
 	Incarnation   uint64 `protobuf:"fixed64,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -781,6 +787,13 @@ func (x *Response) GetChanges() []*Changes {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Response) GetLull() bool {
+	if x != nil {
+		return x.Lull
+	}
+	return false
 }
 
 func (x *Response) GetIncarnation() uint64 {
@@ -1439,7 +1452,9 @@ type Submit struct {
 	Output  *Body         `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
 	Proofs  []*StageProof `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// The first part of each short name that was used for one of the tenant's own mailboxes.
-	OwnMailboxes  []string `protobuf:"bytes,5,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	OwnMailboxes []string `protobuf:"bytes,5,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	// Set if the commit has searches.
+	Searched      *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1520,13 @@ func (x *Submit) GetProofs() []*StageProof {
 func (x *Submit) GetOwnMailboxes() []string {
 	if x != nil {
 		return x.OwnMailboxes
+	}
+	return nil
+}
+
+func (x *Submit) GetSearched() *Searched {
+	if x != nil {
+		return x.Searched
 	}
 	return nil
 }
@@ -2488,7 +2510,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xe0\a\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xe0\a\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -2519,7 +2541,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\x85\b\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xab\b\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2542,8 +2564,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
 	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
-	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12 \n" +
-	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xac\x01\n" +
+	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x12\n" +
+	"\x04lull\x182 \x01(\bR\x04lull\x12 \n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xbe\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2561,7 +2584,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aINVALID\x10\n" +
 	"\x12\x0e\n" +
 	"\n" +
-	"SUPERSEDED\x10\v\"\xa9\x02\n" +
+	"SUPERSEDED\x10\v\x12\x10\n" +
+	"\fSEARCH_AGAIN\x10\x14\"\xa9\x02\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2613,13 +2637,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xfd\x01\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xb7\x02\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12#\n" +
-	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\"\x93\x01\n" +
+	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\x128\n" +
+	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\"\x93\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
@@ -2755,10 +2780,11 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Entry)(nil),           // 33: branchyard.cluster.Entry
 	(*Commit)(nil),          // 34: branchyard.cluster.Commit
 	(*Body)(nil),            // 35: branchyard.cluster.Body
-	(*api.Conflict)(nil),    // 36: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 37: branchyard.cluster.Mutation
-	(*Node)(nil),            // 38: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 39: branchyard.v1.Tenant
+	(*Searched)(nil),        // 36: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 37: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 38: branchyard.cluster.Mutation
+	(*Node)(nil),            // 39: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 40: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2795,25 +2821,26 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	28, // 31: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
 	35, // 32: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	12, // 33: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	36, // 34: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 35: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	28, // 36: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	35, // 37: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	35, // 38: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 39: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	37, // 40: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 41: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	38, // 42: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	19, // 43: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	20, // 44: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	18, // 45: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	39, // 46: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	39, // 47: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	36, // 34: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	37, // 35: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 36: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	28, // 37: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	35, // 38: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	35, // 39: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 40: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	38, // 41: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 42: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	39, // 43: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	19, // 44: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	20, // 45: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	18, // 46: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	40, // 47: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	40, // 48: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2824,6 +2851,7 @@ func file_branchyard_cluster_sequencer_proto_init() {
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_config_proto_init()
 	file_branchyard_cluster_invalidation_proto_init()
+	file_branchyard_cluster_search_proto_init()
 	file_branchyard_cluster_store_proto_init()
 	file_branchyard_cluster_sequencer_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_Accept)(nil),

@@ -22,6 +22,8 @@ var defaultEnvironment = []string{
 	// Otherwise importing a module would write bytecode into the workspace.
 	// A cache in /tmp would hide the standard library's, which every run would then compile again.
 	"PYTHONDONTWRITEBYTECODE=1",
+	// Otherwise Claude Code would search with an rg of its own, which reads every file.
+	"USE_BUILTIN_RIPGREP=0",
 }
 
 // ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.

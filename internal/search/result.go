@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
@@ -159,8 +160,17 @@ func (r *Result) take(ctx context.Context, source Source, file File) (agent.Hit,
 	return r.Try(file.Path, file.Entry, MaxFileSize, read)
 }
 
-// Keeps reports whether the result's ignore files let a hit through. It is for the hits among a branch's own files.
-func (r *Result) Keeps(hit *agent.Hit) bool { return hit.Kind != "" && !r.leavesOut(hit.Path, hit.Kind) }
+// Keeps reports whether a path under the search's directory is neither hidden nor ignored.
+func (r *Result) Keeps(path string, kind agent.HitKind) bool { return !r.leavesOut(path, kind) }
+
+// Clone returns a result that can follow the workspace by itself.
+func (r *Result) Clone() (*Result, error) {
+	s, err := Compile(r.Spec)
+	clone := *r
+	clone.filter, clone.hits, clone.differing = newFilter(s), maps.Clone(r.hits), maps.Clone(r.differing)
+	clone.files = maps.Clone(r.files)
+	return &clone, err
+}
 
 // Follow brings the result to another version. After an error it is of no more use.
 func (r *Result) Follow(ctx context.Context, source Source, version uint64) error {

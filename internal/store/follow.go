@@ -151,6 +151,7 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 		synced := f.stager.synced.next()
 		missing, err := r.Apply(feed)
 		f.readers.retry()
+		f.scanners.retry()
 		if err != nil || len(missing) == 0 {
 			return err
 		}

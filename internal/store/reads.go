@@ -18,6 +18,7 @@ const briefNames = 64
 func (s *server) handle() {
 	s.serveLookups()
 	s.serveReceipts()
+	s.serveScans()
 	serve(s, storeapi.List, (*replica.Replica).List)
 	serve(s, storeapi.Read, (*replica.Replica).Read)
 	serve(s, storeapi.Versions, (*replica.Replica).Versions)
@@ -41,7 +42,11 @@ type answerer[Request, Reply any] func(*replica.Replica, *replica.Scratch, *Requ
 
 // queuer returns a function that gives a method's calls to the readers. Calls between stores name no tenant, and go first.
 func queuer[Request, Reply any](s *server, method wire.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
-	seconds := s.metrics.callSeconds.WithLabelValues(method.Name)
+	return queuerOn(s.readers, method, answer)
+}
+
+func queuerOn[Request, Reply any](on *readers, method wire.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
+	seconds := on.server.metrics.callSeconds.WithLabelValues(method.Name)
 	return func(request *Request, reply func(*Reply, error), brief bool) {
 		call := &read{tenant: fair.Cluster, brief: brief, arrived: time.Now(), seconds: seconds, fail: func(err error) { reply(nil, err) }}
 		if charged, ok := any(request).(interface{ GetTenant() string }); ok {
@@ -54,7 +59,7 @@ func queuer[Request, Reply any](s *server, method wire.Method[Request, Reply], a
 			}
 			return err
 		}
-		s.readers.add(call)
+		on.add(call)
 	}
 }
 

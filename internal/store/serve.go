@@ -37,13 +37,14 @@ const namesPart = 16
 var errClosed = errors.New("the store is starting or stopping")
 
 type server struct {
-	node    *node.Node
-	disk    *disk.Patient
-	link    atomic.Pointer[link.Link]
-	metrics *metrics
-	readers *readers
-	stager  *stager
-	brake   brake
+	node     *node.Node
+	disk     *disk.Patient
+	link     atomic.Pointer[link.Link]
+	metrics  *metrics
+	readers  *readers
+	scanners *readers
+	stager   *stager
+	brake    brake
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
@@ -73,6 +74,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	defer s.disk.Release()
 	s.metrics = newMetrics(s)
 	s.readers, s.stager = newReaders(s), newStager(s)
+	s.scanners = newScanners(s)
 	s.handle()
 	if err := n.Listen(); err != nil {
 		return err
@@ -163,6 +165,7 @@ func (s *server) assign(ctx context.Context, r *replica.Replica) {
 		changed, config := s.link.Load().Changed(), s.config()
 		for _, tenant := range config.Tenants {
 			s.readers.setWeight(tenant.Name, tenant.Weight)
+			s.scanners.setWeight(tenant.Name, tenant.Weight)
 			s.stager.setWeight(tenant.Name, tenant.Weight)
 		}
 		for number, shard := range config.Shards[:min(len(config.Shards), s.node.Settings.Shards)] {

@@ -89,6 +89,9 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher
 			return differs(end.Head, "run %q read %s at version %d, but version %d had changed it", run.name, m.describe(ctx, key, version), commit.Fork, version)
 		}
 	}
+	if err := m.checkSearches(ctx, run.name, commit); err != nil {
+		return err
+	}
 	return m.commit(ctx, commit, append(mutations, commit.Mutations...))
 }
 

@@ -106,6 +106,7 @@ func (w *worker) follow(ctx context.Context) {
 			}
 			applied[name] = weight
 			w.cpu.gate.SetWeight(name, uint32(weight*weightSteps))
+			w.searches.Pages.SetWeight(name, uint32(weight*weightSteps))
 			if err := w.cpu.groups.SetWeight(name, weight); err != nil {
 				w.node.Log.Warn("cannot set a tenant's CPU weight", "tenant", name, "error", err)
 			}

@@ -24,6 +24,7 @@ import (
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/sandbox"
+	"github.com/branchyard/branchyard/internal/searchclient"
 	"github.com/branchyard/branchyard/internal/snapshot"
 	"github.com/branchyard/branchyard/internal/workerapi"
 )
@@ -33,6 +34,7 @@ type worker struct {
 	link      *link.Link
 	sequencer *sequencer
 	host      lifecycle.Host
+	searches  *searchclient.Client
 	runner    *sandbox.Runner
 	spills    spills
 	admission *admit.Controller
@@ -78,9 +80,11 @@ func Serve(ctx context.Context, n *node.Node) error {
 	serving := make(chan struct{})
 	w.link = link.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
 	w.sequencer = newSequencer(w.link)
+	files := snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
+	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
-		Sequencer: w.sequencer, Stores: stores{snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))}, Clock: clock{},
+		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
 	w.host.Invalidations = newSubscriber(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)

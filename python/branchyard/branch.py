@@ -35,6 +35,26 @@ class Stale(NamedTuple):
     diff: str  # for a text file, a unified diff from what the agent saw to what is there now
 
 
+class Line(NamedTuple):
+    """A line that a search found, or its context."""
+
+    match: bool
+    number: int  # from 1
+    offset: int
+    text: str  # with its newline, if it has one
+
+
+class Hit(NamedTuple):
+    """One path of a search's result. What the search did not ask for is 0."""
+
+    kind: str  # "file", "directory", "link", or "undecided" for a file that must be read to know
+    path: str
+    matches: int  # how many lines
+    size: int
+    mtime_ns: int
+    lines: list[Line]
+
+
 class Branch:
     """A connection to the branch. It is safe to share between threads.
 
@@ -81,6 +101,28 @@ class Branch:
     def listdir(self, path: Path = "") -> list[str]:
         """Return a directory's names in order. Those of directories end with "/"."""
         return [_text(name) + "/" * int(is_dir) for name, is_dir in _records(self._call("list", path), 2)]
+
+    def search(self, *patterns: str, path: Path = "", **options: bool | int | str | Iterable[str]) -> list[Hit]:
+        """Find the lines that match any of some RE2 patterns under a directory, or with no pattern list its files.
+
+        The run depends on the result, and not on the files that were passed over. The options are those of the
+        protocol, such as glob=["*.py"], files=True or after=2.
+        """
+        request = [f"path={os.fspath(path)}", *(f"pattern={pattern}" for pattern in patterns)]
+        for name, value in options.items():
+            if isinstance(value, bool):
+                request += [name] * value
+            else:
+                request += [f"{name}={item}" for item in ([value] if isinstance(value, (int, str)) else value)]
+        hits: list[Hit] = []
+        for heading, text in _records(self._call("search", *request), 2):
+            word, *numbers = _text(heading).split()
+            first, second, third, *_ = *map(int, numbers), 0, 0, 0
+            if word in ("match", "context"):
+                hits[-1].lines.append(Line(word == "match", first, second, _text(text)))
+            else:
+                hits.append(Hit(word, _text(text), first, second, third, []))
+        return hits
 
     def write(self, path: Path, data: Data) -> None:
         """Replace or create a file, and the directories above it. It never merges."""

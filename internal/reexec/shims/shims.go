@@ -8,10 +8,14 @@ import (
 
 	"github.com/branchyard/branchyard/internal/gitshim"
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
+	"github.com/branchyard/branchyard/internal/searchshim"
 )
 
 func init() {
-	if path.Base(os.Args[0]) == "git" {
+	switch program := path.Base(os.Args[0]); {
+	case program == "git":
 		os.Exit(gitshim.Main(os.Args[1:]))
+	case searchshim.StandsInFor(program):
+		os.Exit(searchshim.Main(program, os.Args[1:]))
 	}
 }
