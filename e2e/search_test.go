@@ -36,7 +36,7 @@ func TestSearchesPrintWhatTheRealProgramsDoOnTheMount(t *testing.T) {
 	text := func(output string) string {
 		return strings.Join(slices.DeleteFunc(strings.Split(output, "\n"), func(line string) bool { return strings.HasSuffix(line, "binary file matches") }), "\n")
 	}
-	if contains(t, got, "large:2097153:needle", "grep: latin: binary file matches"); text(got) != text(want) {
+	if contains(t, got, "large:2097153:needle", "grep: image: binary file matches"); text(got) != text(want) {
 		t.Errorf("the shims and the real programs differ:\n%s", shell(t, writeFiles(t, "real", want, "shims", got), "diff -u real shims || true"))
 	}
 

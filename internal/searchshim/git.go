@@ -40,7 +40,7 @@ func (l *lineSearch) gitGrep(args []string) (code int, err error) {
 		oneOf("--color", &when, "never"), choice("--no-color", &when, "never"),
 	))
 	if err != nil || l.interleaved || l.dashed == 0 && len(l.patterns) == 0 || l.terminal && when == "" || !l.plainForGrep() ||
-		slices.Contains(l.options, "--regexp") || l.query.MaxCount > 0 && l.hasContext() {
+		slices.Contains(l.options, "--regexp") || slices.Contains(l.operands, "(") || slices.Contains(l.operands, ")") || l.query.MaxCount > 0 && l.hasContext() {
 		return 0, errDeclined
 	}
 	l.options = slices.DeleteFunc(l.options, func(word string) bool { return word == "--untracked" })
