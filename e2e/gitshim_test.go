@@ -48,8 +48,8 @@ func TestGitInARunReadsNothing(t *testing.T) {
 	c.ok("tenant", "set", "frugal", "--max-reads", "2")
 	const looks = "git status; git diff --stat b dir; git log --stat; git log b; git rev-parse --show-toplevel; "
 	c.sh("echo 2 > a; "+looks, "--tenant", "frugal")
-	if receipt := c.run("git grep 1", "--tenant", "frugal"); receipt.Outcome != api.Aborted {
-		t.Fatalf("a search, which does read, got %v", receipt)
+	if receipt := c.run("git grep --text 1", "--tenant", "frugal"); receipt.Outcome != api.Aborted {
+		t.Fatalf("a search that the real git makes, which does read, got %v", receipt)
 	}
 	receipt := c.race("looker", "echo 3 > a; "+looks+awaitRival, "echo 2 > b; echo 2 > dir/c; echo new > new; echo x >> .gitignore")
 	if receipt.Outcome != api.Committed || receipt.Attempts != 1 {

@@ -27,16 +27,13 @@ func TestSearchesPrintWhatTheRealProgramsDoOnTheMount(t *testing.T) {
 		echo '!skipped.go' >> src/.ignore; ln -s moved.go link; set +e
 		$RG --sort path -n 'needle( 7)?$' .; $RG --sort path -l -i 'f1\d\(' src a; $RG --sort path --files -g '*1.go'; $RG --sort path -c --hidden -w needle
 		$RG nothing; echo $?; (cd src; $RG --sort path -C1 'needle 4$'); $RG --sort path --json 'F10\(' | jq -c 'del(.. | .elapsed?, .elapsed_total?)'
-		${BIN}grep -rn -B1 'needle\( 9\)\?$' 2>&1; ${BIN}grep -rlI --include='*.go' --exclude-dir=a -E 'F[0-9]\(' .; ${BIN}grep -r -A1 'needle 3$' src/ a
-		${BIN}find . -name '*2.go' -o -type d; ${BIN}find new src -maxdepth 1; ${BIN}find /workspace -path '*/d[1-6]' -prune -o -type l -print`
+		${BIN}grep -r -n -B1 'needle 3$' $(${WALK:-echo src}) # the real programs take names in whatever order the mount lists them
+		{ ${BIN}grep -rn 'needle\( 9\)\?$' 2>&1; ${BIN}grep -rlI --include='*.go' --exclude-dir=a -E 'F[0-9]\(' .
+		${BIN}find . -name '*2.go' -o -type d; ${BIN}find new src -maxdepth 1; ${BIN}find /workspace -path '*/d[1-6]' -prune -o -type l -print; } | sed s,^/usr/bin/,, | sort`
 	got := c.sh(script+"; exit 0", "--tenant", "frugal", "-e", "RG=rg", "-e", "BIN=")
 	c.ok("revert", "--all-of", "frugal", "--since", "0")
-	want := c.sh(script+"; exit 0", "--dry-run", "-e", "RG=/usr/bin/rg --no-require-git", "-e", "BIN=/usr/bin/")
-	// Only the real grep can put its message about a binary file among its other lines.
-	text := func(output string) string {
-		return strings.Join(slices.DeleteFunc(strings.Split(output, "\n"), func(line string) bool { return strings.HasSuffix(line, "binary file matches") }), "\n")
-	}
-	if contains(t, got, "large:2097153:needle", "grep: image: binary file matches"); text(got) != text(want) {
+	want := c.sh(script+"; exit 0", "--dry-run", "-e", "RG=/usr/bin/rg --no-require-git", "-e", "BIN=/usr/bin/", "-e", "WALK=rg --files --sort path src")
+	if contains(t, got, "large:2097153:needle", "grep: image: binary file matches"); got != want {
 		t.Errorf("the shims and the real programs differ:\n%s", shell(t, writeFiles(t, "real", want, "shims", got), "diff -u real shims || true"))
 	}
 

@@ -70,8 +70,7 @@ var (
 	bytesSearched = regexp.MustCompile(`"bytes_searched":\d+`)
 )
 
-// comparable hides the order in which the disk lists a directory, which grep and find follow. The end-to-end test
-// compares that, on the mount.
+// comparable hides the order in which the disk lists a directory, which grep and find follow.
 func comparable(program string, args []string, output []byte) string {
 	text := times.ReplaceAllString(string(output), "")
 	if slices.Contains(args, "-m1") || slices.Contains(args, "--max-count") {
