@@ -79,6 +79,7 @@ func TestASearchConflictsOnlyWithAChangeOfItsResult(t *testing.T) {
 		{"rg -l needle d", "echo hit > .gitignore", 1, nil},
 		{"rg -l needle d", "echo needle > other", 0, nil},
 		{"grep -rl needle", "echo needle > .hidden", 1, nil},
+		{"rg -l needle; echo searched; branchyard message receive $DIR --wait 1m", "echo more >> other; branchyard message send $DIR go", 0, nil},
 		{"git grep -c needle", "echo needle >> d/hit", 1, nil},
 		{"git ls-files", "echo more >> other", 0, nil},
 		{"git ls-files", "rm d/gone", 1, nil},
@@ -94,10 +95,10 @@ func TestASearchConflictsOnlyWithAChangeOfItsResult(t *testing.T) {
 		dir := fmt.Sprint("case", i)
 		c.put(dir+"/d/hit", "hay\nneedle\n", dir+"/d/gone", "hay\n", dir+"/other", "hay\n", dir+"/NEWS", "news\n")
 		// The tenant's cache is a way to signal that the runtime knows nothing of.
-		script := fmt.Sprintf("cd $DIR; %s; echo searched; until [ -e /cache/$DIR ]; do sleep 0.02; done; echo done > ../$DIR.out", test.search)
+		script := fmt.Sprintf("cd $DIR; %s || true; echo searched; until [ -e /cache/$DIR ]; do sleep 0.02; done; echo done > ../$DIR.out", test.search)
 		c.ok(slices.Concat([]string{"run", "--detach", "--id", dir, "-e", "DIR=" + dir}, test.flags, []string{"--", "sh", "-ec", script})...)
 		c.awaitOutput(dir, "searched")
-		c.sh("cd " + dir + "; " + test.change)
+		c.sh("cd $DIR; "+test.change, "-e", "DIR="+dir)
 		c.sh("touch /cache/" + dir)
 		c.sh("touch /cache/"+dir, "--tenant", "checked")
 		got := c.receipt(dir)

@@ -216,6 +216,9 @@ func (b *Branch) reachMessage(judge Judge, mailbox string) (bool, error) {
 		return false, err
 	}
 	head, stale, err := judge.Check(b.ctx, b.version, b.servedKeys())
+	if err == nil {
+		stale, err = b.judgeSearches(head, stale)
+	}
 	switch {
 	case err != nil:
 		return false, b.fail(err)
