@@ -1,12 +1,10 @@
 package bench
 
 import (
-	"bufio"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/gob"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,16 +29,16 @@ type Team struct {
 	links []*link
 }
 
-// link is a connection to another part.
+// link is a connection to another part. Gob would be quicker, but its initialiser adds a tenth to every agent's start.
 type link struct {
 	part    int
 	conn    net.Conn
-	encoder *gob.Encoder
-	decoder *gob.Decoder
+	encoder *json.Encoder
+	decoder *json.Decoder
 }
 
 func newLink(conn net.Conn, part int) *link {
-	return &link{part, conn, gob.NewEncoder(conn), gob.NewDecoder(bufio.NewReaderSize(conn, 1<<20))}
+	return &link{part, conn, json.NewEncoder(conn), json.NewDecoder(conn)}
 }
 
 func (l *link) send(ctx context.Context, message any) error {

@@ -56,10 +56,11 @@ func (b *Bench) OfferTogether(ctx context.Context) (*Recording, error) {
 type summary struct {
 	Recording Recording
 	Records   int
+	Samples   []*checker.Sample
 }
 
 func sendRecording(ctx context.Context, l *link, recording *Recording) error {
-	first := summary{*recording, len(recording.Records)}
+	first := summary{*recording, len(recording.Records), recording.Samples}
 	first.Recording.Records, first.Recording.Settings = nil, Settings{}
 	if err := l.send(ctx, &first); err != nil {
 		return err
@@ -78,6 +79,7 @@ func (b *Bench) receiveRecording(ctx context.Context, l *link) (*Recording, erro
 		return nil, err
 	}
 	recording := &first.Recording
+	recording.Samples = first.Samples
 	recording.Settings = b.Settings // They were compared when the parts met.
 	for len(recording.Records) < first.Records {
 		var records []checker.Record
