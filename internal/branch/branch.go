@@ -122,6 +122,7 @@ type Branch struct {
 	searches   []*recordedSearch
 	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
 	scouted    []scouted
+	vouched    vouched
 	pinned     *Settings // set once the policy has been read
 
 	data  data

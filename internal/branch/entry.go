@@ -195,7 +195,7 @@ func (b *Branch) fetch(paths []string, level reliance) error {
 }
 
 func (b *Branch) admitAndLookup(paths []string, level reliance) ([]*pb.Entry, error) {
-	if b.atHand(paths[0]) == nil { // or else one check serves for all that was fetched with it
+	if b.atHand(paths[0]) == nil || b.isVouchedFor(pb.Space_PATHS, paths) { // or else one check serves for all that was fetched with it
 		if found, err := b.admitCurrent(pb.Space_PATHS, paths, paths[0]); found != nil || err != nil {
 			return found, err
 		}

@@ -113,6 +113,9 @@ func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*p
 	} else if err := b.spend(len(names), name); err != nil {
 		return nil, err
 	}
+	if b.isVouchedFor(space, names) {
+		return b.ask(names)
+	}
 	found, err := b.snapshot.Current(b.ctx, space, names)
 	return found, b.stored(err)
 }

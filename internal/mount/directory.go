@@ -19,7 +19,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err != nil {
 			return err
 		}
-		if err := m.awaitEntry(r, name, path); err != nil {
+		if err := m.awaitEntry(r, header.Pid, name, path); err != nil {
 			return err
 		}
 		info, err := r.fs.Stat(path)

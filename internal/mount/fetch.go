@@ -3,6 +3,7 @@ package mount
 import (
 	"sync"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
@@ -18,12 +19,21 @@ const (
 )
 
 // needs is what a batch's requests will ask the branch for, or those after them.
-type needs struct{ paths, listings []string }
+type needs struct {
+	paths, listings []string
+	descents        []descent
+}
 
 // awaitEntry postpones a lookup that would wait for the stores.
-func (m *Mount) awaitEntry(r request, name, path string) error {
+func (m *Mount) awaitEntry(r request, thread uint32, name, path string) error {
 	if m.kernel.batch.finishing || !r.fs.StatWouldAsk(path) {
 		return nil
+	}
+	if !m.nodes.isListedFile(r.node, name) {
+		if target := m.guessTarget(thread, path); target != "" {
+			m.needs.descents = append(m.needs.descents, descent{path, target})
+			return m.kernel.batch.postpone(m.fetch)
+		}
 	}
 	after, window := fetchAfter, fetchWindow
 	if m.appetite.reading() && m.appetite.granted > minPushes {
@@ -49,16 +59,29 @@ func (m *Mount) awaitListing(r request) error {
 
 // fetch takes the time of one round trip. A lone need is left to its request.
 func (m *Mount) fetch() {
-	paths, listings := m.needs.paths, m.needs.listings
-	if m.needs = (needs{}); len(paths)+len(listings) < 2 {
+	paths, listings, descents := m.needs.paths, m.needs.listings, m.needs.descents
+	if m.needs = (needs{}); len(paths)+len(listings)+len(descents) < 2 {
+		for _, d := range descents {
+			m.fs.PrefetchDescent(d.dir, d.target)
+		}
 		return
 	}
 	var all sync.WaitGroup
 	for _, dir := range listings {
 		all.Go(func() { m.fs.Scout(m.scouts.ctx, dir, 0) })
 	}
+	for _, d := range descents {
+		all.Go(func() { m.fs.PrefetchDescent(d.dir, d.target) })
+	}
 	m.fs.Prefetch(paths)
 	all.Wait()
+}
+
+func (t *tree) isListedFile(dir *node, name string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	n := dir.children[name]
+	return n != nil && n.kind == agent.ModeFile
 }
 
 // following returns the names after a listed one, unless it is too early or they were returned before.

@@ -9,7 +9,7 @@
 // Changes that do not come through the mount are pushed to the kernel as invalidations: see Change.
 //
 // A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,
-// scout, push, prime and linger are there only for speed, and none of them changes what is recorded.
+// descent, scout, push, prime and linger are there only for speed, and none of them changes what is recorded.
 package mount
 
 import (
@@ -40,6 +40,7 @@ type Mount struct {
 	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
 	nextInOrder *node
 	scouts      *scouts
+	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
 	alias    atomic.Pointer[alias]

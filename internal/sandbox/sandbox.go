@@ -46,7 +46,8 @@ type sandbox struct {
 	initPID int
 	init    *process
 	// device is nil in a sandbox that has no mount.
-	device *mount.Device
+	device    *mount.Device
+	arguments arguments
 	// sockets are in the order of the Ready message.
 	sockets   []listeningSocket
 	createdAt time.Time
@@ -143,13 +144,14 @@ func (s *sandbox) setUp() (err error) {
 	if s.initPID, err = s.init.id(); err != nil {
 		return err
 	}
+	s.arguments.initPID = s.initPID
 	if err = s.control.Proceed(); err != nil {
 		return err
 	}
 	_, devices, err := s.control.Receive(s.setup.Devices())
 	if len(devices) > 0 {
 		s.device, err = mount.Open(devices[0], mount.Options{
-			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, Charge: s.tenant.Charge,
+			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
 			Pause: pause.Under(s.initPID, s.tenant.Charge).During,
 		})
 	}
@@ -172,6 +174,7 @@ func (s *sandbox) clean() (err error) {
 		return errors.New("the sandbox's network or IPC namespace was used")
 	}
 	if s.device != nil {
+		s.arguments.close()
 		if err := s.device.Sweep(); err != nil {
 			return err
 		}
@@ -231,6 +234,7 @@ func (s *sandbox) destroy() error {
 	s.init.kill()
 	if s.device != nil {
 		s.device.Close()
+		s.arguments.close()
 	}
 	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
 }
