@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"os"
 	"time"
 )
 
@@ -10,18 +9,11 @@ const (
 	linger = 100 * time.Microsecond
 	// maxRest is the most requests for which it gives up lingering.
 	maxRest = 64
+	// startingRequests are answered without lingering. It spends CPU to save time, and so few take none that matters.
+	startingRequests = 256
 	// requestCost is about what one request costs the worker in CPU.
 	requestCost = 20 * time.Microsecond
 )
-
-// startingRequests are answered without lingering. It spends CPU to save time, and so few take none that matters.
-var startingRequests = 256
-
-func init() {
-	if os.Getenv("X_LINGER") != "" {
-		startingRequests = 4
-	}
-}
 
 // lingerer decides when the server sleeps, and charges for the time that it is awake.
 //
