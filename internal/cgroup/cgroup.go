@@ -19,6 +19,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -29,6 +30,8 @@ type Tree struct {
 	// tops holds the tree's top folder for each controller. Controllers may share one.
 	tops  map[string]string
 	locks []*os.File
+	// census is nil under version 2, and on a kernel without taskstats.
+	census *census
 	// tenantTasks bounds the threads of all of one tenant's sandboxes.
 	tenantTasks uint64
 
@@ -187,7 +190,9 @@ func (t *Tree) Close() error {
 	for _, lock := range t.locks {
 		err = errors.Join(err, removeGroups(lock.Name()), lock.Close())
 	}
-	t.locks = nil
+	if t.locks = nil; t.census != nil {
+		err, t.census = errors.Join(err, syscall.Close(t.census.socket)), nil
+	}
 	return err
 }
 

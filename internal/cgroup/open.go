@@ -38,6 +38,8 @@ func (t *Tree) open() (err error) {
 		if err := vacate(own[cpu]); err != nil {
 			return err
 		}
+	} else {
+		t.census, _ = openCensus() // without one, Runnable does as under version 2
 	}
 	made := map[string]string{}
 	for _, controller := range controllers {

@@ -108,6 +108,9 @@ func (s *Sandbox) Runnable() bool {
 	if !s.tenant.tree.Enabled() {
 		return false
 	}
+	if census := s.tenant.tree.census; census != nil {
+		return census.runnable(s.path(pids, ""))
+	}
 	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
 	for thread := range strings.FieldsSeq(string(threads)) {
 		if runnable(thread) {

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -298,4 +299,21 @@ func BenchmarkNewSandbox(b *testing.B) {
 		runner.discard(s)
 	}
 	b.ReportMetric(float64(kibibytes)/float64(len(made)), "KiB/init")
+}
+
+func TestASleepingCommandIsNotRunnable(t *testing.T) {
+	hosttest.NeedCgroups(t)
+	runner := newRunner(t, Options{})
+	for script, want := range map[string]bool{"echo; sleep 1000": false, "echo; (while :; do :; done) & sleep 1000": true} {
+		var runnable func() bool
+		command := shell(script)
+		command.Started = func(ask func() bool) { runnable = ask }
+		kill := background(t, runner, command)
+		for agreed := 0; agreed < 20; time.Sleep(time.Millisecond) { // the test times out if that never happens
+			if agreed++; runnable() != want {
+				agreed = 0
+			}
+		}
+		kill()
+	}
 }
