@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// The pool may hold half as many sandboxes as are in use, or this many. Each tenant's use rises and falls
-	// by itself, so a smaller pool would keep throwing away what is soon wanted again.
+	// The pool may hold this many idle sandboxes, or enough to make one and a half times as many as were lately in use.
+	// Each tenant's use rises and falls by itself, and everyone's does when the cluster stalls, so a smaller pool would
+	// keep throwing away what is soon wanted again.
 	leastIdleLimit = 256
 	// maxMakers is about how many sandboxes are made at once. The shapes that wait divide it by weight.
 	maxMakers = 32
@@ -30,6 +31,8 @@ type pool struct {
 	mu     sync.Mutex
 	idle   []*sandbox // longest idle first
 	leased int
+	// lately is the most that were leased, less what has faded.
+	lately int
 	queues map[shape]*queue
 	// weight is that of all the queues.
 	weight int
@@ -139,12 +142,21 @@ func (p *pool) giveBack(s *sandbox, clean func() bool) {
 // trim discards the idle sandboxes that there is no room for.
 func (p *pool) trim() {
 	p.mu.Lock()
-	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-max(leastIdleLimit, p.leased/2))])
+	p.lately = max(p.lately, p.leased)
+	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-max(leastIdleLimit, p.lately*3/2-p.leased))])
 	p.idle = slices.Delete(p.idle, 0, len(surplus))
 	p.mu.Unlock()
 	for _, s := range surplus {
 		p.discard(s)
 	}
+}
+
+// fade forgets a hundredth of the past use.
+func (p *pool) fade() {
+	p.mu.Lock()
+	p.lately = p.lately * 99 / 100
+	p.mu.Unlock()
+	p.trim()
 }
 
 // evict discards the idle sandboxes that are unwanted.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // stalledPool returns a pool whose makers each wait for an error, or nil, on a channel.
@@ -94,4 +95,27 @@ func TestTenantsDivideTheMakersByWeight(t *testing.T) {
 		close(outcomes)
 		p.busy.Wait()
 	})
+}
+
+func TestThePoolOutlastsAStallAndThenShrinks(t *testing.T) {
+	const peak = 4 * leastIdleLimit
+	p, outcomes := stalledPool()
+	close(outcomes)
+	var leased []*sandbox
+	for range peak {
+		s, _ := p.take(t.Context(), shape{}, 1)
+		leased = append(leased, s)
+	}
+	p.busy.Wait()
+	for _, s := range leased {
+		p.giveBack(s, func() bool { return true })
+	}
+	for _, want := range []int{peak, leastIdleLimit} {
+		if len(p.idle) != want {
+			t.Errorf("%d are idle, want %d", len(p.idle), want)
+		}
+		for range time.Minute / sweepInterval {
+			p.fade()
+		}
+	}
 }

@@ -184,6 +184,7 @@ func (r *Runner) sweep() {
 			return
 		case now := <-ticker.C:
 			r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
+			r.pool.fade()
 			if err := r.caches.trimIfGrown(now); err != nil {
 				r.log.Warn("cannot trim a build cache", "error", err)
 			}
