@@ -67,9 +67,16 @@ func (a *arguments) read() string {
 	if isDescriptor := address < 1<<16 || int32(address) == unix.AT_FDCWD; isDescriptor {
 		address, _ = strconv.ParseUint(call[2], 0, 64)
 	}
-	count, _ = syscall.Pread(a.files[memoryFile], buffer[:], int64(address))
-	if path, _, ended := bytes.Cut(buffer[:max(count, 0)], []byte{0}); ended {
-		return string(path)
+	// The kernel has just read the path, so its pages are present. The next may be one that the mount has yet to serve.
+	const pageBytes = 4096
+	for have := 0; have < len(buffer); have += count {
+		at := int(address) + have
+		if count, _ = syscall.Pread(a.files[memoryFile], buffer[have:min(len(buffer), have+pageBytes-at&(pageBytes-1))], int64(at)); count <= 0 {
+			break
+		}
+		if path, _, ended := bytes.Cut(buffer[:have+count], []byte{0}); ended {
+			return string(path)
+		}
 	}
 	return ""
 }
