@@ -109,7 +109,7 @@ type RunSpec struct {
 	Message string `protobuf:"bytes,10,opt,name=message,proto3" json:"message,omitempty"`
 	// The time limit of one attempt. Waiting for a reservation does not count. Zero means 10 minutes.
 	TimeoutMs uint32 `protobuf:"varint,11,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// Zero means 6.
+	// Zero means 6. A lower limit also counts an attempt that is lost with its worker, so 1 rules out a restart.
 	MaxAttempts uint32 `protobuf:"varint,12,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	// Patterns of paths to reserve before the first attempt.
 	Reserve []string `protobuf:"bytes,13,rep,name=reserve,proto3" json:"reserve,omitempty"`
@@ -515,7 +515,9 @@ type Receipt struct {
 	Cost        uint32 `protobuf:"varint,25,opt,name=cost,proto3" json:"cost,omitempty"`
 	ChangesKept bool   `protobuf:"varint,26,opt,name=changes_kept,json=changesKept,proto3" json:"changes_kept,omitempty"`
 	// The part of parked_us that was spent waiting for other tenants' shares. The rest was for reservations or a pause.
-	LevelledUs    uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
+	LevelledUs uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
+	// Set if the run was started again after this worker was lost. The lost attempt counts among the attempts.
+	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +748,13 @@ func (x *Receipt) GetLevelledUs() uint64 {
 	return 0
 }
 
+func (x *Receipt) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
+}
+
 // Conflict names what an attempt lost, and to whom.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -825,9 +834,11 @@ type LiveRun struct {
 	Worker         string                 `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	AcceptedUnixNs int64                  `protobuf:"varint,5,opt,name=accepted_unix_ns,json=acceptedUnixNs,proto3" json:"accepted_unix_ns,omitempty"`
 	Attempt        uint32                 `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// "running", "waiting" or "parked".
-	State         string      `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	Conflicts     []*Conflict `protobuf:"bytes,8,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// "running", "waiting", "parked", or "restarting", in which case it has no worker.
+	State     string      `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	Conflicts []*Conflict `protobuf:"bytes,8,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// See Receipt.
+	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +927,13 @@ func (x *LiveRun) GetConflicts() []*Conflict {
 		return x.Conflicts
 	}
 	return nil
+}
+
+func (x *LiveRun) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
 }
 
 // Reservation describes a run that holds keys or waits for them.
@@ -1085,7 +1103,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xb3\x06\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd4\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1116,12 +1134,14 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x04cost\x18\x19 \x01(\rR\x04cost\x12!\n" +
 	"\fchanges_kept\x18\x1a \x01(\bR\vchangesKept\x12\x1f\n" +
 	"\vlevelled_us\x18\x1b \x01(\x04R\n" +
-	"levelledUs\"d\n" +
+	"levelledUs\x12\x1f\n" +
+	"\vlost_worker\x182 \x01(\tR\n" +
+	"lostWorker\"d\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt\"\xf4\x01\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\"\x95\x02\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1130,7 +1150,9 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10accepted_unix_ns\x18\x05 \x01(\x03R\x0eacceptedUnixNs\x12\x18\n" +
 	"\aattempt\x18\x06 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x125\n" +
-	"\tconflicts\x18\b \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x94\x02\n" +
+	"\tconflicts\x18\b \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12\x1f\n" +
+	"\vlost_worker\x182 \x01(\tR\n" +
+	"lostWorker\"\x94\x02\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

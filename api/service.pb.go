@@ -577,7 +577,7 @@ func (x *OutputFrame) GetData() []byte {
 // RunEvent carries output. The last event of an ended run has the result.
 type RunEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The position of output[0] among the run's frames.
+	// The position of output[0] among the run's frames. Those of a restarted run count from 2^31, so positions only rise.
 	FirstFrame    uint32         `protobuf:"varint,1,opt,name=first_frame,json=firstFrame,proto3" json:"first_frame,omitempty"`
 	Output        []*OutputFrame `protobuf:"bytes,2,rep,name=output,proto3" json:"output,omitempty"`
 	Result        *RunResult     `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`

@@ -60,7 +60,13 @@ func (c *checker) checkEnding(r *run) {
 	c.counts[strings.TrimSpace("runs: "+receipt.Outcome+" "+receipt.Reason)]++
 	c.counts[fmt.Sprint("runs with conflict aborts: ", receipt.ConflictAborts)]++
 	c.counts["repairs"] += int(receipt.Repairs)
-	if receipt.ConflictAborts > 5 || receipt.Attempts > 6 || receipt.Repairs == 0 && len(r.executions()) > 6 {
+	attempts := 6
+	if receipt.LostWorker != "" {
+		attempts++
+		c.counts["runs that started again"]++
+		c.checkLoss(r, receipt.LostWorker)
+	}
+	if receipt.ConflictAborts > 5 || int(receipt.Attempts) > attempts || receipt.Repairs == 0 && len(r.executions()) > attempts {
 		c.fail("5 five aborts", "%s started %d times: %v", r.id, len(r.executions()), receipt)
 	}
 	if r.job.Label == "hasty" && receipt.Attempts > fewerAttempts {
@@ -81,11 +87,7 @@ func (c *checker) checkEnding(r *run) {
 			}
 		}
 	case receipt.Reason == api.ReasonWorkerLost:
-		if !slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
-			return !fault.Gentle && slices.Contains(fault.Nodes, receipt.Worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
-		}) {
-			c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, receipt.Worker)
-		}
+		c.checkLoss(r, receipt.Worker)
 	case receipt.Reason == api.ReasonReadQuota && r.job.Label == "overread":
 		// Every attempt reads the same files in the same order, so the longest has read all that the run did.
 		tooMany := func(reads []string) bool { return len(reads) > int(limited.MaxReads) }
@@ -117,5 +119,14 @@ func (c *checker) checkRefusals(r *run) {
 	}
 	if last := r.requests[len(r.requests)-1]; last.Receipt == nil && !last.Refused {
 		c.fail("3 one receipt", "%s: %s (%s) got no receipt: %s", clock(r.sent), r.id, r.job.Label, last.Error)
+	}
+}
+
+// checkLoss looks for a fault that explains why a run lost a worker.
+func (c *checker) checkLoss(r *run, worker string) {
+	if !slices.ContainsFunc(c.byKind[kindFault], func(fault *event) bool {
+		return !fault.Gentle && slices.Contains(fault.Nodes, worker) && fault.Sent.Before(r.answered) && fault.Got.After(r.sent)
+	}) {
+		c.fail("3 lost run", "%s to %s: %s (%s) was lost with %s, which had no fault that excuses it", clock(r.sent), clock(r.answered), r.id, r.job.Label, worker)
 	}
 }

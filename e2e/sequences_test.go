@@ -153,7 +153,8 @@ func TestAWideCommitIsWholeWhoeverDiesAtAnyStep(t *testing.T) {
 				round++
 				id, held := fmt.Sprint("wide-", round), newGate()
 				script := fmt.Sprintf(`[ -d w0 ] || mkdir $(seq -f w%%g 0 39); for i in $(seq %d); do echo %d $i > w$((i%%40))/$i; done; %s`, files, round, held.script())
-				c.ok("run", "--detach", "--id", id, "--", "sh", "-ec", script)
+				// A restart would write the same files, and so hide any that the lost attempt left.
+				c.ok("run", "--detach", "--max-attempts", "1", "--id", id, "--", "sh", "-ec", script)
 				held.await(t)
 				victims := map[string][]nodeStatus{
 					"leader": {c.leader()}, "follower": c.followers()[:1], "store": c.withRole("store")[:1], "gateway": c.withRole("gateway"), "worker": c.withRole("worker"), "all": c.nodes(),

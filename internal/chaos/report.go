@@ -18,7 +18,7 @@ import (
 const (
 	kindRecovery = "recovery" // the majority stopped committing, or a node did not come back
 	kindVerify   = "verify"   // a replica or the history is wrong
-	kindLostRun  = "lost_run" // a run failed though no worker did
+	kindLostRun  = "lost_run" // a run failed though no worker did, or did not start again when one did
 )
 
 // Report is the result of a trial.
@@ -43,6 +43,8 @@ type Effects struct {
 	// so it also shows the time that a client lost in finding another gateway.
 	CommitP99 bench.Milliseconds `json:"commit_p99_ms"`
 	PulseP99  bench.Milliseconds `json:"pulse_p99_ms"`
+	// RestartedRuns lost their worker and started again.
+	RestartedRuns int `json:"restarted_runs"`
 	// LostRuns were killed with their worker, and LastReceipt is the time until the last of them was told.
 	LostRuns    int                `json:"lost_runs"`
 	LastReceipt bench.Milliseconds `json:"last_lost_receipt_ms"`
@@ -83,7 +85,9 @@ func (f *Fault) measure(records []*checker.Record) {
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
 		lost := record.Reason == api.ReasonWorkerLost
-		if record.Restarts() > 0 && !slices.ContainsFunc(r.Faults, func(f *Fault) bool { return f.mayLoseRuns() && f.during(record) }) {
+		if i := slices.IndexFunc(r.Faults, func(f *Fault) bool { return f.mayLoseRuns() && f.during(record) }); record.Restarts() > 0 && i >= 0 {
+			r.Faults[i].RestartedRuns++
+		} else if record.Restarts() > 0 {
 			r.Add(kindLostRun, record.ID, "it started again before %.1f s, which no lost worker explains", float64(record.EndedUs)/1e6)
 		}
 		if record.Outcome != api.Aborted && record.Outcome != api.Killed || record.Doomed && !lost {
@@ -98,6 +102,9 @@ func (r *Report) judge(records []*checker.Record) {
 		if cause == nil || !lost && record.Reason != api.ReasonFairness {
 			r.Add(kindLostRun, record.ID, "it was %s (%s) at %.1f s, which no lost worker explains: %s", record.Outcome, record.Reason, float64(record.EndedUs)/1e6, record.Detail)
 			continue
+		}
+		if lost && cause.target == folder.Worker && record.Restarts() == 0 {
+			r.Add(kindLostRun, record.ID, "it lost %s and did not start again: %s", record.Worker, record.Detail)
 		}
 		cause.LostRuns++
 		cause.LastReceipt = max(cause.LastReceipt, bench.FromMicroseconds(record.EndedUs-microseconds(cause.StartedS)))
@@ -123,14 +130,14 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintf(out, "%d faults in %.0f s, seed %d, %s agents: %d of %d runs committed, and %d ought to\n\n",
 		len(r.Faults), r.DurationS, r.Seed, r.Agents, r.Committed, r.Offered, r.OughtToCommit)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "at\tfault\tnodes\tlasted\tsettled in\tresumed, ms\tcommit p99, ms\tpulse p99, ms\tlost runs\t")
+	fmt.Fprintln(table, "at\tfault\tnodes\tlasted\tsettled in\tresumed, ms\tcommit p99, ms\tpulse p99, ms\trestarted runs\tlost runs\t")
 	for _, f := range r.Faults {
 		nodes := strings.Join(f.Nodes, " ")
 		if f.target == everyone {
 			nodes = everyone
 		}
-		fmt.Fprintf(table, "%.0f s\t%s\t%s\t%.1f s\t%.1f s\t%v\t%v\t%v\t%d\t%s\n", f.StartedS, f.Kind, nodes,
-			f.HealedS-f.StartedS, f.SettledS-f.HealedS, f.Resume, f.CommitP99, f.PulseP99, f.LostRuns, f.Detail)
+		fmt.Fprintf(table, "%.0f s\t%s\t%s\t%.1f s\t%.1f s\t%v\t%v\t%v\t%d\t%d\t%s\n", f.StartedS, f.Kind, nodes,
+			f.HealedS-f.StartedS, f.SettledS-f.HealedS, f.Resume, f.CommitP99, f.PulseP99, f.RestartedRuns, f.LostRuns, f.Detail)
 	}
 	fmt.Fprintln(table)
 	table.Flush()

@@ -68,6 +68,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 		fmt.Fprintf(out, ": %s", Inert(receipt.Detail))
 	}
 	fmt.Fprintln(out)
+	if receipt.LostWorker != "" {
+		fmt.Fprintf(out, "  started again after %s was lost\n", Inert(receipt.LostWorker))
+	}
 	for _, conflict := range receipt.Conflicts {
 		fmt.Fprintf(out, "  attempt %d lost %s to run %s", conflict.Attempt, Inert(conflict.Path), Inert(conflict.Run))
 		if conflict.Version > 0 {

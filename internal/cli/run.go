@@ -33,7 +33,7 @@ func newSubmission(command *cobra.Command) *submission {
 	flags.StringVar(&s.spec.Id, "id", "", "the run's id; running an id again returns its receipt and starts nothing")
 	flags.StringVarP(&s.spec.Message, "message", "m", "", "the commit message")
 	flags.DurationVar(&s.timeout, "timeout", 0, "the time limit of one attempt (default 10m)")
-	flags.Uint32Var(&s.spec.MaxAttempts, "max-attempts", limits.Attempts, "give up after this many attempts")
+	flags.Uint32Var(&s.spec.MaxAttempts, "max-attempts", limits.Attempts, "give up after this many attempts; with 1, a run that loses its worker does not start again")
 	flags.BoolVar(&s.detach, "detach", false, "print the run's id once it is accepted, and return")
 	flags.StringArrayVarP(&s.spec.Env, "env", "e", nil, "set NAME=VALUE, or pass on NAME (repeatable)")
 	flags.StringArrayVar(&s.spec.Reserve, "reserve", nil, "reserve the paths that match this pattern before starting (repeatable)")

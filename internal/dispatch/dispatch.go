@@ -55,6 +55,7 @@ type Answer struct {
 // Resolve sends the run to workers until there is an answer.
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
+	r.Request.Digest = digest(&r.Request)
 	var index uint64
 	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
@@ -92,6 +93,9 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 			}
 			if r.Request.Detach {
 				return Answer{}, nil
+			}
+			if executed, err := r.StandBy(ctx); err != nil || executed != nil {
+				return Answer{Executed: executed}, err
 			}
 			_, position, err = r.LiveRun(ctx, spec.Tenant, spec.Id, true)
 		}

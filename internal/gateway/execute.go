@@ -27,6 +27,8 @@ type execution struct {
 	caller  *caller
 	dispatch.Run
 	quotas *tenantQuotas
+	// The last that was given the run.
+	worker *wire.Client
 	// Set if the gateway refused the request itself.
 	doubt *doubt
 	// The result has all of the run's output.
@@ -115,6 +117,9 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 	e.Finder, e.Sender = e.gateway.Finder, e
 	answer, err := e.Resolve(ctx)
+	if answer == (dispatch.Answer{}) && (err == nil || e.worker != nil) {
+		e.standBy()
+	}
 	switch id, executed := e.Request.Spec.Id, answer.Executed; {
 	case err != nil:
 		return nil, err
@@ -141,6 +146,13 @@ func (e *execution) Owns(tenant string) bool { return e.caller.owns(tenant) }
 
 // Send implements dispatch.Sender.
 func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+	if request.Restart {
+		return e.sendRestart(ctx, request)
+	}
+	return e.send(ctx, request)
+}
+
+func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.Request.Spec.Tenant
 	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
 	target := g.placer.place(time.Now(), tenant, sandbox)
@@ -149,6 +161,7 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 			return nil, unavailable("no worker is up")
 		}
 	}
+	e.worker = target.client
 	executed, err := workerapi.Execute.Call(ctx, target.client, request)
 	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
 	if _, remote := errors.AsType[wire.RemoteError](err); remote || errors.Is(err, wire.ErrUnreachable) {
@@ -158,7 +171,7 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 		g.placer.rest(time.Now(), target)
 	}
 	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && g.placer.restIfSpare(time.Now(), target) && ctx.Err() == nil {
-		return e.Send(ctx, request)
+		return e.send(ctx, request)
 	}
 	return executed, err
 }

@@ -1,10 +1,12 @@
 // Package gateway serves the public API. It authenticates callers, places their runs on workers, reads
-// snapshots for them, and relays workers' calls to the leader. It holds nothing that must survive it.
+// snapshots for them, and relays workers' calls to the leader. It holds nothing that must survive it: without
+// the requests that it keeps, runs that also lose their worker are killed instead of restarted.
 package gateway
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"connectrpc.com/connect"
@@ -38,11 +40,14 @@ type gateway struct {
 	roster  atomic.Pointer[roster]
 	contact *contact
 	ready   atomic.Bool
+
+	lifetime   context.Context
+	standingBy sync.Map // of standByKey
 }
 
 // Serve runs a gateway until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	g := &gateway{node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
+	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
 	g.link = link.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
 	g.stores = snapshot.New(n.Peers, g.link.Config, cacheBytes)

@@ -19,6 +19,14 @@ const (
 	tailQuiet = 200 * time.Millisecond
 )
 
+// firstFrame is the position of a run's first frame. A restart loses the earlier ones, of which a client may have seen any number.
+func firstFrame(lostWorker string) uint32 {
+	if lostWorker != "" {
+		return 1 << 31
+	}
+	return 0
+}
+
 // An outputStream sends a run's frames in order: from its worker while it is live, and then from the stores.
 type outputStream struct {
 	gateway *gateway
@@ -94,8 +102,10 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 }
 
 func (o *outputStream) tail(ctx context.Context, live *api.LiveRun) {
+	first := firstFrame(live.LostWorker)
+	o.next = max(o.next, first)
 	for worker := o.gateway.reach(live.Worker); worker != nil; {
-		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next})
+		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next - first})
 		if err != nil || o.send(publicFrames(output.Frames)) != nil || output.Done || output.Unknown {
 			return
 		}
@@ -116,7 +126,9 @@ func (o *outputStream) send(frames []*api.OutputFrame) error {
 
 // finish sends the frames of result's whole output that are still missing, and then the result.
 func (o *outputStream) finish(result *api.RunResult) error {
-	if err := o.send(result.Output[min(int(o.next), len(result.Output)):]); err != nil {
+	first := firstFrame(result.Receipt.GetLostWorker())
+	o.next = max(o.next, first)
+	if err := o.send(result.Output[min(int(o.next-first), len(result.Output)):]); err != nil {
 		return err
 	}
 	result.Output = nil

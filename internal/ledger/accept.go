@@ -22,10 +22,16 @@ const summaryLength = 1024
 func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	s := l.state
 	if r := s.runs.byID(accept.Run); r != nil {
-		if r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation {
+		switch {
+		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
 			return started(r)
+		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
+			return l.restart(r, accept)
 		}
 		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
+	}
+	if accept.Restart {
+		return &pb.Response{Status: pb.Response_ENDED}
 	}
 	if accept.Run == "" || len(accept.Run) > limits.NameLength || len(accept.Summary) > summaryLength {
 		return invalid(fmt.Errorf("a run's id must have 1 to %d bytes, and its summary at most %d", limits.NameLength, summaryLength))
@@ -33,9 +39,8 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if s.mayHaveEnded(accept.Run, accept.AbsentAtIndex) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
-	if node := s.nodes[accept.Node]; node == nil || node.Incarnation != accept.Incarnation || node.Lost {
-		l.refusals.add(accept, nil)
-		return &pb.Response{Status: pb.Response_FENCED}
+	if fenced := l.checkLease(accept); fenced != nil {
+		return fenced
 	}
 	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]
 	if refusal := l.admit(t, accept.Killed); refusal != nil {
@@ -47,13 +52,22 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	accepted := &pb.Accepted{
 		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,
 		Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
-		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(),
+		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(), Digest: accept.Digest, MaxAttempts: accept.MaxAttempts,
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Accepted{Accepted: accepted}})
 	if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
 	return started(s.runs.logged(accepted.Serial))
+}
+
+// checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
+func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
+	if node := l.state.nodes[accept.Node]; node != nil && node.Incarnation == accept.Incarnation && !node.Lost {
+		return nil
+	}
+	l.refusals.add(accept, nil)
+	return &pb.Response{Status: pb.Response_FENCED}
 }
 
 func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
@@ -92,7 +106,7 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 func started(r *run) *pb.Response {
 	start := &pb.Start{
 		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), HoldsWrites: r.began.GetHoldsWrites(),
-		LostToOthers: r.lostToOthers,
+		LostToOthers: r.lostToOthers, LostWorker: r.LostWorker,
 	}
 	return &pb.Response{Start: start}
 }

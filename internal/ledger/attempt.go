@@ -24,7 +24,7 @@ func (l *Leader) decideForAttempt(c *call) {
 		l.answer(c, invalid(errors.New("no such run was accepted")))
 	case r == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
-	case r.Incarnation != attempt.Incarnation:
+	case r.Incarnation != attempt.Incarnation || r.orphaned:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
 	case request.GetFinish() != nil:
 		l.answer(c, l.finish(r, request.GetFinish()))
@@ -95,7 +95,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		return invalid(err)
 	}
 	if !r.between() && len(retry.Conflicts) > 0 {
-		if r.attempt() >= limits.Attempts {
+		if r.aborts+1 >= limits.Attempts {
 			return invalid(fmt.Errorf("a run has at most %d attempts", limits.Attempts))
 		}
 		abort := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
@@ -104,15 +104,19 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	}
 	level := reserve.All
 	switch {
-	case r.between() && len(retry.Conflicts) == 0:
+	case r.between() && len(retry.Conflicts) == 0 && r.attempt() != r.LostAttempt:
 		return &pb.Response{Status: pb.Response_FENCED}
 	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
 		return started(r)
+	case r.between() && r.aborts == 0 && footprintSize(retry.Footprint) == 0: // a restart
+		level = reserve.Optimistic
+	case r.between() && len(retry.Conflicts) == 0 && footprintSize(retry.Footprint) > 0: // a restart with --reserve
+		level = max(level, l.nextLevel(r, retry.Footprint))
 	case r.between():
 		level = l.nextLevel(r, retry.Footprint)
 	}
 	began := &pb.Began{
-		Serial: r.Serial, Attempt: r.aborts + 1, Repair: retry.Repair,
+		Serial: r.Serial, Attempt: r.aborts + r.lostAttempts() + 1, Repair: retry.Repair,
 		HoldsWrites: level == reserve.Writes, Reserving: level >= reserve.All, Token: level == reserve.Token,
 	}
 	if level == reserve.Optimistic {

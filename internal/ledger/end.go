@@ -64,7 +64,7 @@ func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 }
 
 func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
-	receipt.Id, receipt.Tenant, receipt.Worker, receipt.Summary = r.Run, r.Tenant, r.Node, r.Summary
+	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
 	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
 }

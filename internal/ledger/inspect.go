@@ -64,9 +64,11 @@ func (l *Leader) recentUse() *tenantUse {
 func describe(r *run) *api.LiveRun {
 	live := &api.LiveRun{
 		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
-		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts,
+		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker,
 	}
 	switch {
+	case r.orphaned:
+		live.State, live.Worker = "restarting", ""
 	case r.wait.parked():
 		live.State = "parked"
 	case r.wait != nil || r.state == aborted:

@@ -230,6 +230,8 @@ func (l *Leader) decide(c *call) {
 		l.answer(c, &pb.Response{Changes: l.state.feed.after(kind.GetChanges.GetAfterIndex())})
 	case *pb.Request_GetRun:
 		l.getRun(c, kind.GetRun)
+	case *pb.Request_AwaitLoss:
+		l.awaitLoss(c, kind.AwaitLoss)
 	case *pb.Request_Recall:
 		l.answer(c, l.recall(kind.Recall))
 	case *pb.Request_Kill:

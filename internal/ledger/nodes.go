@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -13,8 +12,8 @@ import (
 // Leases
 //
 // Only a node's arrival and its loss are logged. Leases live in the leader, and a new leader starts them all
-// afresh, so an election kills nothing. Losing a lease ends the node's runs in the log, and that alone fences
-// it: a node that was only cut off may come back under the same incarnation, and finds its runs ended.
+// afresh, so an election kills nothing. Losing a lease ends the node's attempts in the log, and that alone fences
+// it: a node that was only cut off may come back under the same incarnation, and finds them over.
 
 const (
 	roleSequencer = "sequencer"
@@ -58,7 +57,7 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	case known == nil && len(s.nodes) >= maxNodes:
 		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
 	case fresh:
-		l.killRunsOf(known, "restarted")
+		l.loseRunsOf(known, "restarted")
 		l.members[node.Name] = &member{}
 	}
 	// A restart ends a drain, except that a store's lasts until it is removed.
@@ -130,7 +129,7 @@ func (l *Leader) expireLeases() {
 			lease = otherLease
 		}
 		if !node.Lost && l.clock-m.heard > lease {
-			l.killRunsOf(node, "stopped answering")
+			l.loseRunsOf(node, "stopped answering")
 			lost := node.CloneVT()
 			lost.Lost = true
 			l.reconfigure(&pb.Reconfigured{SetNode: lost})
@@ -138,14 +137,13 @@ func (l *Leader) expireLeases() {
 	}
 }
 
-func (l *Leader) killRunsOf(node *pb.Node, what string) {
+func (l *Leader) loseRunsOf(node *pb.Node, what string) {
 	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
 		return
 	}
-	detail := fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", node.Name, what)
 	for r := range l.state.runs.all() {
-		if r.Node == node.Name {
-			l.killRun(r, api.ReasonWorkerLost, detail)
+		if r.Node == node.Name && !r.orphaned {
+			l.loseWorker(r, what)
 		}
 	}
 }

@@ -42,6 +42,7 @@ type run struct {
 	breached  *pb.Breached
 	chunks    []*pb.ChunkSummary
 	state     runState
+	orphaned  bool // see restart.go
 
 	// Only a leader sets the rest.
 	age    time.Duration // of the attempt, waits left out
@@ -67,8 +68,8 @@ func (r *run) loggedState() runState {
 	return running
 }
 
-// between reports whether the attempt was aborted and the next has not begun.
-func (r *run) between() bool { return r.aborts == r.attempt() }
+// between reports whether the attempt was aborted or lost, and the next has not begun.
+func (r *run) between() bool { return r.aborts+r.lostAttempts() == r.attempt() }
 
 func (r *run) reserver() *reserve.Owner {
 	if r.owner == nil {
@@ -111,5 +112,12 @@ func (s *State) release(r *run) {
 	if r.owner != nil {
 		s.reservations.Release(r.owner)
 		r.heldNames = nil
+	}
+}
+
+// withdraw is release for a run that will not ask again, and so keeps no place in any line.
+func (s *State) withdraw(r *run) {
+	if s.release(r); r.owner != nil {
+		s.reservations.Withdraw(r.owner)
 	}
 }

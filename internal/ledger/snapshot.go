@@ -54,7 +54,7 @@ func (s *State) Snapshot() io.WriterTo {
 		}
 		snap.runs = append(snap.runs, pb.RunSnapshot{
 			Accepted: r.Accepted, Began: r.began, Fork: r.fork, Aborts: r.aborts, Conflicts: r.conflicts,
-			Held: held, Breached: r.breached, Chunks: r.chunks,
+			Held: held, Breached: r.breached, Chunks: r.chunks, Orphaned: r.orphaned,
 		})
 	}
 	for path, file := range s.edited {
@@ -153,7 +153,7 @@ func (s *State) restoreRun(saved *pb.RunSnapshot) error {
 	}
 	r := s.applyAccepted(saved.Accepted)
 	r.began, r.fork, r.aborts, r.conflicts = saved.Began, saved.Fork, saved.Aborts, saved.Conflicts
-	r.breached, r.chunks = saved.Breached, saved.Chunks
+	r.breached, r.chunks, r.orphaned = saved.Breached, saved.Chunks, saved.Orphaned
 	r.state = r.loggedState()
 	if saved.Held != nil {
 		s.applyHeld(saved.Held)

@@ -120,6 +120,10 @@ func (s *State) apply(record *pb.Record) {
 		r.state, r.breached = breached, kind.Breached
 		s.feed.add(keys.Run(r.Serial))
 		s.release(r)
+	case *pb.Record_Orphaned:
+		s.applyOrphaned(kind.Orphaned)
+	case *pb.Record_Restarted:
+		s.applyRestarted(kind.Restarted)
 	case *pb.Record_Marks:
 		s.applyMarks(kind.Marks)
 	case *pb.Record_Reconfigured:
@@ -150,10 +154,7 @@ func (s *State) applyEnd(end *pb.End) {
 	} else {
 		s.feed.add(keys.Run(r.Serial))
 	}
-	s.release(r)
-	if r.owner != nil {
-		s.reservations.Withdraw(r.owner)
-	}
+	s.withdraw(r)
 	s.runs.remove(r)
 	r.tenant.live--
 	r.tenant.attached.add(end.Head, end.ChargedBytes)

@@ -54,6 +54,9 @@ func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64)
 		if r.wait == nil {
 			r.age += elapsed
 		}
+		if l.expireOrphan(r) {
+			continue
+		}
 		holding := r.owner.Count() > 0
 		limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
 		if holding {

@@ -157,14 +157,21 @@ func (l *Leader) getRun(c *call, get *pb.GetRun) {
 		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
 	case !get.Wait:
 		l.answer(c, &pb.Response{Runs: []*api.LiveRun{describe(r)}})
-	case len(l.held) >= heldCalls:
-		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
 	default:
-		// Watchers fall due in order, so those already answered are at the front.
-		for len(r.watchers) > 0 && r.watchers[0].reply == nil {
-			r.watchers = r.watchers[1:]
-		}
-		r.watchers = append(r.watchers, c)
-		l.holdCall(c)
+		l.watch(r, c)
 	}
+}
+
+// watch holds a call until the run ends.
+func (l *Leader) watch(r *run, c *call) {
+	if len(l.held) >= heldCalls {
+		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+		return
+	}
+	// Watchers fall due in order, so those already answered are at the front.
+	for len(r.watchers) > 0 && r.watchers[0].reply == nil {
+		r.watchers = r.watchers[1:]
+	}
+	r.watchers = append(r.watchers, c)
+	l.holdCall(c)
 }

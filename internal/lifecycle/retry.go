@@ -18,11 +18,25 @@ import (
 // namedConflicts is how many of one attempt's conflicts its receipt names.
 const namedConflicts = 16
 
-// prepare reserves, before the first attempt, the files that the caller named.
+// prepare readies the first attempt on this worker. An acceptance starts it, unless the run reserves files or restarts.
 func (r *Run) prepare() error {
-	if len(r.spec.Reserve) == 0 || r.spec.DryRun {
+	reserves := len(r.spec.Reserve) > 0 && !r.spec.DryRun
+	if reserves {
+		if err := r.nameReserved(); err != nil {
+			return err
+		}
+	} else if !r.request.Restart {
 		return nil
 	}
+	err := r.sendRetry(&pb.Retry{})
+	if r.request.Restart {
+		fmt.Fprintf(r.Output.stream(true), "branchyard: starting again, because %s was lost\n", r.attempt.Load().LostWorker)
+	}
+	return err
+}
+
+// nameReserved puts the files that the caller named in the footprint.
+func (r *Run) nameReserved() error {
 	b := r.look(r.ctx, r.attempt.Load().head)
 	defer b.Close()
 	write := func(file string) { r.footprint.Add(keys.File(file), reserve.Write, r.Output.secrets.mask(file)) }
@@ -39,7 +53,7 @@ func (r *Run) prepare() error {
 		}
 	}
 	r.remember(b, nil)
-	return r.sendRetry(&pb.Retry{})
+	return nil
 }
 
 func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {

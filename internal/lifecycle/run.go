@@ -125,7 +125,7 @@ func (r *Run) accept(nonce uint64) *pb.Executed {
 	response, err := r.host.Sequencer.Call(r.lease, &pb.Request{Tenant: r.spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()),
-		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry,
+		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
 	}}})
 	if err == nil && response.Status != pb.Response_OK {
 		return &pb.Executed{Status: response.Status, Refusal: response.Refusal, Error: response.Error}
@@ -154,9 +154,21 @@ func (r *Run) timeLimit() time.Duration {
 	return min(limit, limits.MaxTimeout, cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
 }
 
+// fewerAttempts returns the caller's limit on attempts, or zero if it is not below the usual one.
+func (r *Run) fewerAttempts() uint32 {
+	if r.spec.MaxAttempts < limits.Attempts {
+		return r.spec.MaxAttempts
+	}
+	return 0
+}
+
 // lastAttempt reports whether a conflict would end the run.
 func (r *Run) lastAttempt() bool {
-	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= min(cmp.Or(r.spec.MaxAttempts, limits.Attempts), limits.Attempts)
+	usual := uint32(limits.Attempts)
+	if r.request.Restart {
+		usual++
+	}
+	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)
 }
 
 // over is the error of a call that found that the run has its receipt.

@@ -111,11 +111,11 @@ func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads [
 }
 
 // limitedSinceStart reports whether the tenant was limited to dry runs after the gateway let this run in.
-// An apply that began under the limit is the operator's.
+// An apply that began under the limit is the operator's. Of one that restarts, that is not known.
 func (r *Run) limitedSinceStart() bool {
 	rules := r.rules()
 	rules.Tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
-	return rules.MustDryRun() && (r.spec.Apply == nil || !r.tenant.DryRunsOnly)
+	return rules.MustDryRun() && (r.spec.Apply == nil || !r.tenant.DryRunsOnly || r.request.Restart)
 }
 
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.

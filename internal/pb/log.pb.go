@@ -111,6 +111,8 @@ type Record struct {
 	//	*Record_Marks
 	//	*Record_Reconfigured
 	//	*Record_Fenced
+	//	*Record_Orphaned
+	//	*Record_Restarted
 	Kind          isRecord_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -243,6 +245,24 @@ func (x *Record) GetFenced() *Fenced {
 	return nil
 }
 
+func (x *Record) GetOrphaned() *Orphaned {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Orphaned); ok {
+			return x.Orphaned
+		}
+	}
+	return nil
+}
+
+func (x *Record) GetRestarted() *Restarted {
+	if x != nil {
+		if x, ok := x.Kind.(*Record_Restarted); ok {
+			return x.Restarted
+		}
+	}
+	return nil
+}
+
 type isRecord_Kind interface {
 	isRecord_Kind()
 }
@@ -287,6 +307,14 @@ type Record_Fenced struct {
 	Fenced *Fenced `protobuf:"bytes,30,opt,name=fenced,proto3,oneof"`
 }
 
+type Record_Orphaned struct {
+	Orphaned *Orphaned `protobuf:"bytes,50,opt,name=orphaned,proto3,oneof"`
+}
+
+type Record_Restarted struct {
+	Restarted *Restarted `protobuf:"bytes,51,opt,name=restarted,proto3,oneof"`
+}
+
 func (*Record_End) isRecord_Kind() {}
 
 func (*Record_Chunk) isRecord_Kind() {}
@@ -307,20 +335,30 @@ func (*Record_Reconfigured) isRecord_Kind() {}
 
 func (*Record_Fenced) isRecord_Kind() {}
 
+func (*Record_Orphaned) isRecord_Kind() {}
+
+func (*Record_Restarted) isRecord_Kind() {}
+
 // Accepted puts a run in the run table. Its first attempt forks at the head.
 type Accepted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Run           string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
-	Tenant        string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Node          string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Summary       string                 `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
-	TimeoutMs     uint32                 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	PlainRetry    bool                   `protobuf:"varint,9,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
-	DryRun        bool                   `protobuf:"varint,10,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	UnixNs        int64                  `protobuf:"varint,11,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Serial      uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Run         string                 `protobuf:"bytes,2,opt,name=run,proto3" json:"run,omitempty"`
+	Tenant      string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Node        string                 `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Nonce       uint64                 `protobuf:"fixed64,6,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Summary     string                 `protobuf:"bytes,7,opt,name=summary,proto3" json:"summary,omitempty"`
+	TimeoutMs   uint32                 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	PlainRetry  bool                   `protobuf:"varint,9,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
+	DryRun      bool                   `protobuf:"varint,10,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	UnixNs      int64                  `protobuf:"varint,11,opt,name=unix_ns,json=unixNs,proto3" json:"unix_ns,omitempty"`
+	// See Accept.
+	Digest      uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
+	MaxAttempts uint32 `protobuf:"varint,51,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	// Set once the run has been restarted.
+	LostAttempt   uint32 `protobuf:"varint,52,opt,name=lost_attempt,json=lostAttempt,proto3" json:"lost_attempt,omitempty"`
+	LostWorker    string `protobuf:"bytes,53,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +470,132 @@ func (x *Accepted) GetUnixNs() int64 {
 	return 0
 }
 
+func (x *Accepted) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Accepted) GetMaxAttempts() uint32 {
+	if x != nil {
+		return x.MaxAttempts
+	}
+	return 0
+}
+
+func (x *Accepted) GetLostAttempt() uint32 {
+	if x != nil {
+		return x.LostAttempt
+	}
+	return 0
+}
+
+func (x *Accepted) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
+}
+
+// Orphaned says that a run's worker is lost. Its attempt is over and holds nothing, and it waits for another worker.
+type Orphaned struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Orphaned) Reset() {
+	*x = Orphaned{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Orphaned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Orphaned) ProtoMessage() {}
+
+func (x *Orphaned) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Orphaned.ProtoReflect.Descriptor instead.
+func (*Orphaned) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Orphaned) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// Restarted moves an orphan to another worker and a new serial. Its next attempt has yet to begin.
+type Restarted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Accepted      *Accepted              `protobuf:"bytes,2,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restarted) Reset() {
+	*x = Restarted{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restarted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restarted) ProtoMessage() {}
+
+func (x *Restarted) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restarted.ProtoReflect.Descriptor instead.
+func (*Restarted) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Restarted) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Restarted) GetAccepted() *Accepted {
+	if x != nil {
+		return x.Accepted
+	}
+	return nil
+}
+
 // Aborted counts a conflict against a run's attempt and releases what it held.
 type Aborted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +607,7 @@ type Aborted struct {
 
 func (x *Aborted) Reset() {
 	*x = Aborted{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +619,7 @@ func (x *Aborted) String() string {
 func (*Aborted) ProtoMessage() {}
 
 func (x *Aborted) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[3]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +632,7 @@ func (x *Aborted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aborted.ProtoReflect.Descriptor instead.
 func (*Aborted) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{3}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Aborted) GetSerial() uint64 {
@@ -504,7 +668,7 @@ type Began struct {
 
 func (x *Began) Reset() {
 	*x = Began{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +680,7 @@ func (x *Began) String() string {
 func (*Began) ProtoMessage() {}
 
 func (x *Began) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[4]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +693,7 @@ func (x *Began) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Began.ProtoReflect.Descriptor instead.
 func (*Began) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{4}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Began) GetSerial() uint64 {
@@ -594,7 +758,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +770,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +783,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Held) GetSerial() uint64 {
@@ -663,7 +827,7 @@ type Breached struct {
 
 func (x *Breached) Reset() {
 	*x = Breached{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +839,7 @@ func (x *Breached) String() string {
 func (*Breached) ProtoMessage() {}
 
 func (x *Breached) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +852,7 @@ func (x *Breached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Breached.ProtoReflect.Descriptor instead.
 func (*Breached) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Breached) GetSerial() uint64 {
@@ -737,7 +901,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +913,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +926,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{7}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Marks) GetForgottenVersion() uint64 {
@@ -815,7 +979,7 @@ type Reconfigured struct {
 
 func (x *Reconfigured) Reset() {
 	*x = Reconfigured{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +991,7 @@ func (x *Reconfigured) String() string {
 func (*Reconfigured) ProtoMessage() {}
 
 func (x *Reconfigured) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +1004,7 @@ func (x *Reconfigured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigured.ProtoReflect.Descriptor instead.
 func (*Reconfigured) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{8}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reconfigured) GetSetNode() *Node {
@@ -892,7 +1056,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1068,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[9]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1081,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{9}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fenced) GetSubject() uint64 {
@@ -961,7 +1125,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1137,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1150,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -1070,13 +1234,14 @@ type RunSnapshot struct {
 	Held          *Held                  `protobuf:"bytes,6,opt,name=held,proto3" json:"held,omitempty"`
 	Breached      *Breached              `protobuf:"bytes,7,opt,name=breached,proto3" json:"breached,omitempty"`
 	Chunks        []*ChunkSummary        `protobuf:"bytes,8,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	Orphaned      bool                   `protobuf:"varint,50,opt,name=orphaned,proto3" json:"orphaned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1253,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1266,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -1160,6 +1325,13 @@ func (x *RunSnapshot) GetChunks() []*ChunkSummary {
 	return nil
 }
 
+func (x *RunSnapshot) GetOrphaned() bool {
+	if x != nil {
+		return x.Orphaned
+	}
+	return false
+}
+
 // ChunkSummary is what the sequencer keeps of a chunk until it is published.
 type ChunkSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1181,7 +1353,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1365,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1378,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -1285,7 +1457,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1469,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1482,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -1359,7 +1531,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1543,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1556,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -1410,7 +1582,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
 	"\x12oldest_live_serial\x18\x03 \x01(\x04R\x10oldestLiveSerial\x12\x18\n" +
-	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xb5\x04\n" +
+	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\"\xb0\x05\n" +
 	"\x06Record\x12+\n" +
 	"\x03end\x18\x01 \x01(\v2\x17.branchyard.cluster.EndH\x00R\x03end\x121\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x19.branchyard.cluster.ChunkH\x00R\x05chunk\x12:\n" +
@@ -1421,8 +1593,10 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\bbreached\x18\a \x01(\v2\x1c.branchyard.cluster.BreachedH\x00R\bbreached\x121\n" +
 	"\x05marks\x18\b \x01(\v2\x19.branchyard.cluster.MarksH\x00R\x05marks\x12F\n" +
 	"\freconfigured\x18\t \x01(\v2 .branchyard.cluster.ReconfiguredH\x00R\freconfigured\x124\n" +
-	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fencedB\x06\n" +
-	"\x04kind\"\xa4\x02\n" +
+	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
+	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
+	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
+	"\x04kind\"\xa3\x03\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1437,7 +1611,17 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"plainRetry\x12\x17\n" +
 	"\adry_run\x18\n" +
 	" \x01(\bR\x06dryRun\x12\x17\n" +
-	"\aunix_ns\x18\v \x01(\x03R\x06unixNs\"X\n" +
+	"\aunix_ns\x18\v \x01(\x03R\x06unixNs\x12\x16\n" +
+	"\x06digest\x182 \x01(\x06R\x06digest\x12!\n" +
+	"\fmax_attempts\x183 \x01(\rR\vmaxAttempts\x12!\n" +
+	"\flost_attempt\x184 \x01(\rR\vlostAttempt\x12\x1f\n" +
+	"\vlost_worker\x185 \x01(\tR\n" +
+	"lostWorker\"\"\n" +
+	"\bOrphaned\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
+	"\tRestarted\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x128\n" +
+	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
 	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xc0\x01\n" +
@@ -1503,7 +1687,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06Charge\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytesJ\x04\b\t\x10\n" +
-	"\"\xfd\x02\n" +
+	"\"\x99\x03\n" +
 	"\vRunSnapshot\x128\n" +
 	"\baccepted\x18\x01 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\x12/\n" +
 	"\x05began\x18\x02 \x01(\v2\x19.branchyard.cluster.BeganR\x05began\x12\x12\n" +
@@ -1512,7 +1696,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\tconflicts\x18\x05 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12,\n" +
 	"\x04held\x18\x06 \x01(\v2\x18.branchyard.cluster.HeldR\x04held\x128\n" +
 	"\bbreached\x18\a \x01(\v2\x1c.branchyard.cluster.BreachedR\bbreached\x128\n" +
-	"\x06chunks\x18\b \x03(\v2 .branchyard.cluster.ChunkSummaryR\x06chunks\"\xd4\x01\n" +
+	"\x06chunks\x18\b \x03(\v2 .branchyard.cluster.ChunkSummaryR\x06chunks\x12\x1a\n" +
+	"\borphaned\x182 \x01(\bR\borphaned\"\xd4\x01\n" +
 	"\fChunkSummary\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x14\n" +
 	"\x05reads\x18\x02 \x03(\x06R\x05reads\x12\x18\n" +
@@ -1536,63 +1721,68 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
 	(*Accepted)(nil),                    // 2: branchyard.cluster.Accepted
-	(*Aborted)(nil),                     // 3: branchyard.cluster.Aborted
-	(*Began)(nil),                       // 4: branchyard.cluster.Began
-	(*Held)(nil),                        // 5: branchyard.cluster.Held
-	(*Breached)(nil),                    // 6: branchyard.cluster.Breached
-	(*Marks)(nil),                       // 7: branchyard.cluster.Marks
-	(*Reconfigured)(nil),                // 8: branchyard.cluster.Reconfigured
-	(*Fenced)(nil),                      // 9: branchyard.cluster.Fenced
-	(*LedgerSnapshot)(nil),              // 10: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 11: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 12: branchyard.cluster.ChunkSummary
-	(*LedgerSnapshot_TenantTotals)(nil), // 13: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 14: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 15: branchyard.cluster.End
-	(*Chunk)(nil),                       // 16: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 17: branchyard.v1.Conflict
-	(*Node)(nil),                        // 18: branchyard.cluster.Node
-	(*Shard)(nil),                       // 19: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 20: branchyard.v1.Tenant
-	(*Config)(nil),                      // 21: branchyard.cluster.Config
+	(*Orphaned)(nil),                    // 3: branchyard.cluster.Orphaned
+	(*Restarted)(nil),                   // 4: branchyard.cluster.Restarted
+	(*Aborted)(nil),                     // 5: branchyard.cluster.Aborted
+	(*Began)(nil),                       // 6: branchyard.cluster.Began
+	(*Held)(nil),                        // 7: branchyard.cluster.Held
+	(*Breached)(nil),                    // 8: branchyard.cluster.Breached
+	(*Marks)(nil),                       // 9: branchyard.cluster.Marks
+	(*Reconfigured)(nil),                // 10: branchyard.cluster.Reconfigured
+	(*Fenced)(nil),                      // 11: branchyard.cluster.Fenced
+	(*LedgerSnapshot)(nil),              // 12: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 13: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 14: branchyard.cluster.ChunkSummary
+	(*LedgerSnapshot_TenantTotals)(nil), // 15: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 16: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 17: branchyard.cluster.End
+	(*Chunk)(nil),                       // 18: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 19: branchyard.v1.Conflict
+	(*Node)(nil),                        // 20: branchyard.cluster.Node
+	(*Shard)(nil),                       // 21: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 22: branchyard.v1.Tenant
+	(*Config)(nil),                      // 23: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	15, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	16, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	17, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	18, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
-	3,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
-	4,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
-	5,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
-	6,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
-	7,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
-	8,  // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	9,  // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
-	17, // 11: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	18, // 12: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	19, // 13: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	20, // 14: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	7,  // 15: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	21, // 16: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	13, // 17: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	9,  // 18: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 19: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	4,  // 20: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	17, // 21: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	5,  // 22: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	6,  // 23: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	12, // 24: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	14, // 25: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
+	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
+	7,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
+	8,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
+	9,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
+	10, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
+	11, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
+	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
+	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
+	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
+	19, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	20, // 15: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	21, // 16: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	22, // 17: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	9,  // 18: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	23, // 19: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	15, // 20: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	11, // 21: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 22: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 23: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	19, // 24: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 25: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 26: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	14, // 27: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	16, // 28: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -1613,15 +1803,17 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Marks)(nil),
 		(*Record_Reconfigured)(nil),
 		(*Record_Fenced)(nil),
+		(*Record_Orphaned)(nil),
+		(*Record_Restarted)(nil),
 	}
-	file_branchyard_cluster_log_proto_msgTypes[8].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,10 @@ type Execute struct {
 	// Answer once the run is accepted.
 	Detach bool `protobuf:"varint,3,opt,name=detach,proto3" json:"detach,omitempty"`
 	// The caller is the operator, whom path and mailbox permissions do not bind.
-	Operator      bool `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Operator bool `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	// See Accept.
+	Digest        uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
+	Restart       bool   `protobuf:"varint,51,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +96,20 @@ func (x *Execute) GetDetach() bool {
 func (x *Execute) GetOperator() bool {
 	if x != nil {
 		return x.Operator
+	}
+	return false
+}
+
+func (x *Execute) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Execute) GetRestart() bool {
+	if x != nil {
+		return x.Restart
 	}
 	return false
 }
@@ -354,6 +371,51 @@ func (x *Stop) GetRun() string {
 	return ""
 }
 
+// Await waits until the worker is done with a run.
+type Await struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Await) Reset() {
+	*x = Await{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Await) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Await) ProtoMessage() {}
+
+func (x *Await) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Await.ProtoReflect.Descriptor instead.
+func (*Await) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Await) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
 // Queued names runs that a worker has been given and that are not accepted yet. An empty run or tenant matches any.
 type Queued struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +433,7 @@ type Queued struct {
 
 func (x *Queued) Reset() {
 	*x = Queued{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +445,7 @@ func (x *Queued) String() string {
 func (*Queued) ProtoMessage() {}
 
 func (x *Queued) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[5]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +458,7 @@ func (x *Queued) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Queued.ProtoReflect.Descriptor instead.
 func (*Queued) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{5}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Queued) GetRun() string {
@@ -451,7 +513,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +525,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[6]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +538,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{6}
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Kept) GetFormat() uint32 {
@@ -518,7 +580,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +592,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[7]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,12 +633,14 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\"\x91\x01\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\"\xc3\x01\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12\x1a\n" +
-	"\boperator\x18\x04 \x01(\bR\boperator\"\xaf\x02\n" +
+	"\boperator\x18\x04 \x01(\bR\boperator\x12\x16\n" +
+	"\x06digest\x182 \x01(\x06R\x06digest\x12\x18\n" +
+	"\arestart\x183 \x01(\bR\arestart\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
@@ -598,6 +662,8 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\"\x18\n" +
 	"\x04Stop\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\x19\n" +
+	"\x05Await\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"\x8d\x01\n" +
 	"\x06Queued\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
@@ -623,32 +689,33 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),      // 0: branchyard.cluster.Execute
 	(*Executed)(nil),     // 1: branchyard.cluster.Executed
 	(*Tail)(nil),         // 2: branchyard.cluster.Tail
 	(*Output)(nil),       // 3: branchyard.cluster.Output
 	(*Stop)(nil),         // 4: branchyard.cluster.Stop
-	(*Queued)(nil),       // 5: branchyard.cluster.Queued
-	(*Kept)(nil),         // 6: branchyard.cluster.Kept
-	(*Output_Frame)(nil), // 7: branchyard.cluster.Output.Frame
-	(*api.RunSpec)(nil),  // 8: branchyard.v1.RunSpec
-	(Response_Status)(0), // 9: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),  // 10: branchyard.v1.Receipt
-	(*Refusal)(nil),      // 11: branchyard.cluster.Refusal
-	(*Fence)(nil),        // 12: branchyard.cluster.Fence
-	(*Mutation)(nil),     // 13: branchyard.cluster.Mutation
+	(*Await)(nil),        // 5: branchyard.cluster.Await
+	(*Queued)(nil),       // 6: branchyard.cluster.Queued
+	(*Kept)(nil),         // 7: branchyard.cluster.Kept
+	(*Output_Frame)(nil), // 8: branchyard.cluster.Output.Frame
+	(*api.RunSpec)(nil),  // 9: branchyard.v1.RunSpec
+	(Response_Status)(0), // 10: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),  // 11: branchyard.v1.Receipt
+	(*Refusal)(nil),      // 12: branchyard.cluster.Refusal
+	(*Fence)(nil),        // 13: branchyard.cluster.Fence
+	(*Mutation)(nil),     // 14: branchyard.cluster.Mutation
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	8,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	9,  // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	10, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	11, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	9,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	10, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	11, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	12, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	7,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	12, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	13, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	8,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	13, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	14, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
 	8,  // [8:8] is the sub-list for method output_type
 	8,  // [8:8] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -669,7 +736,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

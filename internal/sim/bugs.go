@@ -27,6 +27,8 @@ const (
 	IgnoreListings Bug = "ignoring listings"
 	// UnfencedWorker lets a worker commit a run that the cluster has ended without it.
 	UnfencedWorker Bug = "an unfenced worker"
+	// UnfencedRestart lets a lost worker commit a run that has started again on another.
+	UnfencedRestart Bug = "a lost worker that commits a restarted run"
 	// VoteAfterRestore has a restarted sequencer vote at once.
 	VoteAfterRestore Bug = "voting straight after a restore"
 	// UnfencedOrders has gateways leave the fence off an operator's calls.
@@ -116,7 +118,7 @@ func (b Bug) rewind(request any, r *replica.Replica) bool {
 }
 
 // tamper wraps a worker's calls to the sequencer.
-func (b Bug) tamper(node string, request *pb.Request, sequence func(*pb.Request) (*pb.Response, error)) (*pb.Response, error) {
+func (b Bug) tamper(node string, request *pb.Request, a *auditor, sequence func(*pb.Request) (*pb.Response, error)) (*pb.Response, error) {
 	submit := request.GetSubmit()
 	if b == IgnoreListings && submit != nil {
 		request = request.CloneVT()
@@ -124,6 +126,11 @@ func (b Bug) tamper(node string, request *pb.Request, sequence func(*pb.Request)
 		commit.Reads = slices.DeleteFunc(commit.Reads, func(key keys.Key) bool { return key == keys.Names("queue") || key == keys.Names("cells") })
 	}
 	response, err := sequence(request)
+	if heir := a.attempts[request.Attempt.GetRun()]; b == UnfencedRestart && heir.GetSerial() > request.Attempt.GetSerial() {
+		request = request.CloneVT()
+		request.Attempt = heir
+		return sequence(request)
+	}
 	if b != UnfencedWorker || submit == nil || response.GetStatus() != pb.Response_ENDED || response.Receipt != nil {
 		return response, err
 	}

@@ -95,7 +95,7 @@ func (s *simulation) offer(run *trace.Run) *checker.Record {
 func (s *simulation) land(spec *api.RunSpec) *api.RunResult {
 	for uncertain := false; ; s.Sleep(s.Between(retryDelay, 10*retryDelay)) {
 		gateway := world.Pick(s.World, s.gateways...)
-		result, err := callOnce(s.link, gateway.Machine, &api.RunRequest{Spec: spec}, gateway.run)
+		result, err := callOnce(s.link, gateway.Machine, &api.RunRequest{Spec: spec, Resent: uncertain}, gateway.run)
 		if uncertain = uncertain || err != nil; err != nil {
 			continue
 		}
@@ -123,7 +123,7 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	s.Events[Conflicted] += int(r.ConflictAborts)
 	wide := r.Version > 0 && strings.HasPrefix(r.Id, "wide")
 	for event, happened := range map[Event]bool{
-		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.Attempts == 6,
+		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.ConflictAborts == 5, Restarted: r.LostWorker != "",
 		WorkerLost: r.Reason == api.ReasonWorkerLost, WideCommitted: wide, Imported: r.Version > 0 && strings.HasPrefix(r.Id, "import"),
 	} {
 		if happened {

@@ -42,11 +42,11 @@ func (n *gatewayNode) soon() context.Context {
 
 // run answers with a receipt or a refusal. After an error the client must ask again.
 func (n *gatewayNode) run(request *api.RunRequest, reply func(*api.RunResult, error)) {
-	n.Spawn(func() { reply(n.resolve(request.Spec)) })
+	n.Spawn(func() { reply(n.resolve(request.Spec, request.Resent)) })
 }
 
-func (n *gatewayNode) resolve(spec *api.RunSpec) (*api.RunResult, error) {
-	run := &dispatch.Run{Finder: dispatch.Finder{Cluster: n}, Sender: n, Request: pb.Execute{Spec: spec}}
+func (n *gatewayNode) resolve(spec *api.RunSpec, resent bool) (*api.RunResult, error) {
+	run := &dispatch.Run{Finder: dispatch.Finder{Cluster: n}, Sender: n, Request: pb.Execute{Spec: spec}, Resent: resent}
 	answer, err := run.Resolve(forever)
 	switch executed := answer.Executed; {
 	case err != nil:

@@ -23,6 +23,7 @@ type auditor struct {
 	registered  map[string]registration // by name
 	staged      map[[2]uint64][]byte    // by serial and ordinal
 	outputs     map[string][]byte       // by run
+	attempts    map[string]*pb.Attempt  // the latest that a worker was told to start, by run
 }
 
 type registration struct{ index, incarnation uint64 }
@@ -30,7 +31,7 @@ type registration struct{ index, incarnation uint64 }
 func newAuditor() auditor {
 	return auditor{
 		hashes: map[uint64]uint64{}, ended: map[string]bool{}, births: map[uint64]int{}, registered: map[string]registration{},
-		staged: map[[2]uint64][]byte{}, outputs: map[string][]byte{},
+		staged: map[[2]uint64][]byte{}, outputs: map[string][]byte{}, attempts: map[string]*pb.Attempt{},
 	}
 }
 
@@ -48,6 +49,24 @@ func (s *simulation) auditNode(index uint64, node *pb.Node) {
 			s.failf("a call took effect late: entry %d gives %s back to an earlier incarnation", index, node.Name)
 		}
 		a.registered[node.Name] = registration{index, node.Incarnation}
+	}
+}
+
+// auditAttempt checks that only a run's latest attempt commits, and that a restart does not count attempts anew.
+func (s *simulation) auditAttempt(request *pb.Request, response *pb.Response) {
+	caller := request.Attempt
+	if accept := request.GetAccept(); accept != nil {
+		caller = &pb.Attempt{Run: accept.Run, Incarnation: accept.Incarnation}
+	}
+	latest := s.auditor.attempts[caller.GetRun()]
+	if start := response.GetStart(); start != nil && start.Serial >= latest.GetSerial() {
+		if start.Attempt < latest.GetNumber() {
+			s.failf("%s went back from attempt %d to %d", caller.Run, latest.Number, start.Attempt)
+		}
+		s.auditor.attempts[caller.Run] = &pb.Attempt{Run: caller.Run, Serial: start.Serial, Number: start.Attempt, Incarnation: caller.Incarnation}
+	}
+	if response.GetReceipt().GetVersion() > 0 && caller.Serial < latest.GetSerial() {
+		s.failf("%s was committed by a worker that had lost it", caller.Run)
 	}
 }
 

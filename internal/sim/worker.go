@@ -70,7 +70,12 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	if request.GetReserve() != nil {
 		n.sim.Events[Reserved]++
 	}
-	return n.sim.Bug.tamper(n.Name, request, func(request *pb.Request) (*pb.Response, error) { return n.link.call(ctx, request) })
+	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.call(ctx, request) })
+	n.sim.auditAttempt(request, response)
+	if request.GetRetry() != nil && response.GetStart().GetLostWorker() != "" && n.sim.Chance(0.3) {
+		n.sim.Sleep(n.sim.Between(0, 5*time.Second)) // so that the lost worker may come back meanwhile
+	}
+	return response, err
 }
 
 // Settings implements lifecycle.Sequencer.

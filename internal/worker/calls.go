@@ -59,7 +59,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
 	w.admission.Offer(&admit.Offer{
-		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Bytes: request.SizeVT(),
+		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach || request.Restart, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)
@@ -185,9 +185,30 @@ func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error)
 }
 
 func (w *worker) stop(ctx context.Context, request *pb.Stop) (*pb.Executed, error) {
+	return w.watch(ctx, request.Run, (*lifecycle.Run).Kill)
+}
+
+func (w *worker) await(ctx context.Context, request *pb.Await) (*pb.Executed, error) {
+	for {
+		// A run is listed before it leaves the queue, so it is missed in neither.
+		left := w.queue.leaving(request.Run)
+		if left == nil {
+			executed, err := w.watch(ctx, request.Run, func(*lifecycle.Run) {})
+			return &pb.Executed{Status: executed.GetStatus()}, err
+		}
+		select {
+		case <-left:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// watch does something to a live run, and returns what its execution does.
+func (w *worker) watch(ctx context.Context, id string, do func(*lifecycle.Run)) (*pb.Executed, error) {
 	ended := make(chan *pb.Executed, 1)
 	w.mu.Lock()
-	run := w.runs[request.Run]
+	run := w.runs[id]
 	if run != nil {
 		run.watchers = append(run.watchers, ended)
 	}
@@ -195,7 +216,7 @@ func (w *worker) stop(ctx context.Context, request *pb.Stop) (*pb.Executed, erro
 	if run == nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: "this worker does not have the run"}, nil
 	}
-	run.Kill()
+	do(run.Run)
 	select {
 	case result := <-ended:
 		return result, nil

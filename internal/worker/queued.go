@@ -37,7 +37,7 @@ type queuedRun struct {
 
 	// Guarded by the queue's mutex.
 	claimed bool
-	left    chan struct{} // made by the first kill that waits for it
+	left    chan struct{} // made by the first call that waits for it
 }
 
 // A runQueue knows a worker's queued runs. Admission decides their order, and bounds their number.
@@ -77,6 +77,19 @@ func (q *runQueue) remove(run *queuedRun) {
 	}
 }
 
+// leaving returns a channel that is closed when a run with this id is removed, or nil if there is none.
+func (q *runQueue) leaving(id string) <-chan struct{} {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for run := range q.runs {
+		if run.request.Spec.GetId() == id {
+			run.left = cmp.Or(run.left, make(chan struct{}))
+			return run.left
+		}
+	}
+	return nil
+}
+
 // find returns the runs that a request names, of those offered by some time. For a kill it claims them, and returns
 // instead a channel for each that was claimed already, which is closed when that run is removed.
 func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, leaving []chan struct{}) {
@@ -85,7 +98,7 @@ func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, l
 	for run := range q.runs {
 		switch spec := run.request.Spec; {
 		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != spec.GetTenant():
-		case run.offered.After(by):
+		case run.offered.After(by), run.request.Restart: // the sequencer knows a run that restarts
 		case request.Kill && run.claimed:
 			run.left = cmp.Or(run.left, make(chan struct{}))
 			leaving = append(leaving, run.left)

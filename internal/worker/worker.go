@@ -90,6 +90,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
 	workerapi.Stop.Handle(n.Server, w.stop)
+	workerapi.Await.Handle(n.Server, w.await)
 	workerapi.Queued.Handle(n.Server, w.queued)
 	if err := n.Listen(); err != nil {
 		return err

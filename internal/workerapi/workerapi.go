@@ -14,6 +14,8 @@ var (
 	Tail = wire.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
 	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
 	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
+	// Await answers with only a status: ENDED if the run got its receipt here.
+	Await = wire.Method[pb.Await, pb.Executed]{ID: 68, Name: "worker.await"}
 	// Queued lists or kills the runs that wait for their turn.
 	Queued = wire.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
 )
