@@ -3,6 +3,7 @@
 // What the sequencer expects of the node that executes a run:
 //
 //   - Accept starts attempt 1. For --reserve, send Retry with a footprint and no conflicts before it runs.
+//   - The Accept of a restart starts no attempt. Send Retry with no conflicts, and with a footprint for --reserve.
 //   - An optimistic attempt sends Check with everything it was served when it is invalidated, and stops on
 //     CONFLICT. It may also send Check at any time, and on OK move its fork to the reply's head. It should do
 //     so before it is served new keys if its fork is more than a moment old. An attempt that will be
@@ -162,6 +163,7 @@ type Request struct {
 	//	*Request_Inspect
 	//	*Request_Configure
 	//	*Request_Recall
+	//	*Request_AwaitLoss
 	//	*Request_GetChanges
 	Call          isRequest_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
@@ -352,6 +354,15 @@ func (x *Request) GetRecall() *Recall {
 	return nil
 }
 
+func (x *Request) GetAwaitLoss() *AwaitLoss {
+	if x != nil {
+		if x, ok := x.Call.(*Request_AwaitLoss); ok {
+			return x.AwaitLoss
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetGetChanges() *GetChanges {
 	if x != nil {
 		if x, ok := x.Call.(*Request_GetChanges); ok {
@@ -421,6 +432,10 @@ type Request_Recall struct {
 	Recall *Recall `protobuf:"bytes,16,opt,name=recall,proto3,oneof"`
 }
 
+type Request_AwaitLoss struct {
+	AwaitLoss *AwaitLoss `protobuf:"bytes,50,opt,name=await_loss,json=awaitLoss,proto3,oneof"`
+}
+
 type Request_GetChanges struct {
 	GetChanges *GetChanges `protobuf:"bytes,40,opt,name=get_changes,json=getChanges,proto3,oneof"`
 }
@@ -452,6 +467,8 @@ func (*Request_Inspect) isRequest_Call() {}
 func (*Request_Configure) isRequest_Call() {}
 
 func (*Request_Recall) isRequest_Call() {}
+
+func (*Request_AwaitLoss) isRequest_Call() {}
 
 func (*Request_GetChanges) isRequest_Call() {}
 
@@ -820,7 +837,9 @@ type Start struct {
 	// Others take turns at a key that the run has lost.
 	Rivals bool `protobuf:"varint,8,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	// The last attempt lost to another tenant's commit.
-	LostToOthers  bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
+	LostToOthers bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
+	// Set if the run has been restarted.
+	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -916,6 +935,13 @@ func (x *Start) GetLostToOthers() bool {
 		return x.LostToOthers
 	}
 	return false
+}
+
+func (x *Start) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
 }
 
 // Stale is a key that changed. Version is zero when the fork is too old for the sequencer to tell.
@@ -1067,7 +1093,13 @@ type Accept struct {
 	// The run was killed while it waited for its turn. It ends at once, and the answer is ENDED.
 	Killed bool `protobuf:"varint,10,opt,name=killed,proto3" json:"killed,omitempty"`
 	// Any value but zero says that the caller will repeat the call with a response's challenge here.
-	Challenge     uint64 `protobuf:"fixed64,12,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	Challenge uint64 `protobuf:"fixed64,12,opt,name=challenge,proto3" json:"challenge,omitempty"`
+	// Of the request. Zero means that the run is never restarted.
+	Digest uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The caller's limit, if it is below the usual one. An attempt that is lost counts towards it.
+	MaxAttempts uint32 `protobuf:"varint,51,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
+	// Take over the run with this id and digest, which has lost its worker. Nothing else is accepted.
+	Restart       bool `protobuf:"varint,52,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1209,27 @@ func (x *Accept) GetChallenge() uint64 {
 		return x.Challenge
 	}
 	return 0
+}
+
+func (x *Accept) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Accept) GetMaxAttempts() uint32 {
+	if x != nil {
+		return x.MaxAttempts
+	}
+	return 0
+}
+
+func (x *Accept) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
@@ -2244,6 +2297,60 @@ func (x *GetRun) GetWait() bool {
 	return false
 }
 
+// AwaitLoss is answered OK once a run has lost its worker and waits for a restart, or else ENDED or WAITING.
+// DUPLICATE means that a request with this digest will never restart it.
+type AwaitLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AwaitLoss) Reset() {
+	*x = AwaitLoss{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AwaitLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AwaitLoss) ProtoMessage() {}
+
+func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
+func (*AwaitLoss) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AwaitLoss) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *AwaitLoss) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // Recall asks which of some ids are live, or may have got a receipt after an index at which the stores had none.
 type Recall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2255,7 +2362,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2267,7 +2374,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2280,7 +2387,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2308,7 +2415,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2427,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2440,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Kill) GetRun() string {
@@ -2363,7 +2470,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2482,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2495,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2436,7 +2543,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2555,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2568,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2510,7 +2617,7 @@ var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xe0\a\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xa0\b\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -2529,7 +2636,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x04kill\x18\r \x01(\v2\x18.branchyard.cluster.KillH\x00R\x04kill\x127\n" +
 	"\ainspect\x18\x0e \x01(\v2\x1b.branchyard.cluster.InspectH\x00R\ainspect\x12=\n" +
 	"\tconfigure\x18\x0f \x01(\v2\x1d.branchyard.cluster.ConfigureH\x00R\tconfigure\x124\n" +
-	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12A\n" +
+	"\x06recall\x18\x10 \x01(\v2\x1a.branchyard.cluster.RecallH\x00R\x06recall\x12>\n" +
+	"\n" +
+	"await_loss\x182 \x01(\v2\x1d.branchyard.cluster.AwaitLossH\x00R\tawaitLoss\x12A\n" +
 	"\vget_changes\x18( \x01(\v2\x1e.branchyard.cluster.GetChangesH\x00R\n" +
 	"getChangesB\x06\n" +
 	"\x04call\"m\n" +
@@ -2585,7 +2694,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
-	"\fSEARCH_AGAIN\x10\x14\"\xa9\x02\n" +
+	"\fSEARCH_AGAIN\x10\x14\"\xca\x02\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2595,7 +2704,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\fholds_writes\x18\x06 \x01(\bR\vholdsWrites\x12(\n" +
 	"\x10protect_after_ms\x18\a \x01(\rR\x0eprotectAfterMs\x12\x16\n" +
 	"\x06rivals\x18\b \x01(\bR\x06rivals\x12$\n" +
-	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\"]\n" +
+	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\x12\x1f\n" +
+	"\vlost_worker\x182 \x01(\tR\n" +
+	"lostWorker\"]\n" +
 	"\x05Stale\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
@@ -2604,7 +2715,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb7\x02\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8c\x03\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2619,7 +2730,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05nonce\x18\t \x01(\x06R\x05nonce\x12\x16\n" +
 	"\x06killed\x18\n" +
 	" \x01(\bR\x06killed\x12\x1c\n" +
-	"\tchallenge\x18\f \x01(\x06R\tchallenge\"}\n" +
+	"\tchallenge\x18\f \x01(\x06R\tchallenge\x12\x16\n" +
+	"\x06digest\x182 \x01(\x06R\x06digest\x12!\n" +
+	"\fmax_attempts\x183 \x01(\rR\vmaxAttempts\x12\x18\n" +
+	"\arestart\x184 \x01(\bR\arestart\"}\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
@@ -2704,7 +2818,10 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aGetHead\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
-	"\x04wait\x18\x02 \x01(\bR\x04wait\"D\n" +
+	"\x04wait\x18\x02 \x01(\bR\x04wait\"5\n" +
+	"\tAwaitLoss\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"D\n" +
 	"\x06Recall\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\tR\x04runs\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\"0\n" +
@@ -2742,7 +2859,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -2767,24 +2884,25 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*TenantUse)(nil),       // 20: branchyard.cluster.TenantUse
 	(*GetHead)(nil),         // 21: branchyard.cluster.GetHead
 	(*GetRun)(nil),          // 22: branchyard.cluster.GetRun
-	(*Recall)(nil),          // 23: branchyard.cluster.Recall
-	(*Kill)(nil),            // 24: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 25: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 26: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 27: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 28: branchyard.v1.Receipt
-	(*Config)(nil),          // 29: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 30: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 31: branchyard.v1.Reservation
-	(*Changes)(nil),         // 32: branchyard.cluster.Changes
-	(*Entry)(nil),           // 33: branchyard.cluster.Entry
-	(*Commit)(nil),          // 34: branchyard.cluster.Commit
-	(*Body)(nil),            // 35: branchyard.cluster.Body
-	(*Searched)(nil),        // 36: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 37: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 38: branchyard.cluster.Mutation
-	(*Node)(nil),            // 39: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 40: branchyard.v1.Tenant
+	(*AwaitLoss)(nil),       // 23: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 24: branchyard.cluster.Recall
+	(*Kill)(nil),            // 25: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 26: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 27: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 28: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 29: branchyard.v1.Receipt
+	(*Config)(nil),          // 30: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 31: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 32: branchyard.v1.Reservation
+	(*Changes)(nil),         // 33: branchyard.cluster.Changes
+	(*Entry)(nil),           // 34: branchyard.cluster.Entry
+	(*Commit)(nil),          // 35: branchyard.cluster.Commit
+	(*Body)(nil),            // 36: branchyard.cluster.Body
+	(*Searched)(nil),        // 37: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 38: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 39: branchyard.cluster.Mutation
+	(*Node)(nil),            // 40: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 41: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2799,48 +2917,49 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	17, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
 	21, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
 	22, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	24, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	25, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	26, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	23, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	27, // 16: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
-	0,  // 17: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
-	5,  // 18: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
-	6,  // 19: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	28, // 20: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
-	7,  // 21: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	29, // 22: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	30, // 23: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	31, // 24: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	17, // 25: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	20, // 26: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	32, // 27: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	33, // 28: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	9,  // 29: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	34, // 30: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	28, // 31: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	35, // 32: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	12, // 33: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	36, // 34: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	37, // 35: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 36: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	28, // 37: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	35, // 38: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	35, // 39: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 40: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	38, // 41: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 42: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	39, // 43: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	19, // 44: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	20, // 45: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	18, // 46: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	40, // 47: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	40, // 48: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	25, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	26, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	27, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	24, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	23, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	28, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
+	5,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
+	6,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
+	29, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	7,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
+	30, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	31, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	32, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	17, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	20, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	33, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	34, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	9,  // 30: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	35, // 31: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	29, // 32: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	36, // 33: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	12, // 34: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	37, // 35: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	38, // 36: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 37: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	29, // 38: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	36, // 39: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	36, // 40: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 41: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	39, // 42: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 43: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	40, // 44: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	19, // 45: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	20, // 46: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	18, // 47: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	41, // 48: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	41, // 49: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -2868,16 +2987,17 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_Inspect)(nil),
 		(*Request_Configure)(nil),
 		(*Request_Recall)(nil),
+		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[25].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,7 @@ const (
 	Imported      Event = "import published"
 	Collected     Event = "read below the horizon refused"
 	WorkerLost    Event = "run lost with its worker"
+	RestartBegan  Event = "attempt began after a lost one"
 	Restarted     Event = "run started again on another worker"
 	WideCommitted Event = "800 files committed"
 	SnapshotSent  Event = "sequencer sent a snapshot"
@@ -64,7 +65,7 @@ const (
 // Events returns all that a simulation can count.
 func Events() []Event {
 	events := []Event{
-		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, Restarted, WideCommitted,
+		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
 	}

@@ -99,7 +99,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		ReadPastApplied:       {anyStory, "is not the replay's|what it saw is not the state"},
 		IgnoreListings:        {anyStory, "what it saw is not the state"},
 		UnfencedWorker:        {anyStory, "got a second receipt"},
-		UnfencedRestart:       {anyStory, "committed by a worker that had lost it"},
+		UnfencedRestart:       {lostWorkerReturns, "committed by a worker that had lost it"},
 		VoteAfterRestore:      {witnessRestored, forked},
 		LateFirstHeartbeat:    {anyStory, "took effect late: .* earlier incarnation"},
 		UnfencedOrders:        {ordersUndone, "took effect late: .* no such call"},

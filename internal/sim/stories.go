@@ -29,6 +29,7 @@ const (
 	blackouts
 	witnessRestored
 	wideCrashes
+	lostWorkerReturns
 	storyCount
 	storyCycle = 24
 )
@@ -37,15 +38,16 @@ func storyOf(seed uint64) story { return story(seed % storyCycle) }
 
 func (s *simulation) startStory() {
 	tell := [storyCount]func(){
-		rotThenLoss:      func() { s.lossAfterLoss(func(_ int, n *storeNode) { n.rot() }) },
-		setAsideThenLoss: func() { s.lossAfterLoss(func(_ int, n *storeNode) { n.setAside() }) },
-		moveThenLoss:     func() { s.lossAfterLoss(s.moveAwayAndBack) },
-		copyCutOff:       s.cutOffWhileCopying,
-		groupShrinks:     s.shrinkGroup,
-		ordersUndone:     s.undoOrders,
-		blackouts:        func() { s.underLoad(s.blackout) },
-		witnessRestored:  func() { s.underLoad(s.restoreWitness) },
-		wideCrashes:      s.crashAtEachStepInTurn,
+		rotThenLoss:       func() { s.lossAfterLoss(func(_ int, n *storeNode) { n.rot() }) },
+		setAsideThenLoss:  func() { s.lossAfterLoss(func(_ int, n *storeNode) { n.setAside() }) },
+		moveThenLoss:      func() { s.lossAfterLoss(s.moveAwayAndBack) },
+		copyCutOff:        s.cutOffWhileCopying,
+		groupShrinks:      s.shrinkGroup,
+		ordersUndone:      s.undoOrders,
+		blackouts:         func() { s.underLoad(s.blackout) },
+		witnessRestored:   func() { s.underLoad(s.restoreWitness) },
+		wideCrashes:       s.crashAtEachStepInTurn,
+		lostWorkerReturns: s.loseWorkerForAWhile,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {
@@ -203,6 +205,22 @@ func (s *simulation) crashAtEachStepInTurn() {
 	s.shape.inlineBytes, s.faults.trap = 0, commitSteps[s.Seed/storyCycle%uint64(len(commitSteps))]
 	s.offer(s.wideRun())
 	s.within(20*time.Second, func() bool { return s.faults.trap == "" })
+}
+
+// loseWorkerForAWhile pauses a worker that has runs until they have started again elsewhere, and has it race the new attempts.
+func (s *simulation) loseWorkerForAWhile() {
+	for range 20 {
+		s.offer(s.hotRun())
+		s.offer(s.mergingRun())
+	}
+	s.Sleep(s.Between(0, 300*time.Millisecond))
+	worker, before := world.Pick(s.World, s.workers...), s.Events[RestartBegan]
+	s.Note("story: %s is paused until its runs start again", worker.Name)
+	worker.Pause()
+	s.within(30*time.Second, func() bool { return s.Events[RestartBegan] > before })
+	s.Sleep(s.Between(0, 500*time.Millisecond))
+	worker.Resume()
+	s.Sleep(time.Second)
 }
 
 // A removal is who takes which part in shrinkGroup. The rest is for a planted bug.

@@ -72,8 +72,10 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	}
 	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.call(ctx, request) })
 	n.sim.auditAttempt(request, response)
-	if request.GetRetry() != nil && response.GetStart().GetLostWorker() != "" && n.sim.Chance(0.3) {
-		n.sim.Sleep(n.sim.Between(0, 5*time.Second)) // so that the lost worker may come back meanwhile
+	if retry := request.GetRetry(); retry != nil && len(retry.Conflicts) == 0 && response.GetStart().GetLostWorker() != "" {
+		if n.sim.Events[RestartBegan]++; n.sim.Chance(0.5) {
+			n.sim.Sleep(n.sim.Between(0, 5*time.Second)) // so that the lost worker may come back meanwhile
+		}
 	}
 	return response, err
 }
