@@ -34,7 +34,7 @@ type standing struct {
 	blocked      float64 // that, and the racers that are due
 	hampered     float64 // that, and what conflicts and mustWaitToReserve keep from landing
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
-	over         bool    // even an ideal server would have a second of its runs waiting
+	over         bool    // it has over a second of runs waiting to start
 	stock
 
 	hindered time.Duration // until then, it has lately held up a tenant that is within its share
@@ -101,7 +101,7 @@ func (l *Leader) balanceShares() {
 	l.shares.commits.Balance(commits, spare)
 	for i, t := range tenants {
 		perSecond := commits[i].Received() / fair.Horizon.Seconds()
-		t.over = t.landed.Waiting-t.landed.Owed() > max(perSecond, fewestWaiting)
+		t.over = t.queued > max(perSecond, fewestWaiting)
 		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
 		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}
