@@ -237,7 +237,7 @@ func (i *importer) stage(ctx context.Context, p *part) (err error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stagePatience)
 	defer cancel()
-	p.proofs, err = i.gateway.stores.StageInBulk(ctx, i.tenant, p.uploads)
+	p.proofs, err = i.gateway.stores.Stage(ctx, i.tenant, p.uploads)
 	return err
 }
 

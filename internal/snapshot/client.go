@@ -62,8 +62,6 @@ type store struct {
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64
-	// Until this time, staging in bulk does not wait for it.
-	outpacedUntil atomic.Int64
 }
 
 // A group is a set of stores that hold the same shards, so that one request can serve all of those.

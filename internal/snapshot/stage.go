@@ -20,8 +20,6 @@ const (
 	stageRetry = 50 * time.Millisecond
 	// A store that takes nothing, as when its disk is full, rests for twice as many of those each time, up to longestRest.
 	longestRest = 32
-	// A store that was waited for in vain is not waited for again for this long.
-	outpacedFor = 2 * time.Second
 )
 
 var errMoved = errors.New("the shards moved")
@@ -40,22 +38,12 @@ type Upload struct {
 // Stage sends bodies to every replica of their shards, and returns once a majority of each has synced them,
 // with one proof for each shard. Staging the same uploads again is safe.
 func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
-	return c.stage(ctx, tenant, uploads, false)
-}
-
-// StageInBulk is Stage for a caller that has much more to send. It also waits for the other replicas, for at most as long
-// again. One that is a little slower would otherwise miss ever more, and have to fetch all that from its peers.
-func (c *Client) StageInBulk(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
-	return c.stage(ctx, tenant, uploads, true)
-}
-
-func (c *Client) stage(ctx context.Context, tenant string, uploads []Upload, bulk bool) ([]*pb.StageProof, error) {
 	for len(uploads) > 0 {
 		r, err := c.placed(ctx)
 		if err != nil {
 			return nil, err
 		}
-		s := &staging{client: c, tenant: tenant, routes: r, bulk: bulk, began: time.Since(c.started)}
+		s := &staging{client: c, tenant: tenant, routes: r}
 		if err := s.plan(uploads); err != nil {
 			return nil, err
 		}
@@ -69,15 +57,13 @@ func (c *Client) stage(ctx context.Context, tenant string, uploads []Upload, bul
 // A staging is one call to Stage. Each store is fed at its own pace, so a slow one holds back nobody; it
 // gets from its peers whatever it still lacks when the majority is done.
 type staging struct {
-	client       *Client
-	tenant       string
-	routes       *routes
-	bulk         bool
-	began, until time.Duration // since the client started; until is set once the majority is done
-	shards       []int
-	transfers    []transfer
-	inbox        *inbox[stageAnswer]
-	last         parcel // most stores are sent the same as the one before
+	client    *Client
+	tenant    string
+	routes    *routes
+	shards    []int
+	transfers []transfer
+	inbox     *inbox[stageAnswer]
+	last      parcel // most stores are sent the same as the one before
 }
 
 // A cursor is the next piece to send of some uploads.
@@ -186,9 +172,6 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			}
 		}
 		awaited := s.lacking()
-		if awaited == 0 && s.bulk {
-			awaited = s.stragglers()
-		}
 		if awaited == 0 {
 			return s.proofs(), nil
 		}
@@ -215,22 +198,6 @@ func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
 			return nil, gaveUp(ctx, last)
 		}
 	}
-}
-
-// stragglers returns how many stores are still worth waiting for, now that a majority is done.
-func (s *staging) stragglers() (count int) {
-	now := time.Since(s.client.started)
-	s.until = cmp.Or(s.until, now+now-s.began)
-	for i := range s.transfers {
-		switch t := &s.transfers[i]; {
-		case t.complete() || t.failure != nil || int64(now) < t.store.outpacedUntil.Load():
-		case now > s.until+stageRetry || t.store.wire.Silence() > longSilence:
-			t.store.outpacedUntil.Store(int64(now + outpacedFor))
-		default:
-			count++
-		}
-	}
-	return count
 }
 
 func (s *staging) moved() bool {
