@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/branch"
@@ -85,6 +86,24 @@ func writeBack(r request, file content, data []byte, offset int64) error {
 		r.fs.Fail(fmt.Errorf("save the pages of a mapped file: %w", err))
 	}
 	return err
+}
+
+// Fallocate lengthens a file. A branch has no blocks to set aside, or to take out of one.
+func (m *Mount) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+		return fuse.Status(syscall.EOPNOTSUPP)
+	}
+	return m.dispatch(&in.InHeader, func(r request) error {
+		file, err := m.content(r)
+		if err != nil {
+			return err
+		}
+		info, err := file.Stat()
+		if end := int64(in.Offset + in.Length); err == nil && in.Mode == 0 && end > info.Size {
+			return file.Truncate(end)
+		}
+		return err
+	})
 }
 
 // Readlink returns a link's target.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"time"
 
@@ -35,6 +36,7 @@ const (
 type caches struct {
 	dir   string
 	limit int64
+	paces sync.Map // of *allocationPace, by tenant
 
 	measuredAt time.Time
 	// highestFree is the most room that the disk has had since then.
@@ -50,6 +52,11 @@ func openCaches(dir string, limit int64) (*caches, error) {
 		dir, err = filepath.EvalSymlinks(dir)
 	}
 	return &caches{dir: dir, limit: limit}, err
+}
+
+func (c *caches) pace(tenant string) *allocationPace {
+	pace, _ := c.paces.LoadOrStore(tenant, new(allocationPace))
+	return pace.(*allocationPace)
 }
 
 // folder returns a tenant's cache, which it makes if need be.

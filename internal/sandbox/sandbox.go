@@ -48,6 +48,7 @@ type sandbox struct {
 	// device is nil in a sandbox that has no mount.
 	device    *mount.Device
 	arguments arguments
+	heldCalls *os.File
 	// sockets are in the order of the Ready message.
 	sockets   []listeningSocket
 	createdAt time.Time
@@ -58,7 +59,7 @@ type sandbox struct {
 // create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
 func (r *Runner) create(shape shape) (*sandbox, error) {
 	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
-		Mount: shape.mount, Proxy: shape.proxy,
+		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
 		ScratchBytes: shape.limits.ScratchBytes,
 		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
 		Processes:    uint64(shape.limits.Processes) + 1,                  // init
@@ -90,7 +91,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if err != nil {
 		return nil, errors.Join(s.explain(err), s.group.Remove())
 	}
-	if err := s.setUp(); err != nil {
+	if err := s.setUp(r.caches.pace(shape.tenant)); err != nil {
 		defer r.discard(s)
 		return nil, s.explain(err)
 	}
@@ -140,7 +141,7 @@ func (s *sandbox) launch(launcher *launcher) (err error) {
 	return nil
 }
 
-func (s *sandbox) setUp() (err error) {
+func (s *sandbox) setUp(pace *allocationPace) (err error) {
 	if s.initPID, err = s.init.id(); err != nil {
 		return err
 	}
@@ -158,12 +159,17 @@ func (s *sandbox) setUp() (err error) {
 	if err != nil {
 		return err
 	}
-	_, folders, err := s.control.Receive(s.setup.Devices())
+	_, opened, err := s.control.Receive(s.setup.Openings())
 	if err != nil {
 		return err
 	}
-	if len(folders) > 0 {
-		s.device.KeepTop(folders[0])
+	if s.setup.Mount {
+		s.device.KeepTop(opened[0])
+	}
+	if s.setup.HoldAllocations {
+		if s.heldCalls, err = paceAllocations(opened[len(opened)-1], pace); err != nil {
+			return err
+		}
 	}
 	return s.awaitReady()
 }
@@ -232,6 +238,7 @@ func (s *sandbox) program(pid uint32) string {
 func (s *sandbox) destroy() error {
 	s.closeSockets()
 	s.init.kill()
+	s.heldCalls.Close() // it may be nil
 	if s.device != nil {
 		s.device.Close()
 		s.arguments.close()

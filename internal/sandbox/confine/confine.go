@@ -9,7 +9,7 @@
 //	                                    <-   Launched, with a pidfd of init
 //	Proceed                             ->
 //	                                    <-   Built, with the FUSE device
-//	                                    <-   Opened, with the FUSE file system's top folder
+//	                                    <-   Opened, with the FUSE file system's top folder and the filter's listener
 //	                                    <-   Ready, with the listeners
 //	Start, with the standard streams    ->
 //	Stop, if it is to be killed         ->

@@ -23,8 +23,8 @@ import (
 // initProcess is everything that an init knows. It lies in the arena.
 type initProcess struct {
 	// waiting has the worker's socket, and then the signalfd that tells of children.
-	waiting              [2]unix.PollFd
-	devices, furnishings int
+	waiting                        [2]unix.PollFd
+	devices, openings, furnishings int
 	// start is a buffer for Start messages.
 	start            []uintptr
 	arena, pageBytes uintptr
@@ -107,11 +107,11 @@ func (n *initProcess) live() {
 	n.carryOut(n.detach)
 	n.receive()
 	n.carryOut(n.setUp)
-	n.rights.fds[0] = 0
+	n.rights.fds[0], n.rights.fds[1] = 0, 1
 	n.send(n.devices, "")
 	closeStreams()
 	n.carryOut(n.open)
-	n.send(n.devices, "")
+	n.send(n.openings, "")
 	closeStreams()
 	n.remember(&n.namespaces)
 	for {

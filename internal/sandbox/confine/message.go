@@ -28,19 +28,29 @@ type Setup struct {
 // Features is the part of a Setup that names no path.
 type Features struct {
 	Mount, Proxy bool
-	ScratchBytes uint64
-	FileBytes    uint64
-	Processes    uint64
+	// HoldAllocations has each fallocate wait for the worker. Otherwise it is not supported.
+	HoldAllocations bool
+	ScratchBytes    uint64
+	FileBytes       uint64
+	Processes       uint64
 	// DataBytes bounds each process's private memory, if it is not 0.
 	DataBytes uint64
 }
 
-// Devices counts the descriptors in a Built message, and in an Opened one.
+// Devices counts the descriptors in a Built message.
 func (f *Features) Devices() int {
 	if f.Mount {
 		return 1
 	}
 	return 0
+}
+
+// Openings counts the descriptors in an Opened message.
+func (f *Features) Openings() int {
+	if f.HoldAllocations {
+		return f.Devices() + 1
+	}
+	return f.Devices()
 }
 
 // Furnishings counts the descriptors in a Ready message.

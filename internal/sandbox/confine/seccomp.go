@@ -1,7 +1,10 @@
 package confine
 
 import (
+	"runtime"
 	"slices"
+	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,10 +52,32 @@ const (
 
 type filter = []unix.SockFilter
 
-func buildFilter(password uint64) filter {
+// CanHoldCalls reports whether a filter may have a listener. It may not if this process's own has one, as under WSL.
+var CanHoldCalls = sync.OnceValue(func() bool {
+	answer := make(chan bool)
+	go func() {
+		runtime.LockOSThread() // the filter ends with this thread
+		code := verdict(unix.SECCOMP_RET_ALLOW)
+		_ = unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) // or the next call fails too
+		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER,
+			uintptr(unsafe.Pointer(&unix.SockFprog{Len: 1, Filter: &code[0]})))
+		if errno == 0 {
+			CloseAll(int(listener))
+		}
+		answer <- errno == 0
+	}()
+	return <-answer
+})
+
+func buildFilter(password uint64, holdAllocations bool) filter {
 	const namespaceFlags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET |
 		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
+
+	allocate := fail(unix.EOPNOTSUPP) // C libraries fall back on writing
+	if holdAllocations {
+		allocate = verdict(unix.SECCOMP_RET_USER_NOTIF)
+	}
 
 	socket := load(firstArgument)
 	for _, family := range socketFamilies {
@@ -71,8 +96,8 @@ func buildFilter(password uint64) filter {
 		ifEqual(unix.SYS_SOCKETPAIR, socket),
 		// Init's limits pass to the next command, and under a worker that is not root it has the program's user id.
 		ifEqual(unix.SYS_PRLIMIT64, load(firstArgument), ifEqual(0, allow), fail(unix.EPERM)),
-		// fallocate could fill the cache's disk in an instant. C libraries fall back on writing.
-		ifEqual(unix.SYS_FALLOCATE, fail(unix.EOPNOTSUPP)),
+		// fallocate could fill the cache's disk in an instant.
+		ifEqual(unix.SYS_FALLOCATE, allocate),
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),

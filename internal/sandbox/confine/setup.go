@@ -64,7 +64,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	}
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
 	err = errors.Join(err, open.setLimits(features))
-	open.restrictPrograms(password)
+	open.restrictPrograms(password, features.HoldAllocations)
 	furnish.furnish(features)
 	enter.becomeAgent()
 	remove.clear()
@@ -73,7 +73,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	n := &keep(a, []initProcess{{}})[0]
 	n.scratch, n.namespaces = probeScratch(a), probeNamespaces(a, own)
 	n.waiting = [2]unix.PollFd{{Fd: int32(inherited.socket), Events: unix.POLLIN}, {Fd: int32(own.children), Events: unix.POLLIN}}
-	n.devices, n.furnishings, n.start = features.Devices(), features.Furnishings(), start
+	n.devices, n.openings, n.furnishings, n.start = features.Devices(), features.Openings(), features.Furnishings(), start
 	n.arena, n.pageBytes, n.birth.cgroup = address(&a.memory[0]), uintptr(os.Getpagesize()), uintptr(inherited.birthplace)
 	n.detach, n.setUp, n.open, n.furnish = detach.finish(), setUp.finish(), open.finish(), furnish.finish()
 	n.enter, n.clear = enter.finish(), remove.finish()
@@ -172,7 +172,7 @@ func (p *plan) setLimits(features *Features) error {
 }
 
 // restrictPrograms gives init what its programs must be born with, and hides it from them. It keeps its capabilities.
-func (p *plan) restrictPrograms(password uint64) {
+func (p *plan) restrictPrograms(password uint64, holdAllocations bool) {
 	for capability := 0; ; capability++ {
 		if unix.Prctl(unix.PR_CAPBSET_READ, uintptr(capability), 0, 0, 0) != nil {
 			break // past the last that this kernel knows
@@ -181,9 +181,13 @@ func (p *plan) restrictPrograms(password uint64) {
 	}
 	p.add("hide init", unix.SYS_PRCTL, unix.PR_SET_DUMPABLE, 0)
 	p.add("set no_new_privs", unix.SYS_PRCTL, unix.PR_SET_NO_NEW_PRIVS, 1)
-	code := keep(p.arena, buildFilter(password))
+	code := keep(p.arena, buildFilter(password, holdAllocations))
+	flags := 0
+	if holdAllocations {
+		flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
+	}
 	program := &[2]uintptr{uintptr(len(code)), address(&code[0])} // struct sock_fprog, on a little-endian machine
-	p.add("install the seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, program)
+	p.add("install the seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, program)
 	p.advise("the kernel needs CONFIG_SECCOMP_FILTER")
 }
 
