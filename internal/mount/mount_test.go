@@ -20,13 +20,12 @@ import (
 	"github.com/branchyard/branchyard/internal/hosttest"
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/sandbox"
-	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
 var runner *sandbox.Runner
 
 func TestMain(m *testing.M) {
-	confine.Main()
+	hosttest.Main()
 	if len(os.Args) > 1 && os.Args[1] == "typed" {
 		os.Exit(askTyped(os.Args[2:]))
 	}

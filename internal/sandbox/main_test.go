@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/internal/hosttest"
-	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
 // roles are jobs that the test binary does instead of testing, when its first argument names one.
@@ -20,7 +19,7 @@ import (
 var roles = map[string]func(args []string) error{}
 
 func TestMain(m *testing.M) {
-	confine.Main()
+	hosttest.Main()
 	if len(os.Args) < 2 || roles[os.Args[1]] == nil {
 		os.Exit(m.Run())
 	}

@@ -4,7 +4,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
+	"path"
+	"strings"
 
 	"github.com/branchyard/branchyard/python"
 )
@@ -12,9 +13,12 @@ import (
 // PythonDir holds the Python package "branchyard".
 const PythonDir = "/.branchyard/python"
 
+// StandIns are the programs that the binary stands in for.
+var StandIns = []string{"git", "rg", "grep", "find"}
+
 // addTools adds what comes with the binary: the programs that it stands in for, and the Python package.
 func addTools() error {
-	for _, program := range []string{"git", "rg", "grep", "find"} {
+	for _, program := range StandIns {
 		if err := os.Symlink("branchyard", BinaryDir+"/"+program); err != nil {
 			return err
 		}
@@ -37,10 +41,10 @@ func addTools() error {
 // RealProgram finds the first program of some name on the PATH that is not this binary.
 func RealProgram(name string) (string, error) {
 	self, _ := os.Stat(BinaryDir + "/branchyard")
-	for _, dir := range filepath.SplitList(os.Getenv("PATH") + ":/usr/bin:/bin") {
-		if path := filepath.Join(dir, name); filepath.IsAbs(dir) {
-			if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 && !os.SameFile(info, self) {
-				return path, nil
+	for dir := range strings.SplitSeq(os.Getenv("PATH")+":/usr/bin:/bin", ":") {
+		if file := path.Join(dir, name); path.IsAbs(dir) {
+			if info, err := os.Stat(file); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 && !os.SameFile(info, self) {
+				return file, nil
 			}
 		}
 	}
