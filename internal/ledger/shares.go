@@ -94,7 +94,6 @@ func (l *Leader) balanceShares() {
 			spare += max(claim.heldUp-t.heldUp, 0)
 		}
 		t.heldUp, t.hampered = claim.heldUp, claim.heldUp+claim.inTurn()+claim.suspended+t.losing-claim.losing
-		t.blocked = claim.heldUp + claim.inTurn()
 		t.landed.Waiting = t.hampered + t.queued + float64(len(t.stocked))
 	}
 	l.shares.work.Balance(work, 0)
@@ -105,8 +104,14 @@ func (l *Leader) balanceShares() {
 		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
 		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}
+	// With capacity to spare, only a pile of a tenant's runs makes others yield, and not one or two large commits.
+	full := queued >= max(saturatedPart*received, fewestWaiting)
 	for _, t := range tenants {
-		t.pressed = queued+waiting >= saturatedPart*received && queued+min(claims[t].runs+t.losing, t.landed.Owed()) >= fewestWaiting
+		claim := claims[t]
+		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing, t.landed.Owed()) >= fewestWaiting
+		if t.blocked = claim.runs + claim.inTurn(); full {
+			t.blocked = claim.heldUp + claim.inTurn()
+		}
 	}
 	l.makeWayForAll()
 	for _, t := range tenants {
