@@ -26,6 +26,7 @@ const (
 	ReasonCheckFailed = "check_failed" // aborted: a check exited non-zero
 	ReasonCannotStart = "cannot_start" // aborted: no such program, or no sandbox
 	ReasonAlreadyDone = "already_done" // aborted: another run has made this apply or revert
+	ReasonClosed      = "closed"       // aborted: its caller closed the open branch
 	ReasonKill        = "kill"         // killed: on request
 	ReasonTimeLimit   = "time_limit"   // killed
 	ReasonMemoryLimit = "memory_limit" // killed

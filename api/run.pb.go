@@ -101,6 +101,8 @@ type RunSpec struct {
 	Apply        *Apply    `protobuf:"bytes,5,opt,name=apply,proto3" json:"apply,omitempty"`
 	Revert       *Revert   `protobuf:"bytes,6,opt,name=revert,proto3" json:"revert,omitempty"`
 	Effects      []*Effect `protobuf:"bytes,7,rep,name=effects,proto3" json:"effects,omitempty"`
+	// An open branch: the caller drives it with Exec, and ends it with Commit or Close.
+	Open bool `protobuf:"varint,60,opt,name=open,proto3" json:"open,omitempty"`
 	// NAME=VALUE pairs.
 	Env []string `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty"`
 	// Without it, standard input is /dev/null.
@@ -202,6 +204,13 @@ func (x *RunSpec) GetEffects() []*Effect {
 		return x.Effects
 	}
 	return nil
+}
+
+func (x *RunSpec) GetOpen() bool {
+	if x != nil {
+		return x.Open
+	}
+	return false
 }
 
 func (x *RunSpec) GetEnv() []string {
@@ -1059,7 +1068,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xab\x04\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xbf\x04\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1067,7 +1076,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\rinline_script\x18\x04 \x01(\fR\finlineScript\x12*\n" +
 	"\x05apply\x18\x05 \x01(\v2\x14.branchyard.v1.ApplyR\x05apply\x12-\n" +
 	"\x06revert\x18\x06 \x01(\v2\x15.branchyard.v1.RevertR\x06revert\x12/\n" +
-	"\aeffects\x18\a \x03(\v2\x15.branchyard.v1.EffectR\aeffects\x12\x10\n" +
+	"\aeffects\x18\a \x03(\v2\x15.branchyard.v1.EffectR\aeffects\x12\x12\n" +
+	"\x04open\x18< \x01(\bR\x04open\x12\x10\n" +
 	"\x03env\x18\b \x03(\tR\x03env\x12\x19\n" +
 	"\x05stdin\x18\t \x01(\fH\x00R\x05stdin\x88\x01\x01\x12\x18\n" +
 	"\amessage\x18\n" +

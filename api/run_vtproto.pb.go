@@ -29,6 +29,7 @@ func (m *RunSpec) CloneVT() *RunSpec {
 	r.Tenant = m.Tenant
 	r.Apply = m.Apply.CloneVT()
 	r.Revert = m.Revert.CloneVT()
+	r.Open = m.Open
 	r.Message = m.Message
 	r.TimeoutMs = m.TimeoutMs
 	r.MaxAttempts = m.MaxAttempts
@@ -398,6 +399,9 @@ func (this *RunSpec) EqualVT(that *RunSpec) bool {
 		return false
 	}
 	if this.PlainRetry != that.PlainRetry {
+		return false
+	}
+	if this.Open != that.Open {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -813,6 +817,18 @@ func (m *RunSpec) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Open {
+		i--
+		if m.Open {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.PlainRetry {
 		i--
@@ -1725,6 +1741,9 @@ func (m *RunSpec) SizeVT() (n int) {
 	if m.PlainRetry {
 		n += 3
 	}
+	if m.Open {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2565,6 +2584,26 @@ func (m *RunSpec) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PlainRetry = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Open = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5135,6 +5174,26 @@ func (m *RunSpec) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PlainRetry = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Open = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

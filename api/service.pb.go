@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44, 0}
 }
 
 type Empty struct {
@@ -1045,6 +1045,498 @@ func (x *KillRequest) GetFence() *Fence {
 	return nil
 }
 
+type ExecRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run's.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Names this one use of the command, in up to 64 bytes. Choose it at random.
+	Call string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// Needed until a reply has had output.
+	Command []string `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	// Input follows through ExecInput. Without it, standard input is /dev/null.
+	HasInput bool `protobuf:"varint,4,opt,name=has_input,json=hasInput,proto3" json:"has_input,omitempty"`
+	// How many bytes of output the caller has had, of both streams together. The branch forgets those.
+	Received      uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecRequest) Reset() {
+	*x = ExecRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecRequest) ProtoMessage() {}
+
+func (x *ExecRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecRequest.ProtoReflect.Descriptor instead.
+func (*ExecRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ExecRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExecRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *ExecRequest) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *ExecRequest) GetHasInput() bool {
+	if x != nil {
+		return x.HasInput
+	}
+	return false
+}
+
+func (x *ExecRequest) GetReceived() uint64 {
+	if x != nil {
+		return x.Received
+	}
+	return 0
+}
+
+type ExecInputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Call  string                 `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// Where in the input data begins: the last reply's input_taken.
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// At most 1 MiB.
+	Data []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The input ends after data.
+	Last bool `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	// Kill the command's process group instead.
+	Kill          bool `protobuf:"varint,6,opt,name=kill,proto3" json:"kill,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecInputRequest) Reset() {
+	*x = ExecInputRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecInputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecInputRequest) ProtoMessage() {}
+
+func (x *ExecInputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecInputRequest.ProtoReflect.Descriptor instead.
+func (*ExecInputRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ExecInputRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ExecInputRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *ExecInputRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ExecInputRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ExecInputRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *ExecInputRequest) GetKill() bool {
+	if x != nil {
+		return x.Kill
+	}
+	return false
+}
+
+type CommitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Names this one request to commit, as in ExecRequest.
+	Call string `protobuf:"bytes,2,opt,name=call,proto3" json:"call,omitempty"`
+	// Replaces the run's commit message.
+	Message       string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CommitRequest) Reset() {
+	*x = CommitRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CommitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CommitRequest) ProtoMessage() {}
+
+func (x *CommitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
+func (*CommitRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CommitRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetCall() string {
+	if x != nil {
+		return x.Call
+	}
+	return ""
+}
+
+func (x *CommitRequest) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+type CloseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CloseRequest) Reset() {
+	*x = CloseRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CloseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CloseRequest) ProtoMessage() {}
+
+func (x *CloseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CloseRequest.ProtoReflect.Descriptor instead.
+func (*CloseRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *CloseRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// BranchReply answers a call to an open branch. If it has nothing new, ask again.
+type BranchReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The run has ended. Nothing else is set.
+	Receipt *Receipt `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Exec: the output that follows what was received.
+	Output []*OutputFrame `protobuf:"bytes,2,rep,name=output,proto3" json:"output,omitempty"`
+	// Exec: set with the last of the output. It is 128 plus the number of a signal that ended the command.
+	ExitCode *int32 `protobuf:"varint,3,opt,name=exit_code,json=exitCode,proto3,oneof" json:"exit_code,omitempty"`
+	// ExecInput: how many bytes the command has been given in all.
+	InputTaken uint64 `protobuf:"varint,4,opt,name=input_taken,json=inputTaken,proto3" json:"input_taken,omitempty"`
+	// ExecInput: it takes no more.
+	InputClosed bool `protobuf:"varint,5,opt,name=input_closed,json=inputClosed,proto3" json:"input_closed,omitempty"`
+	// Commit.
+	Conflict      *BranchConflict `protobuf:"bytes,6,opt,name=conflict,proto3" json:"conflict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchReply) Reset() {
+	*x = BranchReply{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchReply) ProtoMessage() {}
+
+func (x *BranchReply) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchReply.ProtoReflect.Descriptor instead.
+func (*BranchReply) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *BranchReply) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+func (x *BranchReply) GetOutput() []*OutputFrame {
+	if x != nil {
+		return x.Output
+	}
+	return nil
+}
+
+func (x *BranchReply) GetExitCode() int32 {
+	if x != nil && x.ExitCode != nil {
+		return *x.ExitCode
+	}
+	return 0
+}
+
+func (x *BranchReply) GetInputTaken() uint64 {
+	if x != nil {
+		return x.InputTaken
+	}
+	return 0
+}
+
+func (x *BranchReply) GetInputClosed() bool {
+	if x != nil {
+		return x.InputClosed
+	}
+	return false
+}
+
+func (x *BranchReply) GetConflict() *BranchConflict {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
+// BranchConflict says what must be repaired before an open branch can commit.
+type BranchConflict struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The branch has dropped its writes to these. Each must be read again.
+	Stale []*StalePath `protobuf:"bytes,1,rep,name=stale,proto3" json:"stale,omitempty"`
+	// The conflict could not be repaired. The branch is a fresh one, and all of the work must be done again.
+	Restarted     bool `protobuf:"varint,2,opt,name=restarted,proto3" json:"restarted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BranchConflict) Reset() {
+	*x = BranchConflict{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BranchConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BranchConflict) ProtoMessage() {}
+
+func (x *BranchConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BranchConflict.ProtoReflect.Descriptor instead.
+func (*BranchConflict) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *BranchConflict) GetStale() []*StalePath {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
+func (x *BranchConflict) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
+	}
+	return false
+}
+
+// StalePath is something that a branch read, and that another run has since changed.
+type StalePath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in Conflict. A listed directory ends with a slash.
+	Path    string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Run     string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	// For a text file, a unified diff from what the branch saw to what is there now.
+	Diff          string `protobuf:"bytes,4,opt,name=diff,proto3" json:"diff,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StalePath) Reset() {
+	*x = StalePath{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StalePath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StalePath) ProtoMessage() {}
+
+func (x *StalePath) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StalePath.ProtoReflect.Descriptor instead.
+func (*StalePath) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *StalePath) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *StalePath) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *StalePath) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *StalePath) GetDiff() string {
+	if x != nil {
+		return x.Diff
+	}
+	return ""
+}
+
 type ReservationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reservations  []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
@@ -1054,7 +1546,7 @@ type ReservationList struct {
 
 func (x *ReservationList) Reset() {
 	*x = ReservationList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1558,7 @@ func (x *ReservationList) String() string {
 func (*ReservationList) ProtoMessage() {}
 
 func (x *ReservationList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[16]
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1571,7 @@ func (x *ReservationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationList.ProtoReflect.Descriptor instead.
 func (*ReservationList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReservationList) GetReservations() []*Reservation {
@@ -1100,7 +1592,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1604,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[17]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1617,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -1155,7 +1647,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1659,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[18]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1672,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1222,7 +1714,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1726,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[19]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1739,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Entry) GetPath() string {
@@ -1305,7 +1797,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1809,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[20]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1822,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -1365,7 +1857,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1869,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[21]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1882,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -1422,7 +1914,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1926,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[22]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1939,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -1489,7 +1981,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1993,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +2006,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -1543,7 +2035,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +2047,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +2060,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -1613,7 +2105,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +2117,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +2130,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -1718,7 +2210,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +2222,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +2235,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -1808,7 +2300,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +2312,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +2325,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -1890,7 +2382,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1902,7 +2394,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1915,7 +2407,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -1988,7 +2480,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2492,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2505,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Change) GetKind() string {
@@ -2058,7 +2550,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2562,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2575,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -2119,7 +2611,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2623,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2636,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -2172,7 +2664,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2676,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2689,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -2225,7 +2717,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2729,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2742,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -2281,7 +2773,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2785,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2798,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -2351,7 +2843,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2855,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2868,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -2410,7 +2902,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2914,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2927,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -2463,7 +2955,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2967,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2980,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -2560,7 +3052,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +3064,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +3077,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -2620,7 +3112,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +3124,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2645,7 +3137,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Counter) GetKey() string {
@@ -2673,7 +3165,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +3177,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +3190,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -2732,7 +3224,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3236,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3249,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -2785,7 +3277,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +3289,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +3302,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -2846,7 +3338,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3350,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3363,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -2907,7 +3399,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3411,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3424,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -2968,7 +3460,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3472,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3485,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Policy) GetText() string {
@@ -3021,7 +3513,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3525,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3538,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -3072,7 +3564,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3576,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3589,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -3120,7 +3612,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3132,7 +3624,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3145,7 +3637,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -3181,7 +3673,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3685,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3698,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -3239,7 +3731,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3743,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3756,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Token) GetToken() string {
@@ -3288,7 +3780,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3792,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3805,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -3360,7 +3852,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3864,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3877,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -3449,7 +3941,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3953,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3966,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -3550,7 +4042,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +4054,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +4067,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -3607,7 +4099,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3619,7 +4111,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3632,7 +4124,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -3681,7 +4173,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +4185,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +4198,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -3789,7 +4281,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4293,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4306,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -3871,7 +4363,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4375,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4388,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -3991,7 +4483,44 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vKillRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12*\n" +
-	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"Q\n" +
+	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x84\x01\n" +
+	"\vExecRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
+	"\acommand\x18\x03 \x03(\tR\acommand\x12\x1b\n" +
+	"\thas_input\x18\x04 \x01(\bR\bhasInput\x12\x1a\n" +
+	"\breceived\x18\x05 \x01(\x04R\breceived\"\x8a\x01\n" +
+	"\x10ExecInputRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\x12\x12\n" +
+	"\x04kill\x18\x06 \x01(\bR\x04kill\"M\n" +
+	"\rCommitRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04call\x18\x02 \x01(\tR\x04call\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x1e\n" +
+	"\fCloseRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xa2\x02\n" +
+	"\vBranchReply\x120\n" +
+	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
+	"\x06output\x18\x02 \x03(\v2\x1a.branchyard.v1.OutputFrameR\x06output\x12 \n" +
+	"\texit_code\x18\x03 \x01(\x05H\x00R\bexitCode\x88\x01\x01\x12\x1f\n" +
+	"\vinput_taken\x18\x04 \x01(\x04R\n" +
+	"inputTaken\x12!\n" +
+	"\finput_closed\x18\x05 \x01(\bR\vinputClosed\x129\n" +
+	"\bconflict\x18\x06 \x01(\v2\x1d.branchyard.v1.BranchConflictR\bconflictB\f\n" +
+	"\n" +
+	"_exit_code\"^\n" +
+	"\x0eBranchConflict\x12.\n" +
+	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x1c\n" +
+	"\trestarted\x18\x02 \x01(\bR\trestarted\"_\n" +
+	"\tStalePath\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\tR\x03run\x12\x12\n" +
+	"\x04diff\x18\x04 \x01(\tR\x04diff\"Q\n" +
 	"\x0fReservationList\x12>\n" +
 	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\"<\n" +
 	"\x04Head\x12\x18\n" +
@@ -4217,7 +4746,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xf6\x10\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\x86\x13\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -4228,7 +4757,11 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bListRuns\x12\x1e.branchyard.v1.ListRunsRequest\x1a\x16.branchyard.v1.RunList\x12=\n" +
 	"\x04Logs\x12\x1a.branchyard.v1.LogsRequest\x1a\x17.branchyard.v1.RunEvent0\x01\x12;\n" +
 	"\x04Kill\x12\x1a.branchyard.v1.KillRequest\x1a\x17.branchyard.v1.RunState\x12H\n" +
-	"\x10ListReservations\x12\x14.branchyard.v1.Empty\x1a\x1e.branchyard.v1.ReservationList\x124\n" +
+	"\x10ListReservations\x12\x14.branchyard.v1.Empty\x1a\x1e.branchyard.v1.ReservationList\x12>\n" +
+	"\x04Exec\x12\x1a.branchyard.v1.ExecRequest\x1a\x1a.branchyard.v1.BranchReply\x12H\n" +
+	"\tExecInput\x12\x1f.branchyard.v1.ExecInputRequest\x1a\x1a.branchyard.v1.BranchReply\x12B\n" +
+	"\x06Commit\x12\x1c.branchyard.v1.CommitRequest\x1a\x1a.branchyard.v1.BranchReply\x12@\n" +
+	"\x05Close\x12\x1b.branchyard.v1.CloseRequest\x1a\x1a.branchyard.v1.BranchReply\x124\n" +
 	"\aGetHead\x12\x14.branchyard.v1.Empty\x1a\x13.branchyard.v1.Head\x12:\n" +
 	"\x04List\x12\x1a.branchyard.v1.PathRequest\x1a\x16.branchyard.v1.Listing\x127\n" +
 	"\x04Read\x12\x1a.branchyard.v1.PathRequest\x1a\x13.branchyard.v1.File\x12B\n" +
@@ -4269,7 +4802,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),             // 1: branchyard.v1.Empty
@@ -4288,168 +4821,187 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*LogsRequest)(nil),       // 14: branchyard.v1.LogsRequest
 	(*Fence)(nil),             // 15: branchyard.v1.Fence
 	(*KillRequest)(nil),       // 16: branchyard.v1.KillRequest
-	(*ReservationList)(nil),   // 17: branchyard.v1.ReservationList
-	(*Head)(nil),              // 18: branchyard.v1.Head
-	(*PathRequest)(nil),       // 19: branchyard.v1.PathRequest
-	(*Entry)(nil),             // 20: branchyard.v1.Entry
-	(*Listing)(nil),           // 21: branchyard.v1.Listing
-	(*File)(nil),              // 22: branchyard.v1.File
-	(*ExportRequest)(nil),     // 23: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),         // 24: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),     // 25: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),      // 26: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),        // 27: branchyard.v1.ImportFile
-	(*ImportResult)(nil),      // 28: branchyard.v1.ImportResult
-	(*Commit)(nil),            // 29: branchyard.v1.Commit
-	(*Change)(nil),            // 30: branchyard.v1.Change
-	(*LogRequest)(nil),        // 31: branchyard.v1.LogRequest
-	(*CommitList)(nil),        // 32: branchyard.v1.CommitList
-	(*WatchRequest)(nil),      // 33: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),       // 34: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),          // 35: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),     // 36: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),       // 37: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),        // 38: branchyard.v1.FileChange
-	(*KeyRequest)(nil),        // 39: branchyard.v1.KeyRequest
-	(*Counter)(nil),           // 40: branchyard.v1.Counter
-	(*CounterList)(nil),       // 41: branchyard.v1.CounterList
-	(*ContextEntry)(nil),      // 42: branchyard.v1.ContextEntry
-	(*ContextList)(nil),       // 43: branchyard.v1.ContextList
-	(*MessageList)(nil),       // 44: branchyard.v1.MessageList
-	(*MailboxList)(nil),       // 45: branchyard.v1.MailboxList
-	(*Policy)(nil),            // 46: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),  // 47: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),        // 48: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),  // 49: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),      // 50: branchyard.v1.TokenRequest
-	(*Token)(nil),             // 51: branchyard.v1.Token
-	(*ConfigureRequest)(nil),  // 52: branchyard.v1.ConfigureRequest
-	(*Status)(nil),            // 53: branchyard.v1.Status
-	(*NodeStatus)(nil),        // 54: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),       // 55: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),     // 56: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),      // 57: branchyard.v1.TenantStatus
-	(*VerifyReport)(nil),      // 58: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil), // 59: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),           // 60: branchyard.v1.RunSpec
-	(*Receipt)(nil),           // 61: branchyard.v1.Receipt
-	(*LiveRun)(nil),           // 62: branchyard.v1.LiveRun
-	(*Reservation)(nil),       // 63: branchyard.v1.Reservation
-	(*Tenant)(nil),            // 64: branchyard.v1.Tenant
+	(*ExecRequest)(nil),       // 17: branchyard.v1.ExecRequest
+	(*ExecInputRequest)(nil),  // 18: branchyard.v1.ExecInputRequest
+	(*CommitRequest)(nil),     // 19: branchyard.v1.CommitRequest
+	(*CloseRequest)(nil),      // 20: branchyard.v1.CloseRequest
+	(*BranchReply)(nil),       // 21: branchyard.v1.BranchReply
+	(*BranchConflict)(nil),    // 22: branchyard.v1.BranchConflict
+	(*StalePath)(nil),         // 23: branchyard.v1.StalePath
+	(*ReservationList)(nil),   // 24: branchyard.v1.ReservationList
+	(*Head)(nil),              // 25: branchyard.v1.Head
+	(*PathRequest)(nil),       // 26: branchyard.v1.PathRequest
+	(*Entry)(nil),             // 27: branchyard.v1.Entry
+	(*Listing)(nil),           // 28: branchyard.v1.Listing
+	(*File)(nil),              // 29: branchyard.v1.File
+	(*ExportRequest)(nil),     // 30: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),         // 31: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),     // 32: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),      // 33: branchyard.v1.ImportHeader
+	(*ImportFile)(nil),        // 34: branchyard.v1.ImportFile
+	(*ImportResult)(nil),      // 35: branchyard.v1.ImportResult
+	(*Commit)(nil),            // 36: branchyard.v1.Commit
+	(*Change)(nil),            // 37: branchyard.v1.Change
+	(*LogRequest)(nil),        // 38: branchyard.v1.LogRequest
+	(*CommitList)(nil),        // 39: branchyard.v1.CommitList
+	(*WatchRequest)(nil),      // 40: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),       // 41: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),          // 42: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),     // 43: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),       // 44: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),        // 45: branchyard.v1.FileChange
+	(*KeyRequest)(nil),        // 46: branchyard.v1.KeyRequest
+	(*Counter)(nil),           // 47: branchyard.v1.Counter
+	(*CounterList)(nil),       // 48: branchyard.v1.CounterList
+	(*ContextEntry)(nil),      // 49: branchyard.v1.ContextEntry
+	(*ContextList)(nil),       // 50: branchyard.v1.ContextList
+	(*MessageList)(nil),       // 51: branchyard.v1.MessageList
+	(*MailboxList)(nil),       // 52: branchyard.v1.MailboxList
+	(*Policy)(nil),            // 53: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),  // 54: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),        // 55: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),  // 56: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),      // 57: branchyard.v1.TokenRequest
+	(*Token)(nil),             // 58: branchyard.v1.Token
+	(*ConfigureRequest)(nil),  // 59: branchyard.v1.ConfigureRequest
+	(*Status)(nil),            // 60: branchyard.v1.Status
+	(*NodeStatus)(nil),        // 61: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),       // 62: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),     // 63: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),      // 64: branchyard.v1.TenantStatus
+	(*VerifyReport)(nil),      // 65: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil), // 66: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),           // 67: branchyard.v1.RunSpec
+	(*Receipt)(nil),           // 68: branchyard.v1.Receipt
+	(*LiveRun)(nil),           // 69: branchyard.v1.LiveRun
+	(*Reservation)(nil),       // 70: branchyard.v1.Reservation
+	(*Tenant)(nil),            // 71: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	60, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	61, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	67, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	68, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	61, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	62, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	62, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	61, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	62, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	68, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	69, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	69, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	68, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	69, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	63, // 14: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	20, // 15: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	20, // 16: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	22, // 17: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	26, // 18: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	27, // 19: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	42, // 20: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	61, // 21: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	30, // 22: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	29, // 23: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	22, // 24: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	22, // 25: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	38, // 26: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 27: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	59, // 28: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	29, // 29: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	40, // 30: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	42, // 31: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	64, // 32: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	64, // 33: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 34: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 35: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 36: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	54, // 37: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	55, // 38: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	57, // 39: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	56, // 40: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	1,  // 41: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 42: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 43: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 44: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 45: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 46: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 47: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 48: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 49: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	1,  // 50: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	19, // 51: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	19, // 52: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	23, // 53: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	25, // 54: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	31, // 55: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	33, // 56: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	34, // 57: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	36, // 58: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	39, // 59: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	39, // 60: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	39, // 61: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	39, // 62: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	39, // 63: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	39, // 64: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 65: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 66: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 67: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	47, // 68: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	49, // 69: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	50, // 70: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	50, // 71: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	52, // 72: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 73: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 74: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 75: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 76: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 77: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 78: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 79: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 80: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 81: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	17, // 82: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	18, // 83: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	21, // 84: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	22, // 85: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	24, // 86: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	28, // 87: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	32, // 88: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	32, // 89: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	35, // 90: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	37, // 91: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	40, // 92: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	41, // 93: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	42, // 94: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	43, // 95: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	44, // 96: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	45, // 97: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	46, // 98: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	48, // 99: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	53, // 100: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	61, // 101: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	64, // 102: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	51, // 103: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 104: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 105: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	58, // 106: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	74, // [74:107] is the sub-list for method output_type
-	41, // [41:74] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	68, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
+	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
+	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
+	70, // 18: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	27, // 19: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	27, // 20: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	29, // 21: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	33, // 22: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	34, // 23: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	49, // 24: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	68, // 25: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	37, // 26: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	36, // 27: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	29, // 28: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	29, // 29: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	45, // 30: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 31: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	66, // 32: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	36, // 33: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	47, // 34: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	49, // 35: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	71, // 36: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	71, // 37: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 38: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 39: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 40: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	61, // 41: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	62, // 42: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	64, // 43: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	63, // 44: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	1,  // 45: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 46: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 47: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 48: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 49: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 50: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 51: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 52: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 53: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	17, // 54: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 55: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 56: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 57: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 58: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	26, // 59: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	26, // 60: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	30, // 61: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	32, // 62: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	38, // 63: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	40, // 64: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	41, // 65: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	43, // 66: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	46, // 67: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	46, // 68: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	46, // 69: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	46, // 70: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	46, // 71: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	46, // 72: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 73: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 74: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 75: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	54, // 76: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	56, // 77: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	57, // 78: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	57, // 79: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	59, // 80: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 81: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 82: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 83: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 84: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 85: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 86: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 87: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 88: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 89: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	24, // 90: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	21, // 91: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 92: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 93: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 94: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	25, // 95: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	28, // 96: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	29, // 97: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	31, // 98: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	35, // 99: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	39, // 100: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	39, // 101: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	42, // 102: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	44, // 103: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	47, // 104: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	48, // 105: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	49, // 106: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	50, // 107: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	51, // 108: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	52, // 109: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	53, // 110: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	55, // 111: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	60, // 112: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	68, // 113: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	71, // 114: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	58, // 115: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 116: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 117: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	65, // 118: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	82, // [82:119] is the sub-list for method output_type
+	45, // [45:82] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -4459,21 +5011,22 @@ func file_branchyard_v1_service_proto_init() {
 	}
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
-	file_branchyard_v1_service_proto_msgTypes[18].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[22].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[25].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[38].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[51].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[39].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[45].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

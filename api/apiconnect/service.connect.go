@@ -54,6 +54,14 @@ const (
 	// BranchyardListReservationsProcedure is the fully-qualified name of the Branchyard's
 	// ListReservations RPC.
 	BranchyardListReservationsProcedure = "/branchyard.v1.Branchyard/ListReservations"
+	// BranchyardExecProcedure is the fully-qualified name of the Branchyard's Exec RPC.
+	BranchyardExecProcedure = "/branchyard.v1.Branchyard/Exec"
+	// BranchyardExecInputProcedure is the fully-qualified name of the Branchyard's ExecInput RPC.
+	BranchyardExecInputProcedure = "/branchyard.v1.Branchyard/ExecInput"
+	// BranchyardCommitProcedure is the fully-qualified name of the Branchyard's Commit RPC.
+	BranchyardCommitProcedure = "/branchyard.v1.Branchyard/Commit"
+	// BranchyardCloseProcedure is the fully-qualified name of the Branchyard's Close RPC.
+	BranchyardCloseProcedure = "/branchyard.v1.Branchyard/Close"
 	// BranchyardGetHeadProcedure is the fully-qualified name of the Branchyard's GetHead RPC.
 	BranchyardGetHeadProcedure = "/branchyard.v1.Branchyard/GetHead"
 	// BranchyardListProcedure is the fully-qualified name of the Branchyard's List RPC.
@@ -120,6 +128,15 @@ type BranchyardClient interface {
 	Logs(context.Context, *api.LogsRequest) (*connect.ServerStreamForClient[api.RunEvent], error)
 	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
 	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	// These drive a run that was started with "open". Each is safe to repeat at any gateway, and waits for 5 s at most.
+	// Exec starts a command unless it has been started, and waits for its next output or its exit.
+	Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error)
+	// ExecInput gives a command more input, or kills it.
+	ExecInput(context.Context, *api.ExecInputRequest) (*api.BranchReply, error)
+	// Commit waits for the receipt, or for a conflict that leaves the branch open.
+	Commit(context.Context, *api.CommitRequest) (*api.BranchReply, error)
+	// Close ends the run as aborted, and waits for the receipt. A commit that is under way goes first.
+	Close(context.Context, *api.CloseRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
@@ -213,6 +230,30 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardListReservationsProcedure,
 			connect.WithSchema(branchyardMethods.ByName("ListReservations")),
+			connect.WithClientOptions(opts...),
+		),
+		exec: connect.NewClient[api.ExecRequest, api.BranchReply](
+			httpClient,
+			baseURL+BranchyardExecProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Exec")),
+			connect.WithClientOptions(opts...),
+		),
+		execInput: connect.NewClient[api.ExecInputRequest, api.BranchReply](
+			httpClient,
+			baseURL+BranchyardExecInputProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ExecInput")),
+			connect.WithClientOptions(opts...),
+		),
+		commit: connect.NewClient[api.CommitRequest, api.BranchReply](
+			httpClient,
+			baseURL+BranchyardCommitProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Commit")),
+			connect.WithClientOptions(opts...),
+		),
+		close: connect.NewClient[api.CloseRequest, api.BranchReply](
+			httpClient,
+			baseURL+BranchyardCloseProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Close")),
 			connect.WithClientOptions(opts...),
 		),
 		getHead: connect.NewClient[api.Empty, api.Head](
@@ -373,6 +414,10 @@ type branchyardClient struct {
 	logs             *connect.Client[api.LogsRequest, api.RunEvent]
 	kill             *connect.Client[api.KillRequest, api.RunState]
 	listReservations *connect.Client[api.Empty, api.ReservationList]
+	exec             *connect.Client[api.ExecRequest, api.BranchReply]
+	execInput        *connect.Client[api.ExecInputRequest, api.BranchReply]
+	commit           *connect.Client[api.CommitRequest, api.BranchReply]
+	close            *connect.Client[api.CloseRequest, api.BranchReply]
 	getHead          *connect.Client[api.Empty, api.Head]
 	list             *connect.Client[api.PathRequest, api.Listing]
 	read             *connect.Client[api.PathRequest, api.File]
@@ -462,6 +507,42 @@ func (c *branchyardClient) Kill(ctx context.Context, req *api.KillRequest) (*api
 // ListReservations calls branchyard.v1.Branchyard.ListReservations.
 func (c *branchyardClient) ListReservations(ctx context.Context, req *api.Empty) (*api.ReservationList, error) {
 	response, err := c.listReservations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Exec calls branchyard.v1.Branchyard.Exec.
+func (c *branchyardClient) Exec(ctx context.Context, req *api.ExecRequest) (*api.BranchReply, error) {
+	response, err := c.exec.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ExecInput calls branchyard.v1.Branchyard.ExecInput.
+func (c *branchyardClient) ExecInput(ctx context.Context, req *api.ExecInputRequest) (*api.BranchReply, error) {
+	response, err := c.execInput.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Commit calls branchyard.v1.Branchyard.Commit.
+func (c *branchyardClient) Commit(ctx context.Context, req *api.CommitRequest) (*api.BranchReply, error) {
+	response, err := c.commit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Close calls branchyard.v1.Branchyard.Close.
+func (c *branchyardClient) Close(ctx context.Context, req *api.CloseRequest) (*api.BranchReply, error) {
+	response, err := c.close.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -679,6 +760,15 @@ type BranchyardHandler interface {
 	Logs(context.Context, *api.LogsRequest, *connect.ServerStream[api.RunEvent]) error
 	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
 	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	// These drive a run that was started with "open". Each is safe to repeat at any gateway, and waits for 5 s at most.
+	// Exec starts a command unless it has been started, and waits for its next output or its exit.
+	Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error)
+	// ExecInput gives a command more input, or kills it.
+	ExecInput(context.Context, *api.ExecInputRequest) (*api.BranchReply, error)
+	// Commit waits for the receipt, or for a conflict that leaves the branch open.
+	Commit(context.Context, *api.CommitRequest) (*api.BranchReply, error)
+	// Close ends the run as aborted, and waits for the receipt. A commit that is under way goes first.
+	Close(context.Context, *api.CloseRequest) (*api.BranchReply, error)
 	GetHead(context.Context, *api.Empty) (*api.Head, error)
 	List(context.Context, *api.PathRequest) (*api.Listing, error)
 	// Read answers with one file of at most 16 MiB. Export streams larger ones.
@@ -768,6 +858,30 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardListReservationsProcedure,
 		svc.ListReservations,
 		connect.WithSchema(branchyardMethods.ByName("ListReservations")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardExecHandler := connect.NewUnaryHandlerSimple(
+		BranchyardExecProcedure,
+		svc.Exec,
+		connect.WithSchema(branchyardMethods.ByName("Exec")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardExecInputHandler := connect.NewUnaryHandlerSimple(
+		BranchyardExecInputProcedure,
+		svc.ExecInput,
+		connect.WithSchema(branchyardMethods.ByName("ExecInput")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardCommitHandler := connect.NewUnaryHandlerSimple(
+		BranchyardCommitProcedure,
+		svc.Commit,
+		connect.WithSchema(branchyardMethods.ByName("Commit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardCloseHandler := connect.NewUnaryHandlerSimple(
+		BranchyardCloseProcedure,
+		svc.Close,
+		connect.WithSchema(branchyardMethods.ByName("Close")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardGetHeadHandler := connect.NewUnaryHandlerSimple(
@@ -934,6 +1048,14 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardKillHandler.ServeHTTP(w, r)
 		case BranchyardListReservationsProcedure:
 			branchyardListReservationsHandler.ServeHTTP(w, r)
+		case BranchyardExecProcedure:
+			branchyardExecHandler.ServeHTTP(w, r)
+		case BranchyardExecInputProcedure:
+			branchyardExecInputHandler.ServeHTTP(w, r)
+		case BranchyardCommitProcedure:
+			branchyardCommitHandler.ServeHTTP(w, r)
+		case BranchyardCloseProcedure:
+			branchyardCloseHandler.ServeHTTP(w, r)
 		case BranchyardGetHeadProcedure:
 			branchyardGetHeadHandler.ServeHTTP(w, r)
 		case BranchyardListProcedure:
@@ -1025,6 +1147,22 @@ func (UnimplementedBranchyardHandler) Kill(context.Context, *api.KillRequest) (*
 
 func (UnimplementedBranchyardHandler) ListReservations(context.Context, *api.Empty) (*api.ReservationList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListReservations is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Exec is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ExecInput(context.Context, *api.ExecInputRequest) (*api.BranchReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ExecInput is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Commit(context.Context, *api.CommitRequest) (*api.BranchReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Commit is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Close(context.Context, *api.CloseRequest) (*api.BranchReply, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Close is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) GetHead(context.Context, *api.Empty) (*api.Head, error) {

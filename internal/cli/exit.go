@@ -14,6 +14,9 @@ const (
 	exitKilled  = 3
 	exitRefused = 4
 	exitUnknown = 5
+	exitStale   = 6 // an open branch needs repair
+	// exitNoCommand is for `branch exec`, which leaves the usual codes to its command.
+	exitNoCommand = 125
 )
 
 // exitError gives an error its exit code. With no cause, the command has already said what happened.

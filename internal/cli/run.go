@@ -40,8 +40,15 @@ func newSubmission(command *cobra.Command) *submission {
 	return s
 }
 
+// newAgentSubmission is newSubmission for a run that has an agent.
+func newAgentSubmission(command *cobra.Command) (s *submission, repair *string) {
+	s, flags := newSubmission(command), command.Flags()
+	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
+	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
+	return s, flags.String("repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
+}
+
 func newRun() *cobra.Command {
-	var repair string
 	var stdin bool
 	command := &cobra.Command{
 		Use:   "run [flags] -- COMMAND [ARG...]",
@@ -55,15 +62,12 @@ Interrupting this command kills the run.
   branchyard run --repair 'go mod tidy' -- go get golang.org/x/text`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	s := newSubmission(command)
+	s, repair := newAgentSubmission(command)
 	flags := command.Flags()
 	flags.SetInterspersed(false)
-	flags.StringVar(&repair, "repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
-	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
-	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
 	flags.BoolVarP(&stdin, "stdin", "i", false, "read standard input to its end, and give it to every attempt")
 	command.RunE = Connected(func(c Call) (err error) {
-		s.spec.Command, s.spec.RepairCommand = c.Operands, shell(repair)
+		s.spec.Command, s.spec.RepairCommand = c.Operands, shell(*repair)
 		if stdin {
 			if s.spec.Stdin, err = io.ReadAll(io.LimitReader(c.InOrStdin(), limits.SpecSize+1)); err != nil {
 				return err

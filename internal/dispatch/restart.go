@@ -16,7 +16,7 @@ import (
 
 // digest is zero for a request that must not start twice.
 func digest(request *pb.Execute) uint64 {
-	if request.Spec.MaxAttempts == 1 {
+	if request.Spec.MaxAttempts == 1 || request.Spec.Open { // only its caller knows what an open branch did
 		return 0
 	}
 	encoded, _ := (&pb.Execute{Spec: request.Spec, Operator: request.Operator}).MarshalVT() // it has no field that can fail

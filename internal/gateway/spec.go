@@ -39,14 +39,16 @@ func checkMessage(message string) error {
 // checkSpec refuses what no worker could run.
 func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	kinds := 0
-	for _, set := range [...]bool{len(spec.Command) > 0, len(spec.InlineScript) > 0, spec.Apply != nil, spec.Revert != nil, len(spec.Effects) > 0} {
+	for _, set := range [...]bool{len(spec.Command) > 0, len(spec.InlineScript) > 0, spec.Apply != nil, spec.Revert != nil, len(spec.Effects) > 0, spec.Open} {
 		if set {
 			kinds++
 		}
 	}
 	switch {
 	case kinds != 1:
-		return invalid("a run needs exactly one of command, inline_script, apply, revert and effects")
+		return invalid("a run needs exactly one of command, inline_script, apply, revert, effects and open")
+	case spec.Open && spec.Stdin != nil:
+		return invalid("an open branch has no input: give it to each command")
 	case len(spec.InlineScript) > 0 && !allowInline:
 		return invalid("inline agents need a cluster that was started with --allow-inline")
 	case spec.MaxAttempts > limits.Attempts:

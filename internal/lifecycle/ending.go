@@ -89,10 +89,10 @@ func (r *Run) applyHint() string {
 	return fmt.Sprintf("See its changes with `branchyard diff %s`, and land them with `branchyard apply %[1]s`.", r.spec.Id)
 }
 
-// salvage keeps the work of a run whose program exited non-zero, or that failed a check. It returns err.
+// salvage keeps the work of a run whose program exited non-zero, that failed a check, or that was closed. It returns err.
 func (s *session) salvage(err error) error {
 	e, ended := errors.AsType[*ending](err)
-	if !ended || e.reason != api.ReasonCheckFailed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
+	if !ended || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
 		return err
 	}
 	s.branch.KeepGoing()
@@ -140,6 +140,8 @@ func Summary(spec *api.RunSpec, tenant *api.Tenant) string {
 	hidden := secretsOf(tenant)
 	var text string
 	switch {
+	case spec.Open:
+		return "open branch"
 	case len(spec.InlineScript) > 0:
 		return "inline script"
 	case len(spec.Command) > 0:

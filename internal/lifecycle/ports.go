@@ -98,6 +98,8 @@ type Command struct {
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
+	// Open is set if the program is the supervisor of an open branch.
+	Open *Open
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
 	Metered func(used func() time.Duration)
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.

@@ -164,10 +164,10 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	return s.verdict == nil, nil
 }
 
-// checkSocket is the socket of a check, which may not end the attempt.
+// checkSocket is the socket of a check, or of an open branch's commands, which may not end the attempt.
 type checkSocket struct{ socket }
 
-var errCheckSubmits = fmt.Errorf("a check cannot submit: %w", syscall.EINVAL)
+var errCheckSubmits = fmt.Errorf("neither a check nor a command in an open branch can submit: %w", syscall.EINVAL)
 
 func (checkSocket) Submit() ([]agent.Stale, error) { return nil, errCheckSubmits }
 func (checkSocket) SubmitOrRestart() (bool, error) { return false, errCheckSubmits }

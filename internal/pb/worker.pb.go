@@ -569,6 +569,192 @@ func (x *Kept) GetOwnMailboxes() []string {
 	return nil
 }
 
+// Drive passes on a call to an open branch.
+type Drive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// The run's, which the caller may act for.
+	Tenant string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Types that are valid to be assigned to Call:
+	//
+	//	*Drive_Exec
+	//	*Drive_Input
+	//	*Drive_Commit
+	//	*Drive_Close
+	Call          isDrive_Call `protobuf_oneof:"call"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Drive) Reset() {
+	*x = Drive{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Drive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Drive) ProtoMessage() {}
+
+func (x *Drive) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Drive.ProtoReflect.Descriptor instead.
+func (*Drive) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Drive) GetRun() string {
+	if x != nil {
+		return x.Run
+	}
+	return ""
+}
+
+func (x *Drive) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Drive) GetCall() isDrive_Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *Drive) GetExec() *api.ExecRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Drive_Exec); ok {
+			return x.Exec
+		}
+	}
+	return nil
+}
+
+func (x *Drive) GetInput() *api.ExecInputRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Drive_Input); ok {
+			return x.Input
+		}
+	}
+	return nil
+}
+
+func (x *Drive) GetCommit() *api.CommitRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Drive_Commit); ok {
+			return x.Commit
+		}
+	}
+	return nil
+}
+
+func (x *Drive) GetClose() *api.CloseRequest {
+	if x != nil {
+		if x, ok := x.Call.(*Drive_Close); ok {
+			return x.Close
+		}
+	}
+	return nil
+}
+
+type isDrive_Call interface {
+	isDrive_Call()
+}
+
+type Drive_Exec struct {
+	Exec *api.ExecRequest `protobuf:"bytes,3,opt,name=exec,proto3,oneof"`
+}
+
+type Drive_Input struct {
+	Input *api.ExecInputRequest `protobuf:"bytes,4,opt,name=input,proto3,oneof"`
+}
+
+type Drive_Commit struct {
+	Commit *api.CommitRequest `protobuf:"bytes,5,opt,name=commit,proto3,oneof"`
+}
+
+type Drive_Close struct {
+	Close *api.CloseRequest `protobuf:"bytes,6,opt,name=close,proto3,oneof"`
+}
+
+func (*Drive_Exec) isDrive_Call() {}
+
+func (*Drive_Input) isDrive_Call() {}
+
+func (*Drive_Commit) isDrive_Call() {}
+
+func (*Drive_Close) isDrive_Call() {}
+
+// Driven has neither field if the worker does not have the run, or no longer.
+type Driven struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Reply *api.BranchReply       `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	// What is wrong with the call.
+	Invalid       string `protobuf:"bytes,2,opt,name=invalid,proto3" json:"invalid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Driven) Reset() {
+	*x = Driven{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Driven) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Driven) ProtoMessage() {}
+
+func (x *Driven) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Driven.ProtoReflect.Descriptor instead.
+func (*Driven) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Driven) GetReply() *api.BranchReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Driven) GetInvalid() string {
+	if x != nil {
+		return x.Invalid
+	}
+	return ""
+}
+
 type Output_Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
@@ -580,7 +766,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +778,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[8]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +819,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\"\xc3\x01\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xc3\x01\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -675,7 +861,18 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x12#\n" +
-	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxesB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxes\"\x91\x02\n" +
+	"\x05Drive\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +
+	"\x04exec\x18\x03 \x01(\v2\x1a.branchyard.v1.ExecRequestH\x00R\x04exec\x127\n" +
+	"\x05input\x18\x04 \x01(\v2\x1f.branchyard.v1.ExecInputRequestH\x00R\x05input\x126\n" +
+	"\x06commit\x18\x05 \x01(\v2\x1c.branchyard.v1.CommitRequestH\x00R\x06commit\x123\n" +
+	"\x05close\x18\x06 \x01(\v2\x1b.branchyard.v1.CloseRequestH\x00R\x05closeB\x06\n" +
+	"\x04call\"T\n" +
+	"\x06Driven\x120\n" +
+	"\x05reply\x18\x01 \x01(\v2\x1a.branchyard.v1.BranchReplyR\x05reply\x12\x18\n" +
+	"\ainvalid\x18\x02 \x01(\tR\ainvalidB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_worker_proto_rawDescOnce sync.Once
@@ -689,38 +886,50 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
-	(*Execute)(nil),      // 0: branchyard.cluster.Execute
-	(*Executed)(nil),     // 1: branchyard.cluster.Executed
-	(*Tail)(nil),         // 2: branchyard.cluster.Tail
-	(*Output)(nil),       // 3: branchyard.cluster.Output
-	(*Stop)(nil),         // 4: branchyard.cluster.Stop
-	(*Await)(nil),        // 5: branchyard.cluster.Await
-	(*Queued)(nil),       // 6: branchyard.cluster.Queued
-	(*Kept)(nil),         // 7: branchyard.cluster.Kept
-	(*Output_Frame)(nil), // 8: branchyard.cluster.Output.Frame
-	(*api.RunSpec)(nil),  // 9: branchyard.v1.RunSpec
-	(Response_Status)(0), // 10: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),  // 11: branchyard.v1.Receipt
-	(*Refusal)(nil),      // 12: branchyard.cluster.Refusal
-	(*Fence)(nil),        // 13: branchyard.cluster.Fence
-	(*Mutation)(nil),     // 14: branchyard.cluster.Mutation
+	(*Execute)(nil),              // 0: branchyard.cluster.Execute
+	(*Executed)(nil),             // 1: branchyard.cluster.Executed
+	(*Tail)(nil),                 // 2: branchyard.cluster.Tail
+	(*Output)(nil),               // 3: branchyard.cluster.Output
+	(*Stop)(nil),                 // 4: branchyard.cluster.Stop
+	(*Await)(nil),                // 5: branchyard.cluster.Await
+	(*Queued)(nil),               // 6: branchyard.cluster.Queued
+	(*Kept)(nil),                 // 7: branchyard.cluster.Kept
+	(*Drive)(nil),                // 8: branchyard.cluster.Drive
+	(*Driven)(nil),               // 9: branchyard.cluster.Driven
+	(*Output_Frame)(nil),         // 10: branchyard.cluster.Output.Frame
+	(*api.RunSpec)(nil),          // 11: branchyard.v1.RunSpec
+	(Response_Status)(0),         // 12: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 13: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 14: branchyard.cluster.Refusal
+	(*Fence)(nil),                // 15: branchyard.cluster.Fence
+	(*Mutation)(nil),             // 16: branchyard.cluster.Mutation
+	(*api.ExecRequest)(nil),      // 17: branchyard.v1.ExecRequest
+	(*api.ExecInputRequest)(nil), // 18: branchyard.v1.ExecInputRequest
+	(*api.CommitRequest)(nil),    // 19: branchyard.v1.CommitRequest
+	(*api.CloseRequest)(nil),     // 20: branchyard.v1.CloseRequest
+	(*api.BranchReply)(nil),      // 21: branchyard.v1.BranchReply
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	9,  // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	10, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	11, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	12, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	11, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	12, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	13, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	14, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	8,  // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	13, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	14, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	15, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	16, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	17, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	18, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	19, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	20, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	21, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
@@ -730,13 +939,19 @@ func file_branchyard_cluster_worker_proto_init() {
 	}
 	file_branchyard_cluster_commit_proto_init()
 	file_branchyard_cluster_sequencer_proto_init()
+	file_branchyard_cluster_worker_proto_msgTypes[8].OneofWrappers = []any{
+		(*Drive_Exec)(nil),
+		(*Drive_Input)(nil),
+		(*Drive_Commit)(nil),
+		(*Drive_Close)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/lifecycle"
+	"github.com/branchyard/branchyard/internal/openbranch"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -25,6 +26,7 @@ type liveRun struct {
 	*lifecycle.Run
 	spec      *api.RunSpec
 	admission *admit.Ticket
+	open      *openbranch.Branch // nil unless it is driven from outside
 
 	// Guarded by worker.mu.
 	watchers []chan<- *pb.Executed
@@ -108,6 +110,10 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 	}
 	host := metered(w.host, admission)
 	run := &liveRun{spec: spec, admission: admission}
+	if spec.Open {
+		run.open = openbranch.New(spec)
+		defer run.open.End()
+	}
 	if run.Run, err = lifecycle.New(lease, incarnation, host, machine{w, run}, request); err != nil {
 		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
 	}

@@ -54,7 +54,11 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	naps := &napWatch{admission: m.run.admission}
 	command.Started = naps.start
-	result, err := m.runner.Run(ctx, command)
+	run := m.runner.Run
+	if c.Open != nil {
+		run = m.run.open.Supervising(c.Open, run)
+	}
+	result, err := run(ctx, command)
 	naps.end()
 	m.run.admission.Charge(sandboxCost)
 	m.run.admission.Computed(result.CPU)

@@ -89,6 +89,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.host.Invalidations = newSubscriber(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
+	workerapi.Drive.Handle(n.Server, w.drive)
 	workerapi.Stop.Handle(n.Server, w.stop)
 	workerapi.Await.Handle(n.Server, w.await)
 	workerapi.Queued.Handle(n.Server, w.queued)

@@ -16,6 +16,8 @@ var (
 	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
 	// Await answers with only a status: ENDED if the run got its receipt here.
 	Await = wire.Method[pb.Await, pb.Executed]{ID: 68, Name: "worker.await"}
+	// Drive makes a call to an open branch.
+	Drive = wire.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
 	// Queued lists or kills the runs that wait for their turn.
 	Queued = wire.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
 )

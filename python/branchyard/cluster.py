@@ -6,15 +6,18 @@ import base64
 import json
 import os
 import secrets
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from .errors import ClusterError, OutcomeUnknown, Refused
+from .branch import Stale
+from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
+from .execution import Completed, Execution, Listener
 from .receipt import Conflict, Receipt
 from .transport import Transport
 
-__all__ = ["Cluster", "ClusterError", "Conflict", "OutcomeUnknown", "Receipt", "Refused", "Run"]
+__all__ = ["BranchEnded", "Cluster", "ClusterError", "Completed", "Conflict", "NeedsRepair", "OpenBranch",
+           "OutcomeUnknown", "Receipt", "Refused", "Run"]
 
 # A list is a program and its arguments. A string is given to `sh -c`.
 Command = str | Sequence[str]
@@ -39,6 +42,41 @@ class Run:
         """End the run and discard its branch, unless it has ended already."""
         self._cluster.call("Kill", {"id": self.id})
         return self.wait()
+
+
+class OpenBranch(Run):
+    """A run that is driven from outside. Leaving a `with` block closes it, unless it has ended."""
+
+    def exec(self, command: Command, *, stdin: bytes | Iterable[bytes] | None = None,
+             on_stdout: Listener | None = None, on_stderr: Listener | None = None) -> Completed:
+        """Run a command in the branch's sandbox, once. A stream that has a listener is not collected.
+
+        Raises `BranchEnded` if the run ends first. After any other exception, the command is killed.
+        """
+        return Execution(self._cluster.call, self.id).run(_argv(command), stdin, on_stdout, on_stderr)
+
+    def commit(self, message: str = "") -> Receipt:
+        """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open."""
+        return self._settle("Commit", {"id": self.id, "call": secrets.token_hex(12), "message": message})
+
+    def close(self) -> Receipt:
+        """End the run as aborted, unless it has ended already. Its changes are kept for `apply`."""
+        return self._settle("Close", {"id": self.id})
+
+    def __enter__(self) -> OpenBranch:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _settle(self, method: str, request: dict[str, Any]) -> Receipt:
+        while not (reply := self._cluster._transport.call(method, request, subject=f"branch {self.id}")):
+            pass
+        if "receipt" in reply:
+            return Receipt.from_json(reply["receipt"])
+        stale = [Stale(item.get("path", ""), int(item.get("version", 0)), item.get("run", ""), item.get("diff", ""))
+                 for item in reply["conflict"].get("stale", [])]
+        raise NeedsRepair(stale, reply["conflict"].get("restarted", False))
 
 
 class Cluster:
@@ -72,13 +110,17 @@ class Cluster:
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
               socket_only: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
-        return self._start({
-            "id": id, "tenant": tenant, "command": _argv(command), "message": message,
-            "env": [f"{name}={value}" for name, value in (env or {}).items()],
-            "stdin": None if stdin is None else base64.b64encode(stdin).decode(), "timeoutMs": round(timeout * 1000),
-            "maxAttempts": max_attempts, "reserve": _patterns(reserve), "repairCommand": _argv(repair),
-            "dryRun": dry_run, "socketOnly": socket_only,
+        return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
+            "command": _argv(command), "socketOnly": socket_only,
+            "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
         })
+
+    def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
+             timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
+             dry_run: bool = False) -> OpenBranch:
+        """Start a run that waits for commands. Opening an id again returns the same branch."""
+        spec = _agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        return OpenBranch(self, self._start(spec | {"open": True}).id)
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
               depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = ()) -> Run:
@@ -115,6 +157,13 @@ class Cluster:
         spec["id"] = spec["id"] or secrets.token_hex(12)
         self._transport.call("Run", {"spec": spec, "detach": True}, subject=f"run {spec['id']}")
         return Run(self, spec["id"])
+
+
+def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, timeout: float, max_attempts: int,
+           reserve: Sequence[str], repair: Command, dry_run: bool) -> dict[str, Any]:
+    return {"id": id, "tenant": tenant, "message": message, "timeoutMs": round(timeout * 1000),
+            "env": [f"{name}={value}" for name, value in (env or {}).items()], "maxAttempts": max_attempts,
+            "reserve": _patterns(reserve), "repairCommand": _argv(repair), "dryRun": dry_run}
 
 
 def _argv(command: Command) -> list[str]:

@@ -1,5 +1,8 @@
 """What can go wrong in a call to a cluster. An agent that fails is not an error: its receipt says so."""
 
+from .branch import Stale
+from .receipt import Receipt
+
 
 class ClusterError(Exception):
     """A call that failed. `code` is a Connect error code, such as "not_found" or "unavailable"."""
@@ -22,3 +25,22 @@ class OutcomeUnknown(ClusterError):
 
     def __init__(self, message: str) -> None:
         super().__init__("unavailable", message)
+
+
+class BranchEnded(ClusterError):
+    """A command could not run in an open branch, or not to its end, because the run has its `receipt`."""
+
+    def __init__(self, receipt: Receipt) -> None:
+        super().__init__("failed_precondition", f"branch {receipt.id} was {receipt.outcome}. {receipt.detail}")
+        self.receipt = receipt
+
+
+class NeedsRepair(ClusterError):
+    """An open branch lost to a conflict, and dropped its writes to what is `stale`. Read each again, then commit again.
+
+    If it has `restarted`, it is a fresh branch, and all of the work must be done again.
+    """
+
+    def __init__(self, stale: list[Stale], restarted: bool) -> None:
+        super().__init__("aborted", f"another run changed {[item.path for item in stale]}")
+        self.stale, self.restarted = stale, restarted

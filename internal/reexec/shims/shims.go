@@ -1,5 +1,6 @@
 // Package shims is the part of package reexec that stands in for other programs, which in a sandbox are links to this
-// binary. It stands apart because what it imports would add a third to every scripted agent's start.
+// binary, and that supervises an open branch. It stands apart because what it imports would add a third
+// to every scripted agent's start.
 package shims
 
 import (
@@ -9,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/gitshim"
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
 	"github.com/branchyard/branchyard/internal/searchshim"
+	"github.com/branchyard/branchyard/internal/supervisor"
 )
 
 func init() {
@@ -17,5 +19,7 @@ func init() {
 		os.Exit(gitshim.Main(os.Args[1:]))
 	case searchshim.StandsInFor(program):
 		os.Exit(searchshim.Main(program, os.Args[1:]))
+	case len(os.Args) == 2 && os.Args[1] == supervisor.Command:
+		os.Exit(supervisor.Main())
 	}
 }

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+const (
+	inputChunk = 256 << 10
+	// killPatience is how long Exec tries to kill a command once its context has ended.
+	killPatience = 5 * time.Second
+)
+
+// Branch is a run that is driven from outside. It is safe for concurrent use.
+type Branch struct {
+	client *Client
+	// ID is the run's.
+	ID string
+}
+
+// EndedError says that a command could not run, or not to its end, because the run has ended.
+type EndedError struct{ Receipt *api.Receipt }
+
+func (e *EndedError) Error() string {
+	return fmt.Sprintf("the branch %q is no longer open: it was %s. %s", e.Receipt.Id, e.Receipt.Outcome, e.Receipt.Detail)
+}
+
+// Open starts a run that has no command of its own, and stays open for Exec. Its errors are those of Start.
+func (c *Client) Open(ctx context.Context, spec *api.RunSpec) (*Branch, error) {
+	spec.Open = true
+	if _, err := c.Start(ctx, spec); err != nil {
+		return nil, err
+	}
+	return c.Branch(spec.Id), nil
+}
+
+// Branch returns a branch that was opened before, perhaps by another process.
+func (c *Client) Branch(id string) *Branch { return &Branch{c, id} }
+
+// Exec runs a command in the branch's sandbox, once, and returns its exit code. Any of the streams may be nil.
+// If ctx ends or a stream fails, the command is killed. A Read of stdin may still be under way when Exec returns.
+func (b *Branch) Exec(ctx context.Context, command []string, stdin io.Reader, stdout, stderr io.Writer) (int, error) {
+	request := &api.ExecRequest{Id: b.ID, Call: NewID(), Command: command, HasInput: stdin != nil}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if stdin != nil {
+		go func() {
+			if err := b.feed(ctx, request.Call, stdin); err != nil {
+				fail(fmt.Errorf("passing on the input: %w", err))
+			}
+		}()
+	}
+	for {
+		reply, err := unary(ctx, b.client, service.Exec, request)
+		for _, frame := range reply.GetOutput() {
+			to := stdout
+			if frame.Stderr {
+				to = stderr
+			}
+			if to != nil && err == nil {
+				_, err = to.Write(frame.Data)
+			}
+			request.Command, request.Received = nil, request.Received+uint64(len(frame.Data))
+		}
+		switch {
+		case err != nil:
+			killing, cancel := context.WithTimeout(context.WithoutCancel(ctx), killPatience)
+			defer cancel()
+			_, _ = unary(killing, b.client, service.ExecInput, &api.ExecInputRequest{Id: b.ID, Call: request.Call, Kill: true}) // err says more
+			return 0, cmp.Or(context.Cause(ctx), err)
+		case reply.Receipt != nil:
+			return 0, &EndedError{reply.Receipt}
+		case reply.ExitCode != nil:
+			return int(*reply.ExitCode), nil
+		}
+	}
+}
+
+// feed passes on input until it ends, or the command takes no more.
+func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
+	request, buffer := &api.ExecInputRequest{Id: b.ID, Call: call}, make([]byte, inputChunk)
+	for {
+		if len(request.Data) == 0 && !request.Last {
+			count, err := input.Read(buffer)
+			if request.Data, request.Last = buffer[:count], errors.Is(err, io.EOF); err != nil && !request.Last {
+				return err
+			}
+		}
+		reply, err := unary(ctx, b.client, service.ExecInput, request)
+		if err != nil || reply.InputClosed || reply.Receipt != nil {
+			return err
+		}
+		if reply.InputTaken > request.Offset {
+			request.Data = request.Data[min(reply.InputTaken-request.Offset, uint64(len(request.Data))):]
+			request.Offset = reply.InputTaken
+		}
+	}
+}
+
+// Commit asks to land the branch, with a message unless that is empty. It returns the run's receipt, whatever the outcome,
+// or else a conflict: the branch is then still open, to be repaired and committed again.
+// After an *UnknownOutcomeError it is safe to call Commit again.
+func (b *Branch) Commit(ctx context.Context, message string) (*api.Receipt, *api.BranchConflict, error) {
+	reply, err := settle(ctx, b, service.Commit, &api.CommitRequest{Id: b.ID, Call: NewID(), Message: message})
+	return reply.GetReceipt(), reply.GetConflict(), err
+}
+
+// Close ends the run as aborted, unless it has ended already, and returns its receipt. Its changes are kept for an Apply.
+func (b *Branch) Close(ctx context.Context) (*api.Receipt, error) {
+	reply, err := settle(ctx, b, service.Close, &api.CloseRequest{Id: b.ID})
+	return reply.GetReceipt(), err
+}
+
+// settle repeats a call until it has a receipt or a conflict.
+func settle[Request any](ctx context.Context, b *Branch,
+	method func(service, context.Context, *Request) (*api.BranchReply, error), request *Request,
+) (reply *api.BranchReply, err error) {
+	for asked := false; err == nil && reply.GetReceipt() == nil && reply.GetConflict() == nil; asked = true {
+		r := &retrier{client: b.client, uncertain: asked}
+		err = r.outcome(b.ID, r.do(ctx, func(s service) (err error) {
+			reply, err = method(s, ctx, request)
+			return err
+		}))
+	}
+	return reply, err
+}

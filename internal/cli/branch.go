@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+func newBranch() *cobra.Command {
+	return Family("branch", "Drive a run from outside, one command at a time", newBranchOpen(), newBranchExec(), newBranchCommit(), newBranchClose())
+}
+
+func newBranchOpen() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "open",
+		Short: "Start a run that waits for commands, and print its id",
+		Long: `Start a run that waits for commands, and print its id. It has one sandbox, so processes and scratch files last
+between commands. If it is neither committed nor closed within --timeout, it is killed.`,
+		Example: `  id=$(branchyard branch open --timeout 30m)
+  branchyard branch exec "$id" -- sed -i s/teh/the/ README.md
+  branchyard branch commit "$id" -m 'Fix a typo'`,
+		Args: cobra.NoArgs,
+	}
+	s, repair := newAgentSubmission(command)
+	command.Flag("detach").Hidden = true // it always does
+	command.Flag("repair").Usage = "after a conflict, run this shell command on the newer snapshot instead of exiting 6"
+	command.RunE = Connected(func(c Call) error {
+		s.spec.Open, s.spec.RepairCommand, s.detach = true, shell(*repair), true
+		return s.submit(c)
+	})
+	return command
+}
+
+func newBranchExec() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "exec ID -- COMMAND [ARG...]",
+		Short: "Run a command in an open branch",
+		Long: `Run a command in an open branch, in /workspace, and stream its input and output. Interrupting this kills the
+command, and leaves the branch open. It exits as the command did: 126 or 127 if that could not start, and 125 if the
+branch could not run it to its end.`,
+		Example: "  branchyard branch exec fix-42 -- go test ./...\n  branchyard branch exec fix-42 -- patch -p1 < fix.patch",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	stdin := command.Flags().BoolP("stdin", "i", false, "pass on standard input (default: if it is a pipe or a file)")
+	run := Connected(func(c Call) error {
+		var input io.Reader
+		// Programs such as rg would wait for a pipe that stood for a terminal.
+		if info, err := os.Stdin.Stat(); *stdin || !c.Flags().Changed("stdin") && err == nil && info.Mode()&fs.ModeCharDevice == 0 {
+			input = c.InOrStdin()
+		}
+		code, err := c.Cluster.Branch(c.Operands[0]).Exec(c.Context(), c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
+		if err != nil || code == 0 {
+			return err
+		}
+		return exitError{code: code}
+	})
+	command.RunE = func(command *cobra.Command, args []string) error {
+		err := run(command, args)
+		if _, exited := errors.AsType[exitError](err); err != nil && !exited {
+			return exitError{exitNoCommand, err}
+		}
+		return err
+	}
+	return command
+}
+
+func newBranchCommit() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "commit ID",
+		Short: "Land an open branch, or say what it must repair",
+		Long: `Land an open branch. After a conflict this exits 6 and prints what changed. The branch has then moved to the head
+and dropped its writes to the stale paths. Read each of those again, repair the work, and commit again.
+` + runExitCodes,
+		Example: "  branchyard branch commit fix-42 -m 'Fix the parser'",
+		Args:    cobra.ExactArgs(1),
+	}
+	message := command.Flags().StringP("message", "m", "", "the commit message")
+	command.RunE = Connected(func(c Call) error {
+		id := c.Operands[0]
+		receipt, conflict, err := c.Cluster.Branch(id).Commit(c.Context(), *message)
+		switch {
+		case errors.Is(err, client.ErrInvalid):
+			return exitError{exitUsage, err}
+		case err != nil:
+			return reportUnfinished(c, id, err)
+		case conflict != nil:
+			return reportConflict(c, id, conflict)
+		}
+		return conclude(c, receipt)
+	})
+	return command
+}
+
+// reportConflict puts the diffs on standard output, and the advice on standard error.
+func reportConflict(c Call, id string, conflict *api.BranchConflict) error {
+	if WantsJSON(c.Command) {
+		object := Fields(conflict)
+		object["id"], object["outcome"] = id, "conflict"
+		return errors.Join(PrintJSON(c.Command, object), exitError{code: exitStale})
+	}
+	advice := "Its writes to these are dropped. Read each again, repair the work, and commit again:"
+	if conflict.Restarted {
+		advice = "That cannot be repaired, so it is a fresh branch now. Do all of the work again. It lost:"
+	}
+	for _, stale := range conflict.Stale {
+		fmt.Fprintf(c.OutOrStdout(), "# %s was changed at version %d by run %s\n%s", Inert(stale.Path), stale.Version, Inert(stale.Run), stale.Diff)
+		advice += "\n  " + Inert(stale.Path)
+	}
+	return exitError{exitStale, fmt.Errorf("branch %s has a conflict, and is still open. %s", Inert(id), advice)}
+}
+
+func newBranchClose() *cobra.Command {
+	return &cobra.Command{
+		Use:     "close ID",
+		Short:   "End an open branch without committing it",
+		Long:    "End an open branch as aborted, and print its receipt. Its changes are kept for diff and apply.\nA branch that has ended stays as it is.",
+		Example: "  branchyard branch close fix-42",
+		Args:    cobra.ExactArgs(1),
+		RunE: Connected(func(c Call) error {
+			receipt, err := c.Cluster.Branch(c.Operands[0]).Close(c.Context())
+			if err != nil {
+				return reportUnfinished(c, c.Operands[0], err)
+			}
+			return reportReceipt(c, receipt)
+		}),
+	}
+}

@@ -1,0 +1,110 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+)
+
+// Open branches
+//
+// The agent of a run that is driven from outside is a supervisor, which never ends by itself. A commit is that agent's
+// submission, so the sandbox lasts through a repair. Where checks must run they end the sandbox, as they do any agent's.
+// The supervisor is therefore the run's repair command too, unless the caller gave one.
+
+// ErrClosed is the error with which Machine.Run ends an open branch that its caller has given up.
+var ErrClosed error = closedError{}
+
+type closedError struct{}
+
+func (closedError) Error() string { return "the branch was closed" }
+
+// Unwrap returns a new ending each time, since kept changes are added to it.
+func (closedError) Unwrap() error {
+	return &ending{outcome: api.Aborted, reason: api.ReasonClosed, detail: "It was closed, so nothing was committed."}
+}
+
+// Open is an open branch, for as long as one supervisor runs. Machine.Run must wait for its calls to return.
+type Open struct{ session *session }
+
+// Inherited returns the conflict that the supervisor has been started to repair, or nil if the branch is a fresh one.
+func (o *Open) Inherited() *api.BranchConflict {
+	if o.session.repairs == 0 {
+		return nil
+	}
+	return o.conflict(*o.session.stale.Load())
+}
+
+// Commit tries to land the branch, and returns what must be repaired first. If that is nil, the supervisor is being stopped.
+func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
+	s := o.session
+	s.spec.Message = cmp.Or(message, s.spec.Message)
+	// Another agent would be run again for this. Here that would lose the caller's work, so it is only reminded.
+	if owed := s.branch.Owed(); len(owed) > 0 {
+		return o.conflict(slices.DeleteFunc(slices.Clone(*s.stale.Load()), func(item agent.Stale) bool {
+			_, found := slices.BinarySearch(owed, item.Path)
+			return !found
+		}))
+	}
+	if !slices.Equal(s.spec.RepairCommand, s.spec.Command) {
+		s.submitting.Store(true)
+		s.stopAgent()
+		return nil
+	}
+	repairing, _ := s.submitFromAgent(func() (bool, error) { // the session hears of any error
+		stale, err := s.moveOn()
+		conflict = o.conflict(stale)
+		if conflict.Restarted = errors.Is(err, errAgain); conflict.Restarted {
+			s.repairs = 0
+			s.branch.Restart(s.attempt.Load().head, s.guard())
+			return true, nil
+		}
+		return len(stale) > 0, err
+	})
+	if !repairing {
+		return nil
+	}
+	return conflict
+}
+
+func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
+	conflict := &api.BranchConflict{}
+	for _, item := range stale {
+		conflict.Stale = append(conflict.Stale, &api.StalePath{
+			Path: o.session.shown([]string{item.Path})[0], Version: item.Version, Run: item.Run,
+			Diff: strings.ToValidUTF8(o.session.Output.secrets.mask(item.Diff), "\uFFFD"),
+		})
+	}
+	return conflict
+}
+
+// Masking returns a writer that hides the tenant's secrets. Closing it lets out what it has held back.
+func (o *Open) Masking(to io.Writer) io.WriteCloser {
+	return &masking{secrets: o.session.Output.secrets, to: to}
+}
+
+type masking struct {
+	secrets secrets
+	to      io.Writer
+	held    []byte
+}
+
+func (m *masking) Write(p []byte) (int, error) {
+	safe := p
+	if len(m.secrets) > 0 {
+		safe, m.held = m.secrets.maskStream(append(m.held, p...))
+	}
+	_, err := m.to.Write(safe)
+	return len(p), err
+}
+
+func (m *masking) Close() error {
+	_, err := io.WriteString(m.to, m.secrets.mask(string(m.held)))
+	m.held = nil
+	return err
+}

@@ -1,0 +1,26 @@
+package worker
+
+import (
+	"context"
+	"errors"
+
+	"github.com/branchyard/branchyard/internal/openbranch"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+func (w *worker) drive(ctx context.Context, request *pb.Drive) (*pb.Driven, error) {
+	w.mu.Lock()
+	run := w.runs[request.Run]
+	w.mu.Unlock()
+	switch {
+	case run == nil || run.spec.Tenant != request.Tenant: // a request that will not be accepted is listed too, briefly
+		return &pb.Driven{}, nil
+	case run.open == nil:
+		return &pb.Driven{Invalid: "it is not an open branch"}, nil
+	}
+	reply, err := run.open.Drive(ctx, request)
+	if err != nil && !errors.Is(err, openbranch.ErrEnded) {
+		return &pb.Driven{Invalid: err.Error()}, nil
+	}
+	return &pb.Driven{Reply: reply}, nil
+}

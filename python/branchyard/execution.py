@@ -1,0 +1,86 @@
+"""One command in an open branch."""
+
+from __future__ import annotations
+
+import base64
+import contextlib
+import secrets
+import threading
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from typing import Any
+
+from .errors import BranchEnded, ClusterError
+from .receipt import Receipt
+
+INPUT_CHUNK = 256 << 10
+
+Listener = Callable[[bytes], object]
+
+
+@dataclass(frozen=True)
+class Completed:
+    """How a command ended, and what it printed."""
+
+    exit_code: int
+    stdout: bytes
+    stderr: bytes
+
+
+class Execution:
+    """Every call names the command by one random id and counts its bytes, so a call that is repeated does nothing."""
+
+    def __init__(self, call: Callable[[str, dict[str, Any]], Any], run: str) -> None:
+        self._call, self._names = call, {"id": run, "call": secrets.token_hex(12)}
+        self._taken = 0
+        self._input_error: Exception | None = None
+
+    def run(self, argv: list[str], stdin: bytes | Iterable[bytes] | None, on_stdout: Listener | None,
+            on_stderr: Listener | None) -> Completed:
+        if stdin is not None:
+            threading.Thread(target=self._feed, args=([stdin] if isinstance(stdin, bytes) else stdin,),
+                             daemon=True).start()
+        stdout, stderr, received = bytearray(), bytearray(), 0
+        listeners = {False: on_stdout or stdout.extend, True: on_stderr or stderr.extend}
+        reply: dict[str, Any] = {}
+        try:
+            while "exitCode" not in reply:
+                reply = self._call("Exec", self._names | {
+                    "command": [] if received else argv, "hasInput": stdin is not None, "received": received})
+                if "receipt" in reply:
+                    raise BranchEnded(Receipt.from_json(reply["receipt"]))
+                for frame in reply.get("output", []):
+                    data = base64.b64decode(frame["data"])
+                    received += len(data)
+                    listeners[frame.get("stderr", False)](data)
+        except BaseException:
+            self._kill()
+            raise
+        if self._input_error:
+            raise self._input_error
+        return Completed(reply["exitCode"], bytes(stdout), bytes(stderr))
+
+    def _feed(self, chunks: Iterable[bytes]) -> None:
+        try:
+            for chunk in chunks:
+                if not self._give(memoryview(chunk), False):
+                    return
+            self._give(memoryview(b""), True)
+        except Exception as error:
+            self._input_error = error
+            self._kill()
+
+    def _give(self, data: memoryview, last: bool) -> bool:
+        """Say whether the command takes more."""
+        while data or last:
+            reply = self._call("ExecInput", self._names | {
+                "offset": self._taken, "data": base64.b64encode(data[:INPUT_CHUNK]).decode(), "last": last})
+            if reply.get("inputClosed") or "receipt" in reply:
+                return False
+            taken = int(reply.get("inputTaken", self._taken))
+            data, self._taken = data[taken - self._taken:], taken
+        return True
+
+    def _kill(self) -> None:
+        with contextlib.suppress(ClusterError):
+            self._call("ExecInput", self._names | {"kill": True})
