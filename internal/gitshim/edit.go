@@ -83,7 +83,7 @@ func (e *edit) build(named []string) (dir string, err error) {
 	for count := range len(l.Commits) + 1 {
 		message := "before"
 		if count > 0 {
-			message = l.Commits[count-1].Message
+			message = string(l.Commits[count-1].Message)
 		}
 		if err := e.commit(e.filesAfter(count, nil), message); err != nil {
 			return "", err
@@ -180,7 +180,7 @@ func (e *edit) readCommits() (commits []localCommit, err error) {
 		if err != nil {
 			return nil, err
 		}
-		commit := localCommit{strings.TrimSpace(message), time.Now().UnixNano(), e.differences(files, 0)}
+		commit := localCommit{[]byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
 		if i <= len(e.local.Commits) {
 			commit.UnixNs = e.local.Commits[i-1].UnixNs
 		}

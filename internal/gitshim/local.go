@@ -1,8 +1,7 @@
 package gitshim
 
 import (
-	"bytes"
-	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -20,6 +19,32 @@ const localFile = "/tmp/.git-local"
 
 // A tree holds some files by path. A side with no mode stands for a missing one.
 type tree map[string]agent.Side
+
+// A savedFile has its path as bytes, since JSON would change a string that is not UTF-8.
+type savedFile struct {
+	Path []byte
+	agent.Side
+}
+
+// MarshalJSON implements json.Marshaler.
+func (t tree) MarshalJSON() ([]byte, error) {
+	var files []savedFile
+	for path, side := range t {
+		files = append(files, savedFile{[]byte(path), side})
+	}
+	return json.Marshal(files)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *tree) UnmarshalJSON(data []byte) error {
+	var files []savedFile
+	err := json.Unmarshal(data, &files)
+	*t = tree{}
+	for _, file := range files {
+		(*t)[string(file.Path)] = file.Side
+	}
+	return err
+}
 
 // local is the index and the commits that the agent has made. It is also the history with those commits on top.
 // None of it decides what lands, which is always the files as they are.
@@ -39,7 +64,7 @@ type saved struct {
 }
 
 type localCommit struct {
-	Message string
+	Message []byte
 	UnixNs  int64
 	Files   tree // those that are not original
 }
@@ -52,19 +77,22 @@ func loadLocal(history agent.History) (*local, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return l, gob.NewDecoder(bytes.NewReader(data)).Decode(&l.saved)
+	return l, json.Unmarshal(data, &l.saved)
 }
 
 func (l *local) save() error {
-	var data bytes.Buffer
-	return errors.Join(gob.NewEncoder(&data).Encode(l.saved), renameio.WriteFile(localFile, data.Bytes(), 0o600))
+	data, err := json.Marshal(l.saved)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(localFile, data, 0o600)
 }
 
 // message is the run's: those of all its commits, oldest first.
 func (l *local) message() string {
 	var messages []string
 	for _, commit := range l.Commits {
-		messages = append(messages, commit.Message)
+		messages = append(messages, string(commit.Message))
 	}
 	return strings.Join(messages, "\n\n")
 }
@@ -97,7 +125,7 @@ func (l *local) Log(newest uint64, limit int, paths []string) (commits []agent.C
 		if len(paths) == 0 || slices.ContainsFunc(l.changedBy(number), arguments{paths: paths}.mayMatch) {
 			commit := l.Commits[number-1]
 			commits = append(commits, agent.Commit{
-				Version: version, UnixNs: commit.UnixNs, Message: commit.Message, Run: os.Getenv(agent.RunVariable), Tenant: os.Getenv(agent.TenantVariable),
+				Version: version, UnixNs: commit.UnixNs, Message: string(commit.Message), Run: os.Getenv(agent.RunVariable), Tenant: os.Getenv(agent.TenantVariable),
 			})
 		}
 	}
