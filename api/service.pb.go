@@ -2471,9 +2471,12 @@ type Change struct {
 	// "add", "modify", "merge", "delete", "context_put", "context_delete", "counter_add", "send", "receive" or "policy".
 	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// A path, context key, counter or mailbox.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Mode          uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
-	Amount        int64  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Key    string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Mode   uint32 `protobuf:"varint,3,opt,name=mode,proto3" json:"mode,omitempty"`
+	Amount int64  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// If asked for, the first 1 KiB of a context value or a message, and its whole size.
+	Value         []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	ValueSize     uint64 `protobuf:"varint,6,opt,name=value_size,json=valueSize,proto3" json:"value_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2536,6 +2539,20 @@ func (x *Change) GetAmount() int64 {
 	return 0
 }
 
+func (x *Change) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *Change) GetValueSize() uint64 {
+	if x != nil {
+		return x.ValueSize
+	}
+	return 0
+}
+
 type LogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only commits that changed this file, or anything under this directory.
@@ -2543,7 +2560,17 @@ type LogRequest struct {
 	// The newest version to list.
 	At *uint64 `protobuf:"varint,2,opt,name=at,proto3,oneof" json:"at,omitempty"`
 	// Zero means 100.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only this tenant's commits.
+	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Only commits after this version.
+	After uint64 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	// End the log at the newest commit of the path that is stamped before this time.
+	SinceUnixNs *int64 `protobuf:"varint,6,opt,name=since_unix_ns,json=sinceUnixNs,proto3,oneof" json:"since_unix_ns,omitempty"`
+	// Only commits that are stamped before this time.
+	BeforeUnixNs *int64 `protobuf:"varint,7,opt,name=before_unix_ns,json=beforeUnixNs,proto3,oneof" json:"before_unix_ns,omitempty"`
+	// With no path: give the changes to context and the messages sent their values.
+	Values        bool `protobuf:"varint,8,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2597,6 +2624,41 @@ func (x *LogRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *LogRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *LogRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LogRequest) GetSinceUnixNs() int64 {
+	if x != nil && x.SinceUnixNs != nil {
+		return *x.SinceUnixNs
+	}
+	return 0
+}
+
+func (x *LogRequest) GetBeforeUnixNs() int64 {
+	if x != nil && x.BeforeUnixNs != nil {
+		return *x.BeforeUnixNs
+	}
+	return 0
+}
+
+func (x *LogRequest) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
 }
 
 type CommitList struct {
@@ -4593,18 +4655,28 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\aunix_ns\x18\x05 \x01(\x03R\x06unixNs\x12/\n" +
 	"\achanges\x18\x06 \x03(\v2\x15.branchyard.v1.ChangeR\achanges\x12'\n" +
 	"\x0fchanges_omitted\x18\a \x01(\bR\x0echangesOmitted\x12\x12\n" +
-	"\x04hash\x18\b \x01(\fR\x04hash\"Z\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\"\x8f\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
 	"\x04mode\x18\x03 \x01(\rR\x04mode\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x12R\x06amount\"R\n" +
+	"\x06amount\x18\x04 \x01(\x12R\x06amount\x12\x14\n" +
+	"\x05value\x18\x05 \x01(\fR\x05value\x12\x1d\n" +
+	"\n" +
+	"value_size\x18\x06 \x01(\x04R\tvalueSize\"\x91\x02\n" +
 	"\n" +
 	"LogRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x13\n" +
 	"\x02at\x18\x02 \x01(\x04H\x00R\x02at\x88\x01\x01\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limitB\x05\n" +
-	"\x03_at\"Q\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x04R\x05after\x12'\n" +
+	"\rsince_unix_ns\x18\x06 \x01(\x03H\x01R\vsinceUnixNs\x88\x01\x01\x12)\n" +
+	"\x0ebefore_unix_ns\x18\a \x01(\x03H\x02R\fbeforeUnixNs\x88\x01\x01\x12\x16\n" +
+	"\x06values\x18\b \x01(\bR\x06valuesB\x05\n" +
+	"\x03_atB\x10\n" +
+	"\x0e_since_unix_nsB\x11\n" +
+	"\x0f_before_unix_ns\"Q\n" +
 	"\n" +
 	"CommitList\x12/\n" +
 	"\acommits\x18\x01 \x03(\v2\x15.branchyard.v1.CommitR\acommits\x12\x12\n" +

@@ -97,17 +97,21 @@ func (c *Client) export(ctx context.Context, request *api.ExportRequest, visit f
 
 // Log returns up to limit commits that changed anything at or under path, newest first. Zero means all.
 func (c *Client) Log(ctx context.Context, path string, at *uint64, limit int) ([]*api.Commit, error) {
+	return c.LogWith(ctx, &api.LogRequest{Path: api.QuotePath(path), At: at}, limit)
+}
+
+// LogWith is Log with all of the request's options but its limit.
+func (c *Client) LogWith(ctx context.Context, request *api.LogRequest, limit int) ([]*api.Commit, error) {
 	var commits []*api.Commit
-	for {
-		request := &api.LogRequest{Path: api.QuotePath(path), At: at, Limit: 1000}
-		if limit > 0 {
+	for request = request.CloneVT(); ; {
+		if request.Limit = 1000; limit > 0 {
 			request.Limit = uint32(min(limit-len(commits), 1000))
 		}
 		page, err := unary(ctx, c, service.Log, request)
 		if err != nil {
 			return nil, err
 		}
-		commits, at = append(commits, page.Commits...), &page.Next
+		commits, request.At = append(commits, page.Commits...), &page.Next
 		if page.Next == 0 || limit > 0 && len(commits) >= limit {
 			return commits, nil
 		}

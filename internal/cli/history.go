@@ -16,13 +16,18 @@ const changesShown = 20
 
 func newLog() *cobra.Command {
 	var limit uint
+	var tenant string
+	var from since
 	command := &cobra.Command{
 		Use:     "log [PATH]",
 		Short:   "List commits, newest first",
-		Example: "  branchyard log\n  branchyard log src/parser.go -n 5 --json",
+		Long:    "List commits, newest first.\n\n" + aboutSince,
+		Example: "  branchyard log --tenant red --since 30m\n  branchyard log src/parser.go -n 5 --json",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
-			commits, err := c.Cluster.Log(c.Context(), workspacePath(c.arg(0)), c.version("at"), int(limit))
+			commits, err := c.Cluster.LogWith(c.Context(), &api.LogRequest{
+				Path: api.QuotePath(workspacePath(c.arg(0))), At: c.version("at"), Tenant: tenant, After: from.version, SinceUnixNs: from.unixNs,
+			}, int(limit))
 			if err != nil {
 				return err
 			}
@@ -37,6 +42,8 @@ func newLog() *cobra.Command {
 		}),
 	}
 	command.Flags().UintVarP(&limit, "limit", "n", 100, "how many; 0 means all")
+	command.Flags().StringVar(&tenant, "tenant", "", "only this tenant's commits")
+	command.Flags().Var(&from, "since", "only commits after this version, or since this time")
 	return atFlag(command)
 }
 

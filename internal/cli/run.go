@@ -103,21 +103,26 @@ or merge under its rule. What else it read is checked only through --depends. Th
 
 func newRevert() *cobra.Command {
 	revert := &api.Revert{}
+	var from since
 	command := &cobra.Command{
-		Use:   "revert (ID | --all-of TENANT --since VERSION)",
-		Short: "Undo a commit, or a tenant's commits since a version",
+		Use:   "revert (ID | --all-of TENANT --since VERSION|TIME)",
+		Short: "Undo a commit, or a tenant's commits since a version or a time",
 		Long: "Undo commits as a new run. If later work is in the way, nothing changes and the receipt names it.\n" +
-			"A commit is undone at most once.\n" + runExitCodes,
-		Example: "  branchyard revert fix-parser\n  branchyard revert --all-of red --since 1200",
+			"A commit is undone at most once.\n\n" + aboutSince + "\n" + runExitCodes,
+		Example: "  branchyard revert fix-parser\n  branchyard revert --all-of red --since 1200\n  branchyard revert --all-of red --since 30m",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	s := newSubmission(command)
 	command.Flags().StringVar(&revert.Tenant, "all-of", "", "undo every commit of this tenant after --since")
-	command.Flags().Uint64Var(&revert.Since, "since", 0, "the last version to keep")
+	command.Flags().Var(&from, "since", "the last version to keep, or the time from which to undo")
 	command.MarkFlagsRequiredTogether("all-of", "since")
 	command.RunE = Connected(func(c Call) error {
 		if revert.Run, s.spec.Revert = c.arg(0), revert; (revert.Run == "") == (revert.Tenant == "") {
 			return UsageError("name one run, or give --all-of and --since")
+		}
+		var err error
+		if revert.Since, err = from.lastKept(c); err != nil {
+			return err
 		}
 		return s.submit(c)
 	})

@@ -12,8 +12,8 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// maxChanges is how many changes are listed with one commit.
-const maxChanges = 5000
+// maxChanges is how many changes are listed with one commit, and maxChangeValue how much of a value.
+const maxChanges, maxChangeValue = 5000, 1 << 10
 
 // commits visits, in order, the commits from first to last that changed anything within path.
 func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, path string, visit func(*api.Commit) error) error {
@@ -21,7 +21,7 @@ func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, 
 		if err != nil {
 			return err
 		}
-		commit, err := g.describe(ctx, who, end, path)
+		commit, err := g.describe(ctx, who, end, path, false)
 		if err == nil && (path == "" || len(commit.Changes) > 0) {
 			err = visit(commit)
 		}
@@ -33,7 +33,7 @@ func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, 
 }
 
 // describe lists what the caller may see of a commit's changes: those within path, or with no path all of them.
-func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string) (*api.Commit, error) {
+func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path string, values bool) (*api.Commit, error) {
 	var changes []*api.Change
 	if end.Commit.Policy != nil && path == "" {
 		changes = append(changes, &api.Change{Kind: "policy"})
@@ -46,7 +46,11 @@ func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path s
 		if kind == "" || path != "" && (m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, path)) {
 			continue
 		}
-		if changes = append(changes, &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount}); len(changes) > maxChanges {
+		change := &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Mode: m.Mode, Amount: m.Amount}
+		if values && (m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_SEND) {
+			change.Value, change.ValueSize = m.Value[:min(len(m.Value), maxChangeValue)], uint64(len(m.Value))
+		}
+		if changes = append(changes, change); len(changes) > maxChanges {
 			break
 		}
 	}

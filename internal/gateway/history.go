@@ -47,17 +47,40 @@ func unlessCollected(err error) error {
 	return err
 }
 
-// A commitPage gathers commits until it is full.
+// A commitPage gathers the commits that a request asks for, newest first, until it is full.
 type commitPage struct {
 	api.CommitList
-	limit, bytes int
+	request *api.LogRequest
+	// If set: after this, a page that has looked at a commit ends, and may be empty.
+	deadline    time.Time
+	seen, bytes int
+	// The log has no more: it has passed the request's version or time.
+	ended bool
+}
+
+// wants judges the next older commit.
+func (p *commitPage) wants(end *pb.End) bool {
+	r, stamp := p.request, end.Receipt.EndedUnixNs
+	p.seen++
+	p.ended = p.ended || end.Commit.Version <= r.After || r.SinceUnixNs != nil && stamp < *r.SinceUnixNs
+	return !p.ended && (r.Tenant == "" || r.Tenant == end.Receipt.Tenant) && (r.BeforeUnixNs == nil || stamp < *r.BeforeUnixNs)
 }
 
 func (p *commitPage) add(commit *api.Commit) {
 	p.Commits, p.bytes = append(p.Commits, commit), p.bytes+commit.SizeVT()
 }
 
-func (p *commitPage) full() bool { return len(p.Commits) >= p.limit || p.bytes >= 4*batchBytes }
+func (p *commitPage) full() bool {
+	return p.ended || len(p.Commits) >= int(min(cmp.Or(p.request.Limit, defaultListLimit), maxLogLimit)) ||
+		p.bytes >= 4*batchBytes || p.seen > 0 && !p.deadline.IsZero() && time.Now().After(p.deadline)
+}
+
+func (p *commitPage) list() *api.CommitList {
+	if p.ended || p.Next <= p.request.After {
+		p.Next = 0
+	}
+	return &p.CommitList
+}
 
 func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.CommitList, error) {
 	v, err := g.viewAt(ctx, request.At)
@@ -71,26 +94,31 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 	if !v.caller.rules.CanSee(path) {
 		return nil, denied("the tenant %q may not read %q", v.caller.tenant, path)
 	}
+	if request.Tenant != "" && v.caller.operator {
+		if _, err := v.caller.actAs(request.Tenant); err != nil {
+			return nil, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	page := &commitPage{limit: int(min(cmp.Or(request.Limit, defaultListLimit), maxLogLimit))}
+	page := &commitPage{request: request, deadline: time.Now().Add(scanPatience)}
 	if path != "" && v.caller.rules.CanRead(path) {
 		entries, err := lookup(ctx, v.Snapshot, []string{path}, false)
 		if err != nil {
 			return nil, err
 		}
 		if entries[0].Kind != pb.Entry_DIRECTORY {
-			if err := g.logFile(ctx, v, path, page); err != nil || len(page.Commits) > 0 {
-				return &page.CommitList, unlessCollected(err)
+			if err := g.logFile(ctx, v, path, page); err != nil || page.seen > 0 {
+				return page.list(), unlessCollected(err)
 			}
 		}
 	}
 	if path == "" {
 		err = g.logByScan(ctx, v, "", page)
 	} else {
-		page, err = g.logDirectory(ctx, v, path, page.limit)
+		page, err = g.logDirectory(ctx, v, path, page)
 	}
-	return &page.CommitList, unlessCollected(err)
+	return page.list(), unlessCollected(err)
 }
 
 // logFile follows one file's own versions, so its cost depends neither on other commits nor on the size of these.
@@ -117,30 +145,41 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 		} else if change.Edit != nil {
 			newer.Kind = "merge"
 		}
-		page.add(publicCommit(v.caller, end, []*api.Change{newer}))
+		if page.wants(end) {
+			page.add(publicCommit(v.caller, end, []*api.Change{newer}))
+		}
 	}
 	return nil
 }
 
-// logByScan looks through the history. After scanPatience it ends the page, which may then be empty.
+// logByScan looks through the history.
 func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commitPage) error {
-	started := time.Now()
 	return backwards(v.Version, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
-		var found []*api.Commit
-		if err := g.commits(ctx, v.caller, max(first, 1), last, dir, func(commit *api.Commit) error {
-			found = append(found, commit)
-			return nil
-		}); err != nil {
-			return false, err
+		var ends []*pb.End
+		for end, err := range g.stores.At(v.Tenant, last).History(ctx, max(first, 1), false) {
+			if err != nil {
+				return false, err
+			}
+			ends = append(ends, end)
 		}
-		for _, commit := range slices.Backward(found) {
+		for _, end := range slices.Backward(ends) {
 			if page.full() {
-				page.Next = commit.Version
+				page.Next = end.Commit.Version
 				return true, nil
 			}
-			page.add(commit)
+			if dir == "" && !page.wants(end) {
+				continue
+			}
+			commit, err := g.describe(ctx, v.caller, end, dir, page.request.Values)
+			if err != nil {
+				return false, err
+			}
+			if dir == "" || len(commit.Changes) > 0 && page.wants(end) {
+				page.add(commit)
+			}
 		}
-		if enough = page.full() || time.Since(started) > scanPatience; enough {
+		page.seen++
+		if enough = page.full() || first <= page.request.After; enough {
 			page.Next = max(first, 1) - 1
 		}
 		return enough, nil

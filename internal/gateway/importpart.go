@@ -168,7 +168,7 @@ func (i *importer) nameLastWriters(ctx context.Context, paths []string) error {
 	defer cancel()
 	var lost conflicted
 	for _, path := range paths {
-		page := &commitPage{limit: 1}
+		page := &commitPage{request: &api.LogRequest{Limit: 1}}
 		if err := unlessCollected(i.gateway.logFile(ctx, view{i.base, &caller{}}, path, page)); err != nil {
 			return err
 		}

@@ -27,7 +27,7 @@ const (
 	keptNames = 2 * maxChanges
 )
 
-func (g *gateway) logDirectory(ctx context.Context, v view, dir string, limit int) (*commitPage, error) {
+func (g *gateway) logDirectory(ctx context.Context, v view, dir string, empty *commitPage) (*commitPage, error) {
 	type result struct {
 		page *commitPage
 		err  error
@@ -37,7 +37,7 @@ func (g *gateway) logDirectory(ctx context.Context, v view, dir string, limit in
 	results := make(chan result, 2)
 	start := func(fill func(*commitPage) error) {
 		go func() {
-			page := &commitPage{limit: limit}
+			page := &commitPage{request: empty.request, deadline: empty.deadline}
 			err := fill(page)
 			results <- result{page, err}
 		}()
@@ -151,7 +151,9 @@ func (g *gateway) logByNames(ctx context.Context, v view, names *recentNames, pa
 			if err != nil {
 				return err
 			}
-			page.add(publicCommit(v.caller, end, changes))
+			if page.wants(end) {
+				page.add(publicCommit(v.caller, end, changes))
+			}
 		}
 		if partial {
 			page.Next = version - 1

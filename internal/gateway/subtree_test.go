@@ -16,14 +16,14 @@ func TestALogByNamesIsTheLogByScan(t *testing.T) {
 	g, who := &gateway{stores: c.Client}, &caller{operator: true, roster: &roster{}, rules: access.Rules{Tenant: &api.Tenant{}, Operator: true}}
 	at := func(version uint64) view { return view{c.Client.At("tenant", version), who} }
 	for _, dir := range []string{"a", "b", "in"} {
-		want := &commitPage{limit: maxLogLimit}
+		want := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}
 		if err := g.logByScan(c.Context, at(c.Log.Head()), dir, want); err != nil || len(want.Commits) < 3 {
 			t.Fatalf("the scan of %s found %d commits, and %v", dir, len(want.Commits), err)
 		}
 		for _, keep := range []int{2, keptNames} {
 			var got []*api.Commit
 			for version := c.Log.Head(); version > 0; {
-				names, page := &recentNames{keep: keep, onLarge: func() {}}, &commitPage{limit: 7}
+				names, page := &recentNames{keep: keep, onLarge: func() {}}, &commitPage{request: &api.LogRequest{Limit: 7}}
 				err := names.gather(c.Context, at(version), dir)
 				if err == nil {
 					err = g.logByNames(c.Context, at(version), names, page)

@@ -50,7 +50,7 @@ var errPageFull = errors.New("the page is full")
 func (g *gateway) commitsAfter(ctx context.Context, who *caller, after uint64, path string) (*commitPage, error) {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
-	page := &commitPage{limit: maxLogLimit}
+	page := &commitPage{request: &api.LogRequest{Limit: maxLogLimit}}
 	page.Next = min(who.position.Head, after+keys.HistoryBlock)
 	err := g.commits(ctx, who, after+1, page.Next, path, func(commit *api.Commit) error {
 		if page.add(commit); page.full() {
