@@ -31,7 +31,7 @@ type standing struct {
 	queued       float64 // runs, at workers
 	losing       float64 // runs that have lost twice, the second time to another tenant
 	heldUp       float64 // the cost of its commits that reservations hold up, less those that race each other
-	blocked      float64 // that, and the racers that are due
+	blocked      float64 // what of that counts against holders
 	hampered     float64 // that, and what conflicts and mustWaitToReserve keep from landing
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // it has over a second of runs waiting to start
@@ -104,13 +104,17 @@ func (l *Leader) balanceShares() {
 		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
 		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}
-	// With capacity to spare, only a pile of a tenant's runs makes others yield, and not one or two large commits.
+	// With capacity to spare, only a fresh pile of a tenant's runs makes others yield: not a large commit, nor what
+	// is left waiting as the load ends.
 	full := queued >= max(saturatedPart*received, fewestWaiting)
 	for _, t := range tenants {
 		claim := claims[t]
 		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing, t.landed.Owed()) >= fewestWaiting
-		if t.blocked = claim.runs + claim.inTurn(); full {
+		switch t.blocked = 0; {
+		case full:
 			t.blocked = claim.heldUp + claim.inTurn()
+		case claim.runs >= fewestWaiting:
+			t.blocked = claim.runs
 		}
 	}
 	l.makeWayForAll()

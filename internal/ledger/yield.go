@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -99,7 +100,7 @@ func (r *run) setLosing(losing bool) {
 // A claim sums up one tenant's runs that wait.
 type claim struct {
 	heldUp, suspended float64 // in commit cost
-	runs, losing      float64 // those that are held, and all that count as losing
+	runs, losing      float64 // those that were held up within the horizon, and all that count as losing
 	// racers wait for their own tenant's runs, or could not land together with those. They fall due one after another.
 	racers, turns float64
 }
@@ -124,8 +125,11 @@ func (l *Leader) countHeld() map[*tenant]claim {
 			c.suspended += w.cost
 		case blocker == nil:
 		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.add(r, key):
-			c.heldUp, c.runs = c.heldUp+w.cost, c.runs+1
-			c.turns = max(c.turns, float64((l.clock-w.blocked)/(r.length+betweenTurns)))
+			if c.heldUp += w.cost; l.clock-w.since < fair.Horizon {
+				c.runs++
+			}
+			length := cmp.Or(r.length, max(l.now.Sub(time.Unix(0, r.UnixNs))-(l.clock-w.since), 0))
+			c.turns = max(c.turns, float64((l.clock-w.blocked)/(length+betweenTurns)))
 		default:
 			c.racers++
 		}
