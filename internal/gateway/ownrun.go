@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/dispatch"
+	"github.com/branchyard/branchyard/internal/accept"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -105,44 +105,32 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 	if err != nil {
 		return nil, nil, unavailable("%s has no lease", g.node.Name)
 	}
-	accept := &pb.Accept{
+	receipts := func(_ context.Context, tenant, id string, index uint64) (*pb.End, uint64, error) {
+		return g.StoredEnd(tenant, id, index)
+	}
+	verdict, err := accept.Run(lease, g.link, receipts, tenant, &pb.Accept{
 		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary,
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	for index := uint64(0); ; {
-		end, absentAt, err := g.StoredEnd(tenant, id, index)
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case end != nil && !who.owns(end.Receipt.Tenant):
-			return nil, nil, dispatch.TakenError(id)
-		case end != nil:
-			return nil, end.Receipt, nil
-		}
-		accept.AbsentAtIndex = absentAt
-		response, err := g.link.Call(lease, &pb.Request{Tenant: tenant, Call: &pb.Request_Accept{Accept: accept}})
-		if err != nil {
-			return nil, nil, err
-		}
-		switch response.Status {
-		case pb.Response_OK:
-			attempt := &pb.Attempt{Run: id, Serial: response.Start.Serial, Number: response.Start.Attempt, Incarnation: incarnation}
-			return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: response.Head, configEpoch: response.ConfigEpoch, lease: lease}, nil, nil
-		case pb.Response_REFUSED:
-			return nil, nil, refusalOf(response.Refusal)
-		case pb.Response_INVALID:
-			return nil, nil, invalid("%s", response.Error)
-		case pb.Response_FENCED:
-			return nil, nil, unavailable("%s has lost its lease", g.node.Name)
-		case pb.Response_DUPLICATE:
-			if len(response.Runs) > 0 && !who.owns(response.Runs[0].Tenant) {
-				return nil, nil, dispatch.TakenError(id)
-			}
-		}
-		if _, index, err = g.LiveRun(lease, tenant, id, true); err != nil {
-			return nil, nil, err
-		}
+	switch verdict.Status {
+	case pb.Response_OK:
+		attempt := &pb.Attempt{Run: id, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: incarnation}
+		return &ownRun{gateway: g, tenant: tenant, attempt: attempt, fork: verdict.Head, configEpoch: verdict.ConfigEpoch, lease: lease}, nil, nil
+	case pb.Response_REFUSED:
+		return nil, nil, refusalOf(verdict.Refusal)
+	case pb.Response_INVALID:
+		return nil, nil, invalid("%s", verdict.Error)
+	case pb.Response_FENCED:
+		return nil, nil, unavailable("%s has lost its lease", g.node.Name)
 	}
+	end, found, err := g.Despite(lease, tenant, id, who.owns, true)
+	if err == nil && !found {
+		err = unavailable("%s cannot find the earlier run %s", g.node.Name, id)
+	}
+	return nil, end.GetReceipt(), err
 }
 
 // call speaks for the run, for as long as it is told to wait. If the run is over, the error is ended.

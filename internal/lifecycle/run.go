@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/accept"
 	"github.com/branchyard/branchyard/internal/branch"
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
@@ -96,8 +97,8 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	defer r.kill(nil)
 	defer r.Output.close()
 	defer r.repay()
-	if refused := r.accept(nonce); refused != nil {
-		return refused
+	if answer := r.accept(nonce, false); answer != nil {
+		return answer
 	}
 	accepted()
 
@@ -115,31 +116,38 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
 }
 
-// accept returns nil once the run is in the log. A kill does not interrupt it: nobody would end that run.
-func (r *Run) accept(nonce uint64) *pb.Executed {
-	settings, err := r.host.Sequencer.Settings(r.lease, 0)
-	if err != nil {
-		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
-	}
-	r.tenant = settings.Tenants[r.spec.Tenant]
-	response, err := r.host.Sequencer.Call(r.lease, &pb.Request{Tenant: r.spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
+// Cancel takes the place of Execute. It has the run accepted and killed in one step, which leaves a receipt.
+func (r *Run) Cancel(nonce uint64) *pb.Executed {
+	defer r.kill(nil)
+	return r.accept(nonce, true)
+}
+
+// fenced is the answer of a worker that cannot say how a run ends.
+func fenced(err error) *pb.Executed {
+	return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+}
+
+// accept returns nil once the run is live and this worker's. A kill does not interrupt it: nobody would end that run.
+func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
+	r.tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
+	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
-		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()),
+		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
-	}}})
-	if err == nil && response.Status != pb.Response_OK {
-		return &pb.Executed{Status: response.Status, Refusal: response.Refusal, Error: response.Error}
-	}
-	if err == nil {
-		settings, err = r.host.Sequencer.Settings(r.lease, response.ConfigEpoch)
-	}
+	})
 	if err != nil {
-		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+		return fenced(err)
+	} else if verdict.Status != pb.Response_OK {
+		return &pb.Executed{Status: verdict.Status, Receipt: verdict.Receipt, Refusal: verdict.Refusal, Error: verdict.Error}
 	}
-	r.serial, r.tenant = response.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
+	settings, err := r.host.Sequencer.Settings(r.lease, verdict.ConfigEpoch)
+	if err != nil {
+		return fenced(err)
+	}
+	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
 	r.Output.hide(secretsOf(r.tenant))
-	r.begin(response, nil)
+	r.begin(verdict, nil)
 	return nil
 }
 

@@ -18,9 +18,6 @@ import (
 // leasePatience is how long a new run waits for the worker to register, before it is sent elsewhere.
 const leasePatience = time.Second
 
-// After waiting this long to be admitted, a run looks its id up again, since the sequencer's memory of ids is short.
-const staleLookup = 15 * time.Second
-
 // A liveRun is a run that this worker is executing.
 type liveRun struct {
 	*lifecycle.Run
@@ -95,27 +92,14 @@ func (w *worker) needsSandbox(request *pb.Execute) bool {
 }
 
 func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, accepted func()) *pb.Executed {
-	spec := request.Spec
-	if err := w.check(spec); err != nil {
-		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
-	}
-	incarnation, lease, err := w.sequencer.lease(leasePatience)
-	if err != nil {
-		return &pb.Executed{Status: pb.Response_FENCED, Error: "the worker is not registered"}
-	}
-	if waited > staleLookup {
-		if end, at, err := w.host.Stores.Receipt(lease, spec.Tenant, spec.Id, request.AbsentAtIndex); err == nil && end == nil {
-			request.AbsentAtIndex = at
-		}
-	}
-	host := metered(w.host, admission)
-	run := &liveRun{spec: spec, admission: admission}
-	if spec.Open {
-		run.open = openbranch.New(spec)
+	run := &liveRun{spec: request.Spec, admission: admission}
+	if request.Spec.GetOpen() {
+		run.open = openbranch.New(request.Spec)
 		defer run.open.End()
 	}
-	if run.Run, err = lifecycle.New(lease, incarnation, host, machine{w, run}, request); err != nil {
-		return &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	var failed *pb.Executed
+	if run.Run, failed = w.newRun(request, metered(w.host, admission), machine{w, run}); failed != nil {
+		return failed
 	}
 	run.AddWait(waited)
 
@@ -128,6 +112,22 @@ func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time
 	})
 	w.unlist(run, result)
 	return result
+}
+
+// newRun returns a run that has not been accepted yet, or else the answer to its request.
+func (w *worker) newRun(request *pb.Execute, host *lifecycle.Host, machine lifecycle.Machine) (*lifecycle.Run, *pb.Executed) {
+	if err := w.check(request.Spec); err != nil {
+		return nil, &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	}
+	incarnation, lease, err := w.sequencer.lease(leasePatience)
+	if err != nil {
+		return nil, &pb.Executed{Status: pb.Response_FENCED, Error: "the worker is not registered"}
+	}
+	run, err := lifecycle.New(lease, incarnation, host, machine, request)
+	if err != nil {
+		return nil, &pb.Executed{Status: pb.Response_INVALID, Error: err.Error()}
+	}
+	return run, nil
 }
 
 func (w *worker) check(spec *api.RunSpec) error {

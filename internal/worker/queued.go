@@ -162,36 +162,14 @@ func (w *worker) summary(spec *api.RunSpec) string {
 // killQueued ends a run that the caller has claimed. After an error, the run's gateway may send it to another worker.
 func (w *worker) killQueued(run *queuedRun) error {
 	defer w.queue.remove(run)
-	response, err := w.acceptAsKilled(run.request)
-	if err != nil {
-		run.answer(&pb.Executed{Status: pb.Response_FENCED, Error: err.Error()})
-		return fmt.Errorf("killing run %s: %w", run.request.Spec.Id, err)
+	cancelled, result := w.newRun(run.request, &w.host, nil)
+	if cancelled != nil {
+		result = cancelled.Cancel(rand.Uint64())
 	}
-	run.answer(&pb.Executed{Status: response.Status, Receipt: response.Receipt, Refusal: response.Refusal, Error: response.Error})
-	return nil
-}
-
-func (w *worker) acceptAsKilled(request *pb.Execute) (*pb.Response, error) {
-	spec := request.Spec
-	incarnation, lease, err := w.sequencer.lease(leasePatience)
-	if err != nil {
-		return nil, err
+	var err error
+	if result.Status == pb.Response_FENCED {
+		err = fmt.Errorf("killing run %s: %s", run.request.Spec.Id, cmp.Or(result.Error, "the worker has lost its lease"))
 	}
-	for index := request.AbsentAtIndex; ; {
-		end, absentAt, err := w.host.Stores.Receipt(lease, spec.Tenant, spec.Id, index)
-		if err != nil || end != nil {
-			return &pb.Response{Status: pb.Response_LOOK_AGAIN}, err
-		}
-		response, err := w.sequencer.Call(lease, &pb.Request{Tenant: spec.Tenant, Call: &pb.Request_Accept{Accept: &pb.Accept{
-			Run: spec.Id, Node: w.node.Name, Incarnation: incarnation, AbsentAtIndex: absentAt, Nonce: rand.Uint64(), Summary: w.summary(spec), Killed: true,
-		}}})
-		switch response.GetStatus() {
-		case pb.Response_LOOK_AGAIN:
-			index = response.Index
-		case pb.Response_FENCED:
-			return nil, errors.New("the worker has lost its lease")
-		default:
-			return response, err
-		}
-	}
+	run.answer(result)
+	return err
 }
