@@ -43,7 +43,7 @@ func (s *session) checksToRun() ([]check, error) {
 	), func(c check) bool { return len(c.argv) == 0 }), err
 }
 
-// land takes the agent's finished work through the checks to a commit. Its error is as submit's, and a conflict is the agent's.
+// land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
 func (s *session) land(staged func()) error {
 	for {
 		if owed := s.branch.Owed(); len(owed) > 0 {

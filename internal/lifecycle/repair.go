@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -67,16 +68,21 @@ func (s *session) reenterSlot() error {
 	return err
 }
 
-// runRepairCommand takes the branch to the head, and has the caller's command repair it.
-func (s *session) runRepairCommand() error {
+// repairByCommand is the repairer of a session whose agent has exited. Without a repair command, the session ends.
+func (s *session) repairByCommand(conflict *branch.Conflict) (handOver bool, err error) {
+	s.leaveSlot()
+	repairs := len(s.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
+	if err := s.retry(conflict, repairs); err != nil || !repairs {
+		return true, cmp.Or(err, errAgain)
+	}
 	if err := s.reenterSlot(); err != nil {
-		return err
+		return false, err
 	}
 	stale, err := s.moveOn()
 	if err != nil || len(stale) == 0 {
-		return err
+		return false, err
 	}
-	return s.repairWithCommand(stale)
+	return false, s.repairWithCommand(stale)
 }
 
 // repairWithCommand runs the repair command. Its standard input tells it what changed.
@@ -148,20 +154,21 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 		return false, err
 	}
 	s.willRepair.Store(true)
-	for err == nil && !repairing {
-		err = s.land(func() {})
-		if conflict, lost := errors.AsType[*branch.Conflict](err); lost && s.ctx.Err() == nil {
-			if err = s.retry(conflict, true); err == nil {
-				repairing, err = repair()
-			}
+	s.verdict = s.landOrRepair(nil, func() {}, func(conflict *branch.Conflict) (handOver bool, err error) {
+		if s.ctx.Err() != nil {
+			return true, conflict
 		}
-	}
-	if s.verdict = err; s.verdict == nil {
+		if err = s.retry(conflict, true); err == nil {
+			repairing, err = repair()
+		}
+		return repairing || err != nil, err
+	})
+	if repairing = repairing && s.verdict == nil; repairing {
 		s.submitting.Store(false)
 	} else {
 		s.stopAgent()
 	}
-	return s.verdict == nil, nil
+	return repairing, nil
 }
 
 // checkSocket is the socket of a check, or of an open branch's commands, which may not end the attempt.

@@ -50,7 +50,7 @@ type Run struct {
 	fork      uint64 // what the last attempt saw
 	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
 	result   bytes.Buffer
-	receipt  *api.Receipt
+	end      *over // set once the run has its receipt
 	commitUs uint64
 	borrowed int64 // from the worker's memory
 	// The message of the run whose changes this one applies.
@@ -103,17 +103,26 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 	accepted()
 
 	err := r.prepare()
-	for err == nil || errors.Is(err, errAgain) {
+	if err == nil {
 		err = r.play()
 	}
-	if err := r.finish(err); err != nil {
-		return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+	for errors.Is(err, errAgain) {
+		err = r.play()
 	}
-	if r.receipt.Outcome == api.Committed {
+	if err != nil {
+		err = r.finish(err)
+	}
+	if err == nil {
+		err = r.fetchReceipt()
+	}
+	if err != nil {
+		return fenced(err)
+	}
+	if r.end.receipt.Outcome == api.Committed {
 		_, _ = r.result.WriteTo(r.Output.stream(false)) // it takes everything
 		r.Output.flush()
 	}
-	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
+	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.end.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
 }
 
 // Cancel takes the place of Execute. It has the run accepted and killed in one step, which leaves a receipt.
@@ -179,7 +188,7 @@ func (r *Run) lastAttempt() bool {
 	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)
 }
 
-// over is the error of a call that found that the run has its receipt.
+// over says that the run has its receipt. It is the error of any call that did not ask for one.
 type over struct {
 	receipt *api.Receipt // nil if it is only in the stores
 	index   uint64
@@ -214,6 +223,15 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 			return nil, fmt.Errorf("%w: %s", limits.ErrExceeded, cmp.Or(response.Error, response.Refusal.GetDetail()))
 		}
 	}
+}
+
+// concluded takes the error of a call that asks for the run's receipt, and returns nil if there is one.
+func (r *Run) concluded(err error) error {
+	if end, ended := errors.AsType[*over](err); ended {
+		r.end = end
+		return nil
+	}
+	return err
 }
 
 // wait is call for a request that waits for other runs.

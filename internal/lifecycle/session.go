@@ -45,7 +45,7 @@ type session struct {
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
 }
 
-// play runs one session. It returns errAgain, or else the reason why the run ends.
+// play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
 	s := &session{Run: r, began: r.attempt.Load().Attempt}
 	r.repairs = 0 // nothing that an earlier session kept is in this one
@@ -64,32 +64,36 @@ func (r *Run) play() error {
 	s.watch.start(s)
 	defer s.watch.end()
 
-	err = s.runAgent()
-	for {
+	// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
+	// would pile up finished runs, and commit them all at once past its share.
+	return s.noteFork(s.salvage(s.landOrRepair(s.runAgent(), s.leaveSlot, s.repairByCommand)))
+}
+
+// A repairer is given each conflict of a session. It has the next attempt begun, and brings the branch into it.
+// Its error is as an agent's. If it returns true, the session's caller takes over with that error.
+type repairer func(conflict *branch.Conflict) (handOver bool, err error)
+
+// landOrRepair takes the outcome of an agent's work. It lands the branch, and has it repaired after each conflict.
+func (s *session) landOrRepair(err error, staged func(), repair repairer) error {
+	for s.end == nil {
 		if err == nil {
-			// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
-			// would pile up finished runs, and commit them all at once past its share.
-			err = s.land(s.leaveSlot)
+			err = s.land(staged)
 		}
 		conflict, lost := errors.AsType[*branch.Conflict](s.because(err))
 		if !lost {
-			return s.noteFork(s.salvage(s.because(err)))
+			return s.because(err)
 		}
-		s.leaveSlot()
-		repair := len(r.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
-		if err := s.retry(conflict, repair); err != nil {
+		var handOver bool
+		if handOver, err = repair(conflict); handOver {
 			return err
 		}
-		if !repair {
-			return errAgain
-		}
-		err = s.runRepairCommand()
 	}
+	return nil
 }
 
 // because returns why the session was stopped, if it was, and otherwise err. A receipt outranks both.
 func (s *session) because(err error) error {
-	if _, ended := errors.AsType[*over](err); ended || s.ctx.Err() == nil {
+	if _, ended := errors.AsType[*over](err); ended || s.end != nil || s.ctx.Err() == nil {
 		return err
 	}
 	return context.Cause(s.ctx)
@@ -162,7 +166,7 @@ func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, 
 	return response.GetHead(), response.GetStale(), err
 }
 
-// runAgent returns nil if the agent wants its changes to land.
+// runAgent returns nil if the agent wants its changes to land, or has landed them.
 func (s *session) runAgent() error {
 	s.ownMessage.Store("")
 	switch {

@@ -39,7 +39,7 @@ func (s *session) seal() (err error) {
 	return err
 }
 
-// submit seals the branch and asks to commit it, calling staged just before. The error is an *over if it did.
+// submit seals the branch and asks to commit it, calling staged just before. It returns nil once the run has its receipt.
 func (s *session) submit(staged func()) error {
 	defer s.watch.pause()()
 	exited := s.host.Clock.Now()
@@ -77,7 +77,7 @@ func (s *session) submit(staged func()) error {
 	})
 	if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
-		return err
+		return s.concluded(err)
 	}
 	return &branch.Conflict{Stale: response.Stale}
 }
@@ -160,27 +160,33 @@ func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snaps
 	return upload.Body, uploads
 }
 
-// finish gets the run its receipt. why is the reason that it ended.
+// finish gets a run that did not commit its receipt. why is the reason that it ended.
 func (r *Run) finish(why error) error {
-	ended, isOver := errors.AsType[*over](why)
-	if !isOver {
-		if r.lease.Err() != nil {
-			return errFenced
-		}
-		if r.ctx.Err() != nil {
-			why = context.Cause(r.ctx)
-		}
-		err := r.sendFinish(endingOf(why, broken(why)))
-		if ended, isOver = errors.AsType[*over](err); !isOver {
-			return errors.Join(errFenced, err)
-		}
+	switch {
+	case r.concluded(why) == nil:
+		return nil // the sequencer has ended it
+	case r.lease.Err() != nil:
+		return errFenced
+	case r.ctx.Err() != nil:
+		why = context.Cause(r.ctx)
 	}
-	if r.receipt = ended.receipt; r.receipt == nil {
-		end, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, ended.index)
-		if r.receipt = end.GetReceipt(); r.receipt == nil {
-			return errors.Join(errFenced, err)
-		}
+	if err := r.sendFinish(endingOf(why, broken(why))); r.end == nil {
+		return errors.Join(errFenced, err)
 	}
+	return nil
+}
+
+// fetchReceipt reads the receipt from the stores, if the sequencer only said that there is one.
+// They have none if the run has started again on another worker.
+func (r *Run) fetchReceipt() error {
+	if r.end.receipt != nil {
+		return nil
+	}
+	stored, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, r.end.index)
+	if stored == nil {
+		return errors.Join(errFenced, err)
+	}
+	r.end = &over{stored.Receipt, r.end.index}
 	return nil
 }
 
@@ -195,14 +201,14 @@ func (r *Run) sendFinish(e *ending) error {
 	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
 	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
-	if _, ended := errors.AsType[*over](err); ended || len(uploads) == 0 {
+	if err = r.concluded(err); r.end != nil || len(uploads) == 0 {
 		return err
 	}
 	// Nobody else will end a run whose worker lives, so it gets its receipt even if the stores take nothing.
 	receipt.Detail += " Its output and changes could not be stored."
 	finish.Output, finish.KeptChanges, finish.Proofs, finish.OutputLost = nil, nil, nil, finish.Output != nil
 	_, err = r.call(r.lease, request)
-	return err
+	return r.concluded(err)
 }
 
 // newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
