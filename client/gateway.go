@@ -130,10 +130,8 @@ func (g *gateway) outrun() int {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	go func() {
-		// One that says it is cut off may mend, so it is asked again.
-		for !g.serves(ctx) && sleep.For(ctx, headStart/4) {
-		}
-		cancel()
+		defer cancel()
+		g.awaitService(ctx)
 	}()
 	if !sleep.For(ctx, headStart) {
 		return -1
@@ -141,11 +139,8 @@ func (g *gateway) outrun() int {
 	asked, rivals := time.Now(), make(chan int, len(g.client.gateways))
 	for i, other := range g.client.gateways {
 		go func() {
-			for again := other != g; again; again = sleep.For(ctx, headStart) {
-				if other.serves(ctx) {
-					rivals <- i
-					return
-				}
+			if other != g && other.awaitService(ctx) {
+				rivals <- i
 			}
 		}()
 	}
@@ -158,6 +153,16 @@ func (g *gateway) outrun() int {
 	case <-ctx.Done():
 	}
 	return -1
+}
+
+// awaitService asks until the gateway serves or ctx ends, and reports which. One that says it is cut off may mend.
+func (g *gateway) awaitService(ctx context.Context) bool {
+	for !g.serves(ctx) {
+		if !sleep.For(ctx, headStart/2) {
+			return false
+		}
+	}
+	return true
 }
 
 // serves reports whether the gateway answers a call that needs the leader.

@@ -16,7 +16,7 @@ import (
 const restartingAgent = `id=$BRANCHYARD_RUN; n=$BRANCHYARD_ATTEMPT; yes $n | head -n 50000 > $id; branchyard counter add runs 1
 echo "attempt $n of $id"; [ $n -gt 1 ] || sleep 600`
 
-func (c *cluster) startsAgain(id string) *api.Receipt {
+func (c *cluster) startsAgain(id string) {
 	c.t.Helper()
 	receipt := c.receipt(id)
 	if receipt.Outcome != api.Committed || receipt.Attempts != 2 || receipt.ConflictAborts != 0 || receipt.LostWorker == "" {
@@ -25,7 +25,6 @@ func (c *cluster) startsAgain(id string) *api.Receipt {
 	if c.ok("cat", id) != strings.Repeat("2\n", 50000) {
 		c.t.Fatalf("%s is not the second attempt's", id)
 	}
-	return receipt
 }
 
 func (c *cluster) goClient(gateways ...nodeStatus) *client.Client {

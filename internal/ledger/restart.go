@@ -79,7 +79,7 @@ func (l *Leader) restart(r *run, accept *pb.Accept) *pb.Response {
 	if denial := cmp.Or(l.checkLease(accept), l.refusals.doubt(accept)); denial != nil {
 		return denial
 	}
-	accepted := r.Accepted.CloneVT()
+	accepted := r.CloneVT()
 	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = l.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
 	accepted.LostAttempt, accepted.LostWorker = r.attempt(), r.Node
 	l.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
