@@ -27,6 +27,8 @@ const (
 	turn = 2 * time.Millisecond
 	// A store that failed, or lost to a hedge, is asked last until it proves quick again. It is tried this often.
 	trialInterval = 500 * time.Millisecond
+	// One that stalls and runs by turns passes some trials by luck, so it must pass a few in a row, which come sooner.
+	trialsToPass, retrialInterval = 3, 40 * time.Millisecond
 	// When every replica has failed, the pause before the next round doubles between these.
 	minPause, maxPause = 5 * time.Millisecond, 200 * time.Millisecond
 )
@@ -103,6 +105,18 @@ func (c *Client) noteLatency(took time.Duration) {
 func (s *store) dueForTrial(now time.Duration) bool {
 	due := s.nextTrial.Load()
 	return due != 0 && due <= int64(now) && s.nextTrial.CompareAndSwap(due, int64(now+trialInterval))
+}
+
+// noteTrial takes the result of a trial that was sent at some time.
+func (s *store) noteTrial(quick bool, sent time.Duration) {
+	switch {
+	case !quick:
+		s.passed.Store(0)
+	case s.passed.Add(1) >= trialsToPass:
+		s.nextTrial.Store(0)
+	case s.nextTrial.Load() != 0:
+		s.nextTrial.Store(int64(sent + retrialInterval))
+	}
 }
 
 // ask gets a reply from any store that holds the shard, in rounds until ctx ends.

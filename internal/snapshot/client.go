@@ -59,6 +59,7 @@ type store struct {
 	wire   *wire.Client
 	// nextTrial is a time since the client started. Unless it is zero, the store is asked last.
 	nextTrial atomic.Int64
+	passed    atomic.Int32 // trials in a row
 	// reached is the newest version that it has answered for, and reachedAt is when it first did.
 	reached   atomic.Uint64
 	reachedAt atomic.Int64

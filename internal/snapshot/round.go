@@ -193,7 +193,7 @@ func (r *round[Request, Reply]) call(to *store, parts []*part, now time.Duration
 	})
 }
 
-// sendTrials gives a copy of some part to each store that is due for one, and forgives it if it answers in time.
+// sendTrials gives a copy of some part to each store that is due for one, to answer within a limit.
 func (r *round[Request, Reply]) sendTrials(now, limit time.Duration) {
 	for i := range r.parts {
 		p := &r.parts[i]
@@ -201,11 +201,7 @@ func (r *round[Request, Reply]) sendTrials(now, limit time.Duration) {
 			if s.dueForTrial(now) {
 				request, _ := r.prepare([]*part{p})
 				sent := r.started.Add(now)
-				r.method.Go(s.wire, request, func(_ *Reply, err error) {
-					if err == nil && time.Since(sent) < limit {
-						s.nextTrial.Store(0)
-					}
-				})
+				r.method.Go(s.wire, request, func(_ *Reply, err error) { s.noteTrial(err == nil && time.Since(sent) < limit, now) })
 			}
 		}
 	}
@@ -234,6 +230,7 @@ func (r *round[Request, Reply]) take(a answer[Reply], now time.Duration) error {
 	}
 	for _, p := range open {
 		for _, loser := range p.order[:slices.Index(p.order, a.from)] {
+			loser.passed.Store(0)
 			loser.nextTrial.Store(int64(now + trialInterval))
 		}
 	}
