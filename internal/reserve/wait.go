@@ -213,7 +213,7 @@ func (o *Owner) yielding() bool {
 // last returns the last of the owners that the waiter must wait for, of those that count.
 func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts func(*Owner) bool) obstacle {
 	for _, other := range slices.Backward(owners) {
-		if other != o && counts(other) && (other.token || !slices.Contains(o.wait.passed, other)) {
+		if other != o && counts(other) && (other.token && kind <= aWriter || !slices.Contains(o.wait.passed, other)) {
 			return obstacle{other, key, kind}
 		}
 	}
