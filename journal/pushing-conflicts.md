@@ -49,3 +49,17 @@ cache line. Both lines are now loaded. The three steps were timed only together.
 
 **Two walls that the benchmark does not show,** found by reading the code with scale 10's sizes in mind. Past 16 million keys, the thread rebuilt the whole table every second to count it; it now samples.
 And a snapshot was due every 128 MiB of log, which at that rate is every 5 s, for a state of about 300 MB; it is now due after four times the state's size.
+
+## What a real cluster showed
+
+At scale 5, inline, the thread took 26 µs a run. At scale 10, on a machine that lost a sixth of its time to its host, it was full at about 27,000 runs a second, and took 33 µs.
+**Overload made each run dearer.** Only the first 512 calls to arrive were loaded ahead, and a backlog's requests had long left the cache when their turn came. A batch of 600 runs was then encoded
+cold too, which was a sixth of the thread. A further 7% went to looking up every changed key among the reservations, which the benchmark lacks.
+
+- A flush now takes calls from the fair queue in groups of up to 96, and loads each group just before it is decided, the requests included.
+- Each group's records but the last are encoded on another thread while the next is decided.
+- A 256 KiB bitmap stands in front of the reservations.
+
+The benchmark, on three machines, one run each: 12.3, 17.2 and 11.2 µs before, and 8.3, 14.7 and 9.9 after.
+
+Encoding a whole batch while the next is decided was reasoned and not built. The ledger must know a batch's index when it seals it, and a change of voters may take an index in between.

@@ -16,6 +16,8 @@ import (
 const (
 	// flushWork bounds what one Flush decides, to a few milliseconds and megabytes unless one call is larger.
 	flushWork = 1 << 16
+	// A Flush takes its calls in groups, and loads ahead what each group needs.
+	groupCalls, groupWork = 96, 1 << 12
 	// flushBytes ends a Flush early when its commits carry their bodies.
 	flushBytes = 4 << 20
 	// queuedCalls bounds one tenant's queue. Long before that, queuedBeforeRefusal stops its new runs.
@@ -53,6 +55,9 @@ type Reply struct {
 // A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
 // The State changes only during Flush.
 type Leader struct {
+	// Logged, if set, is given a long batch's first records, in order, while Flush decides the rest. They will not change.
+	Logged func([]*pb.Record)
+
 	ownNames ownNames
 
 	state   *State
@@ -86,7 +91,6 @@ type Leader struct {
 	use         *tenantUse
 	shortConfig *pb.Config
 
-	arrived []*call // since the last Flush
 	scratch []keys.Key
 }
 
@@ -127,13 +131,7 @@ func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Respo
 func (l *Leader) Take(now time.Time, taken Call) {
 	l.Tick(now)
 	c, request := taken.call, taken.request
-	if len(l.arrived) < prefetchedCalls {
-		l.arrived = append(l.arrived, c)
-	}
-	lane, tenant := request.Tenant, l.state.tenants[request.Tenant]
-	if request.GetHeartbeat() != nil || request.GetKill() != nil {
-		lane = fair.Cluster
-	}
+	lane, tenant := c.lane, l.state.tenants[c.lane]
 	switch {
 	case lane != fair.Cluster && tenant == nil:
 		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", lane)))
@@ -146,9 +144,8 @@ func (l *Leader) Take(now time.Time, taken Call) {
 
 // backlogged reports whether a request is for a new run of a tenant whose queue is long.
 func (l *Leader) backlogged(request *pb.Request) bool {
-	accept := request.GetAccept()
-	return accept != nil && l.queue.Len() >= queuedBeforeRefusal &&
-		l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal && l.state.runs.byID(accept.Run) == nil
+	return l.queue.Len() >= queuedBeforeRefusal && l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal &&
+		request.GetAccept() != nil && l.state.runs.byID(request.GetAccept().Run) == nil
 }
 
 // Tick moves the clock. Call it every 100 ms or more often.
@@ -165,16 +162,24 @@ func (l *Leader) Pending() bool {
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
-	l.prefetch()
-	for done := uint64(0); done < flushWork && l.logged < flushBytes; {
+	var room [groupCalls]*call
+	for done, told := uint64(0), 0; done < flushWork && l.logged < flushBytes; {
 		l.tendLull()
-		_, c, ok := l.queue.Pop()
-		if !ok {
+		group, work := l.popGroup(room[:0])
+		if len(group) == 0 {
 			break
 		}
-		done += c.work
-		l.decide(c)
-		l.resumeReady()
+		if l.Logged != nil && len(l.records) > told {
+			l.Logged(l.records[told:])
+			told = len(l.records)
+		}
+		done += work
+		l.prefetch(group)
+		for _, c := range group {
+			l.tendLull()
+			l.decide(c)
+			l.resumeReady()
+		}
 	}
 	if l.clock >= l.timersDue {
 		l.runTimers()
@@ -193,6 +198,15 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	}
 	l.records, l.replies, l.logged = make([]*pb.Record, 0, len(l.records)), make([]Reply, 0, len(replies)), 0
 	return batch, replies
+}
+
+// popGroup takes the next calls in turn: as many as the processor's cache has room for, or one large one.
+func (l *Leader) popGroup(group []*call) (_ []*call, work uint64) {
+	for len(group) < groupCalls && work < groupWork && l.queue.Len() > 0 {
+		_, c, _ := l.queue.Pop()
+		group, work = append(group, c), work+c.work
+	}
+	return group, work
 }
 
 // Depose answers NOT_LEADER to every call that Flush has not returned.

@@ -27,7 +27,7 @@ const (
 )
 
 // BenchmarkDecidingThread times what the leader's one thread does for each run, with about 200,000 live:
-// Take, Flush, and encoding the batch. Use -benchtime 600000x or more.
+// Take, Flush, and encoding the records that other threads do not. Use -benchtime 600000x or more.
 func BenchmarkDecidingThread(b *testing.B) {
 	tune.HugePages()
 	c := newCluster(b, Options{})
@@ -37,8 +37,9 @@ func BenchmarkDecidingThread(b *testing.B) {
 	for i := range threadWorkers {
 		c.boot("w"+strconv.Itoa(i), roleWorker, 1)
 	}
-	c.leader = NewLeader(c.follower, c.now, Options{})
 	load := &threadLoad{cluster: c, random: rand.New(rand.NewPCG(1, 2))}
+	c.leader = NewLeader(c.follower, c.now, Options{})
+	c.leader.Logged = func(records []*pb.Record) { load.handedOver += len(records) }
 	for range 3 * threadThink {
 		load.step()
 	}
@@ -60,6 +61,7 @@ type threadLoad struct {
 	arrived        []Call
 	busy           time.Duration
 	commits, calls int
+	handedOver     int // records of this batch
 }
 
 func (l *threadLoad) after(steps int, do func()) {
@@ -110,6 +112,9 @@ func (l *threadLoad) decide() (all []Reply) {
 	for l.leader.Pending() {
 		l.index++
 		batch, replies := l.leader.Flush(l.index)
+		if batch != nil {
+			batch.Records, l.handedOver = batch.Records[l.handedOver:], 0
+		}
 		if _, err := batch.MarshalVT(); err != nil {
 			l.Fatal(err)
 		}

@@ -62,6 +62,7 @@ type lock struct {
 type Table struct {
 	policy  Policy
 	locks   map[keys.Key]*lock
+	filter  filter
 	ready   []*Owner // last to go first, when sorted
 	sorted  bool
 	batches []*batch
@@ -81,13 +82,18 @@ func (t *Table) Len() int { return len(t.locks) }
 // Touches reports whether any of the keys is held. It is all that most commits pay.
 func (t *Table) Touches(changed []keys.Key) bool {
 	return slices.ContainsFunc(changed, func(key keys.Key) bool {
+		if !t.filter.mayHave(key) {
+			return false
+		}
 		l := t.locks[key]
 		return l != nil && len(l.readers)+len(l.writers) > 0
 	})
 }
 
 // HasWriter reports whether anyone holds a key exclusively.
-func (t *Table) HasWriter(key keys.Key) bool { return t.locks[key] != nil && len(t.locks[key].writers) > 0 }
+func (t *Table) HasWriter(key keys.Key) bool {
+	return t.locks[key] != nil && len(t.locks[key].writers) > 0
+}
 
 // Holds reports whether the owner holds a key, in either way.
 func (t *Table) Holds(o *Owner, key keys.Key) bool {
@@ -143,6 +149,7 @@ func (t *Table) lock(key keys.Key) *lock {
 	if l == nil {
 		l = &lock{}
 		t.locks[key] = l
+		t.filter.add(key, t.locks)
 	}
 	return l
 }

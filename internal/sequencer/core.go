@@ -23,6 +23,8 @@ type Host interface {
 	consensus.Host
 	// Reply delivers responses, on any thread.
 	Reply([]ledger.Reply)
+	// Beside runs work now or on another thread. wait returns when it is done.
+	Beside(work func()) (wait func())
 }
 
 // Config describes one life of a sequencer.

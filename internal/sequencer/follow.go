@@ -45,7 +45,8 @@ func (c *Core) follow(now time.Time) {
 			c.startReplay()
 		}
 	} else if number != 0 && r.index == c.group.Last() {
-		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger)}
+		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger), encoder: &encoder{beside: c.config.Host.Beside}}
+		c.term.leader.Logged = c.term.encoder.begin
 		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
 	}

@@ -27,6 +27,7 @@ const (
 type term struct {
 	number    uint64
 	leader    *ledger.Leader
+	encoder   *encoder
 	flights   []flight
 	bytes     int
 	flushedAt time.Time
@@ -59,10 +60,7 @@ func (c *Core) flush(now time.Time) {
 	if batch == nil {
 		next.ticket = c.group.Confirm()
 	} else {
-		data, err := batch.MarshalVT()
-		if err != nil {
-			panic("sequencer: a decided batch cannot be encoded: " + err.Error())
-		}
+		data := t.encoder.finish(batch)
 		c.group.Propose(data)
 		next.bytes = len(data)
 		c.snapshot.logged += logCost(data)

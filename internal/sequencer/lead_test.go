@@ -29,6 +29,8 @@ func (l *lone) Go(work func() error, done func()) {
 	l.jobs = append(l.jobs, func() { must(0, work()); done() })
 }
 
+func (*lone) Beside(work func()) func() { return work }
+
 func (*lone) Reply(replies []ledger.Reply) {
 	for _, reply := range replies {
 		reply.To(reply.Response)

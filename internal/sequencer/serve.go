@@ -219,6 +219,16 @@ func (p *process) Go(work func() error, done func()) {
 	})
 }
 
+// Beside implements Host.
+func (p *process) Beside(work func()) (wait func()) {
+	done := make(chan struct{})
+	p.start(func() {
+		work()
+		close(done)
+	})
+	return func() { <-done }
+}
+
 // Reply implements Host.
 func (p *process) Reply(replies []ledger.Reply) {
 	p.start(func() {

@@ -118,6 +118,9 @@ func (n *sequencerNode) Transfer(address string, envelope consensus.Envelope, do
 	n.After(n.sim.Network.Delay+time.Millisecond, done)
 }
 
+// Beside implements sequencer.Host. The work is done as late as it may be.
+func (n *sequencerNode) Beside(work func()) (wait func()) { return work }
+
 // Reply implements sequencer.Host.
 func (n *sequencerNode) Reply(replies []ledger.Reply) {
 	for _, reply := range replies {
