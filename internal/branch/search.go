@@ -58,8 +58,7 @@ func (b *Branch) Search(query agent.Query) ([]agent.Hit, error) {
 		if err == nil {
 			hits, err = b.withOwnHits(result, hits)
 		}
-		slices.SortFunc(hits, func(x, y agent.Hit) int { return search.ComparePaths(x.Path, y.Path) })
-		return hits, err
+		return search.Sorted(hits), err
 	})
 }
 

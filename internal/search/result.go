@@ -18,8 +18,8 @@ import (
 type Source interface {
 	// Scan returns every page of every shard.
 	Scan(ctx context.Context, version uint64, spec *pb.Search) ([]*pb.ScanReply, error)
-	// Changed returns the wanted paths that changed between two versions, as they are at the second, which may be the earlier.
-	Changed(ctx context.Context, from, to uint64, wanted func(path string) bool) ([]File, error)
+	// Changed visits the wanted paths that changed between two versions, as they are at the second, which may be the earlier.
+	Changed(ctx context.Context, from, to uint64, wanted func(path string) bool, visit func(File) error) error
 	Lookup(ctx context.Context, version uint64, paths []string) ([]*pb.Entry, error)
 	// Read returns the first bytes of a file.
 	Read(ctx context.Context, version uint64, file File, length uint64) ([]byte, error)
@@ -27,7 +27,11 @@ type Source interface {
 	Worked(bytes, steps int)
 }
 
-// ErrScanAgain is the error of Source.Changed when a scan would be quicker.
+// stride is how many versions are followed at a time. A long gap is never a reason to scan again: while many
+// searches wait for the stores, each scan would leave a gap as long as the one that it closed.
+const stride = 2048
+
+// ErrScanAgain is the error of Source.Changed, before any visit, when the changes are too many to list.
 var ErrScanAgain = errors.New("too much has changed")
 
 // A File is what a path holds, which may be nothing.
@@ -119,6 +123,11 @@ func (r *Result) scan(ctx context.Context, source Source) (hits []agent.Hit, err
 	for i, path := range above {
 		untried = append(untried, File{path, entries[i]})
 	}
+	fields := 0
+	for _, page := range pages {
+		fields += len(page.Hits)
+	}
+	hits = make([]agent.Hit, 0, fields/2)
 	for _, page := range pages {
 		hits = agent.AppendHits(hits, page.Hits)
 		for _, entry := range page.Untried {
@@ -174,24 +183,22 @@ func (r *Result) Clone() (*Result, error) {
 
 // Follow brings the result to another version. After an error it is of no more use.
 func (r *Result) Follow(ctx context.Context, source Source, version uint64) error {
-	if version == r.Version {
-		return nil
-	}
-	files, err := source.Changed(ctx, r.Version, version, r.Covers)
-	if r.Version = version; errors.Is(err, ErrScanAgain) {
-		return r.rescan(ctx, source)
-	} else if err != nil {
-		return err
-	}
 	var encoder hitEncoder
 	refilter := false
-	for _, file := range files {
+	visit := func(file File) error {
 		hit, err := r.take(ctx, source, file)
-		if err != nil {
-			return err
-		}
 		refilter = refilter || r.ObeysFile(file.Path)
 		r.update(file.Path, &hit, &encoder)
+		return err
+	}
+	for from := r.Version; from != version; from = r.Version {
+		r.Version = min(version, from+stride)
+		if err := source.Changed(ctx, from, r.Version, r.Covers, visit); errors.Is(err, ErrScanAgain) {
+			r.Version = version
+			return r.rescan(ctx, source)
+		} else if err != nil {
+			return err
+		}
 	}
 	if refilter {
 		r.compareAll()
@@ -213,8 +220,11 @@ func (r *Result) rescan(ctx context.Context, source Source) error {
 }
 
 func (r *Result) update(path string, hit *agent.Hit, encoder *hitEncoder) {
-	p := fingerprint{given: r.hits[path].given, isDir: hit.Kind == agent.HitDirectory}
-	if hit.Kind != "" {
+	before, known := r.hits[path]
+	p := fingerprint{given: before.given, isDir: hit.Kind == agent.HitDirectory}
+	if hit.Kind == "" && !known {
+		return
+	} else if hit.Kind != "" {
 		p.now = maphash.Bytes(r.seed, encoder.encode(hit)) | 1
 	}
 	r.compare(path, p)

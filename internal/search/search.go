@@ -215,18 +215,20 @@ func (s *Search) Name() string {
 	return text
 }
 
-// ComparePaths orders paths as a walk meets them.
-func ComparePaths(a, b string) int {
-	for i := range min(len(a), len(b)) {
-		switch {
-		case a[i] == b[i]:
-		case a[i] == '/':
-			return -1
-		case b[i] == '/':
-			return 1
-		default:
-			return cmp.Compare(a[i], b[i])
-		}
+// Sorted returns hits in the order in which a walk meets them. No path has a zero byte, so that can stand for a slash.
+func Sorted(hits []agent.Hit) []agent.Hit {
+	type keyed struct {
+		key string
+		hit *agent.Hit
 	}
-	return cmp.Compare(len(a), len(b))
+	order := make([]keyed, len(hits))
+	for i := range hits {
+		order[i] = keyed{strings.ReplaceAll(hits[i].Path, "/", "\x00"), &hits[i]}
+	}
+	slices.SortFunc(order, func(a, b keyed) int { return strings.Compare(a.key, b.key) })
+	sorted := make([]agent.Hit, len(hits))
+	for i := range order {
+		sorted[i] = *order[i].hit
+	}
+	return sorted
 }

@@ -53,7 +53,9 @@ func (p *whereParser) fail(err error) {
 	p.err, p.words = cmp.Or(p.err, err), nil
 }
 
-func (p *whereParser) sees(words ...string) bool { return len(p.words) > 0 && slices.Contains(words, p.words[0]) }
+func (p *whereParser) sees(words ...string) bool {
+	return len(p.words) > 0 && slices.Contains(words, p.words[0])
+}
 
 func (p *whereParser) next() (word string) {
 	if len(p.words) == 0 {

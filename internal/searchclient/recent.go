@@ -11,18 +11,19 @@ import (
 )
 
 const (
-	// longestGap is the most versions, and the most changes, that are followed one by one.
-	longestGap = 1 << 16
-	// mostFetched bounds the files that are fetched at once, and so their memory.
-	mostFetched = 1 << 13
-	// recentBytes bounds the content that is kept with recent changes.
-	recentBytes = 64 << 20
+	// mostChanges bounds those that are listed at once, and those that are kept.
+	mostChanges = 1 << 18
+	// recentBytes bounds the content that is kept with them.
+	recentBytes = 128 << 20
+	// fetchedAtOnce bounds the content that one search holds.
+	fetchedAtOnce = 512
 )
 
 // A change is one path of one commit.
 type change struct {
 	version uint64
 	path    string
+	shared  bool // it has been among the recent changes
 	// entry is the path as the commit left it, once a search has wanted that.
 	entry atomic.Pointer[pb.Entry]
 }
@@ -35,34 +36,50 @@ type recent struct {
 	bytes          atomic.Int64 // at least those of their content
 }
 
-func (s source) Changed(ctx context.Context, from, to uint64, wanted func(string) bool) ([]search.File, error) {
+func (s source) Changed(ctx context.Context, from, to uint64, wanted func(string) bool, visit func(search.File) error) error {
 	changes, err := s.changes(ctx, min(from, to), max(from, to))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var files []search.File
+	seen := make(map[string]bool, len(changes))
+	var latest []*change
+	for _, c := range slices.Backward(changes) {
+		if !seen[c.path] && wanted(c.path) {
+			if seen[c.path] = true; to < from { // what was kept with it is too new
+				c = &change{path: c.path}
+			}
+			latest = append(latest, c)
+		}
+	}
+	for batch := range slices.Chunk(latest, fetchedAtOnce) {
+		files, err := s.fetch(ctx, to, batch)
+		for i := 0; err == nil && i < len(files); i++ {
+			err = visit(files[i])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetch returns the files of some changes, each of which is the last to its path by a version.
+func (s source) fetch(ctx context.Context, version uint64, changes []*change) ([]search.File, error) {
+	files := make([]search.File, 0, len(changes))
 	var lacking []*change
 	var paths []string
-	seen := map[string]bool{}
-	for _, c := range slices.Backward(changes) {
-		if seen[c.path] || !wanted(c.path) {
-			continue
-		}
-		seen[c.path] = true
-		if entry := c.entry.Load(); entry != nil && from < to {
+	for _, c := range changes {
+		if entry := c.entry.Load(); entry != nil {
 			files = append(files, search.File{Path: c.path, Entry: entry})
 		} else {
 			lacking, paths = append(lacking, c), append(paths, c.path)
 		}
 	}
-	if len(paths) > mostFetched {
-		return nil, search.ErrScanAgain
-	}
-	entries, err := s.Lookup(ctx, to, paths)
+	entries, err := s.Lookup(ctx, version, paths)
 	for i, entry := range entries {
-		if files = append(files, search.File{Path: paths[i], Entry: entry}); from < to {
-			lacking[i].entry.Store(entry)
-			s.recent.bytes.Add(int64(len(entry.Content)))
+		files = append(files, search.File{Path: paths[i], Entry: entry})
+		if r, c := &s.recent, lacking[i]; c.shared && r.bytes.Load() < 2*recentBytes && c.entry.CompareAndSwap(nil, entry) {
+			r.bytes.Add(int64(len(entry.Content)))
 		}
 	}
 	return files, err
@@ -70,9 +87,6 @@ func (s source) Changed(ctx context.Context, from, to uint64, wanted func(string
 
 // changes returns those after one version and through another, in order.
 func (s source) changes(ctx context.Context, after, through uint64) ([]*change, error) {
-	if through-after > longestGap {
-		return nil, search.ErrScanAgain
-	}
 	first, known, err := s.recall(ctx, after, through)
 	if err != nil || first <= after {
 		return known, err
@@ -99,10 +113,13 @@ func (s source) recall(ctx context.Context, after, through uint64) (first uint64
 		if err != nil {
 			return 0, nil, err
 		}
+		for _, c := range later {
+			c.shared = true
+		}
 		r.changes, r.through = append(r.changes, later...), through
 	}
 	first, changes = r.after, r.changes[r.past(after):r.past(through)]
-	if len(r.changes) > longestGap || len(r.changes) > 0 && r.bytes.Load() > recentBytes {
+	if len(r.changes) > mostChanges || len(r.changes) > 0 && r.bytes.Load() > recentBytes {
 		r.forgetHalf()
 	}
 	return first, changes, nil
@@ -136,7 +153,7 @@ func (s source) history(ctx context.Context, after, through uint64) (changes []*
 				changes = append(changes, &change{version: end.Head, path: m.Key})
 			}
 		}
-		if len(changes) > longestGap {
+		if len(changes) > mostChanges {
 			return nil, search.ErrScanAgain
 		}
 	}

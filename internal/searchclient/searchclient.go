@@ -22,6 +22,8 @@ import (
 const (
 	// pagesAtOnce bounds what one process asks of the stores: enough for one search of a cluster with the usual shards.
 	pagesAtOnce = 12
+	// A scan keeps its place for this many pages, so that in a burst searches end one by one, and not all at the last.
+	pagesPerTurn = 16
 	// maxResult bounds the bytes of a scan, with about what each field takes in memory.
 	maxResult, fieldBytes = 512 << 20, 64
 )
@@ -56,40 +58,51 @@ func (s source) Scan(ctx context.Context, version uint64, spec *pb.Search) (page
 	var mutex sync.Mutex
 	var taken atomic.Int64
 	defer func() { s.share.Give(taken.Load()) }()
+	keep := func(page *pb.ScanReply) error {
+		size := int64(page.SizeVT() + fieldBytes*len(page.Hits))
+		if err := s.share.Take(size); err != nil {
+			return err
+		} else if err := limits.Check("the size of a search's result", taken.Add(size), maxResult); err != nil {
+			return fmt.Errorf("%w: %w", err, syscall.EFBIG)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		pages = append(pages, page)
+		return nil
+	}
 	shards, ctx := errgroup.WithContext(ctx)
 	for shard := range s.stores.Shards() {
 		shards.Go(func() error {
-			request := &pb.ScanRequest{Tenant: s.tenant, Version: version, Shard: uint32(shard), Search: spec}
-			for more := true; more; more = len(request.Page) > 0 {
-				page, err := s.page(ctx, request)
-				if err != nil {
-					return err
-				}
-				size := int64(page.SizeVT() + fieldBytes*len(page.Hits))
-				if err := s.share.Take(size); err != nil {
-					return err
-				} else if err := limits.Check("the size of a search's result", taken.Add(size), maxResult); err != nil {
-					return fmt.Errorf("%w: %w", err, syscall.EFBIG)
-				}
-				mutex.Lock()
-				pages, request.Page = append(pages, page), page.NextPage
-				mutex.Unlock()
-			}
-			return nil
+			return s.scanShard(ctx, &pb.ScanRequest{Tenant: s.tenant, Version: version, Shard: uint32(shard), Search: spec}, keep)
 		})
 	}
 	err = shards.Wait()
 	return pages, err
 }
 
-func (s source) page(ctx context.Context, request *pb.ScanRequest) (*pb.ScanReply, error) {
-	if err := s.Pages.Acquire(ctx, s.tenant, 1); err != nil {
-		return nil, err
+func (s source) scanShard(ctx context.Context, request *pb.ScanRequest, keep func(*pb.ScanReply) error) (err error) {
+	for more := true; more && err == nil; more = len(request.Page) > 0 {
+		if err = s.Pages.Acquire(ctx, s.tenant, 1); err == nil {
+			err = s.scanTurn(ctx, request, keep)
+			s.Pages.Release()
+		}
 	}
-	defer s.Pages.Release()
-	page, err := s.stores.ScanPage(ctx, request)
-	s.charge(time.Duration(page.GetWorkUs()) * time.Microsecond)
-	return page, err
+	return err
+}
+
+// scanTurn reads some pages, and leaves the request ready for the next. At the end its Page is empty.
+func (s source) scanTurn(ctx context.Context, request *pb.ScanRequest, keep func(*pb.ScanReply) error) error {
+	for range pagesPerTurn {
+		page, err := s.stores.ScanPage(ctx, request)
+		if err != nil {
+			return err
+		}
+		s.charge(time.Duration(page.WorkUs) * time.Microsecond)
+		if request.Page, err = page.NextPage, keep(page); err != nil || len(request.Page) == 0 {
+			return err
+		}
+	}
+	return nil
 }
 
 func (s source) Lookup(ctx context.Context, version uint64, paths []string) ([]*pb.Entry, error) {

@@ -36,8 +36,7 @@ func (w workspace) Search(query agent.Query) ([]agent.Hit, error) {
 	if top, _ := compiled.Try(query.Path, &pb.Entry{Kind: pb.Entry_DIRECTORY}, 0, nil); top.Kind != "" {
 		hits = append(hits, top)
 	}
-	slices.SortFunc(hits, func(a, b agent.Hit) int { return search.ComparePaths(a.Path, b.Path) })
-	return hits, err
+	return search.Sorted(hits), err
 }
 
 func must(t *testing.T, err error) {

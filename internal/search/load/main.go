@@ -57,7 +57,9 @@ func check(err error) {
 	}
 }
 
-func pathOf(file int) string { return fmt.Sprintf("service%d/pkg%d/file%d.go", file/2000, file/40, file) }
+func pathOf(file int) string {
+	return fmt.Sprintf("service%d/pkg%d/file%d.go", file/2000, file/40, file)
+}
 
 var words = strings.Fields(`func return if err != nil { } := for range ctx context.Context string int value name path request response
 	Config Handler Server client data buffer len(items) append make( error ( ) fmt.Errorf("failed: %w", // the a of to result index count 0 1 true`)
@@ -157,6 +159,8 @@ func percentiles(times []time.Duration) string {
 	if slices.Sort(times); len(times) == 0 {
 		return "none"
 	}
-	at := func(part float64) time.Duration { return times[int(part*float64(len(times)-1))].Round(100 * time.Microsecond) }
+	at := func(part float64) time.Duration {
+		return times[int(part*float64(len(times)-1))].Round(100 * time.Microsecond)
+	}
 	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, worst %v", at(0.5), at(0.99), at(0.999), at(1))
 }

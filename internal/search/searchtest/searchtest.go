@@ -45,15 +45,17 @@ func (v Versions) Scan(_ context.Context, version uint64, spec *pb.Search) ([]*p
 }
 
 // Changed implements search.Source.
-func (v Versions) Changed(_ context.Context, from, to uint64, wanted func(string) bool) (files []search.File, err error) {
+func (v Versions) Changed(_ context.Context, from, to uint64, wanted func(string) bool, visit func(search.File) error) error {
 	both := maps.Clone(v[from])
 	maps.Copy(both, v[to])
 	for path := range both {
 		if v[from][path] != v[to][path] && wanted(path) {
-			files = append(files, search.File{Path: path, Entry: v.at(to, path)})
+			if err := visit(search.File{Path: path, Entry: v.at(to, path)}); err != nil {
+				return err
+			}
 		}
 	}
-	return files, nil
+	return nil
 }
 
 func (v Versions) at(version uint64, path string) *pb.Entry {
