@@ -35,6 +35,9 @@ func TestPlantedDifferencesAreNamed(t *testing.T) {
 		{"rewritten commit", everywhere, 2, func(end *pb.End) { end.Commit.Mutations[0].Mode++ }, false, "does not follow"},
 		{"stale read", everywhere, 4, func(end *pb.End) { end.Commit.Fork, end.Commit.Reads = 2, []uint64{keys.File("hot")} }, true,
 			`read something about "hot" at version 2, but version 3 had changed it`},
+		{"stale search", everywhere, 4, func(end *pb.End) { // the sum of no hits, though "hot" is there to be listed
+			end.Commit.Searches = []*pb.Search{{Sum: make([]byte, 32)}}
+		}, true, `a result of "search:*" that had changed`},
 		{"edit of an old version", everywhere, 4, func(end *pb.End) { end.Commit.Mutations[0].Edit.BaseVersion = 2 }, true, "edits another version"},
 		{"message from nowhere", everywhere, 4, add(&pb.Mutation{Op: pb.Mutation_RECEIVE, Key: "m", Amount: 1}), true, "receives messages that are not in"},
 		{"file in no directory", everywhere, 4, add(&pb.Mutation{Key: "d/f", Creates: true, Body: &pb.Body{}}), true, `directory "d" holds 1 names`},
