@@ -90,7 +90,7 @@ func resume(old, now []byte, room int) (next span, found bool) {
 	}
 	// Skipping old bytes is free, but far ones are more likely a lookalike.
 	distance := func(s span) int { return s.from + 4*s.to }
-	for from := 0; from <= min(len(old), window)-word && !(found && from > distance(next)+step); from += step {
+	for from := 0; from <= min(len(old), window)-word && (!found || from <= distance(next)+step); from += step {
 		sought := binary.LittleEndian.Uint64(old[from:])
 		to := int(offsets[slot(sought)])
 		if binary.LittleEndian.Uint64(now[to:]) != sought {
