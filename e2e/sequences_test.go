@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -152,7 +153,9 @@ func TestAWideCommitIsWholeWhoeverDiesAtAnyStep(t *testing.T) {
 			for round, role := range []string{"worker", "leader", "follower", "store", "gateway", "all"} {
 				round++
 				id, held := fmt.Sprint("wide-", round), newGate()
-				script := fmt.Sprintf(`[ -d w0 ] || mkdir $(seq -f w%%g 0 39); for i in $(seq %d); do echo %d $i > w$((i%%40))/$i; done; %s`, files, round, held.script())
+				// Each file changes too much to travel in the log.
+				script := fmt.Sprintf(`[ -d w0 ] || mkdir $(seq -f w%%g 0 39); for i in $(seq %d); do echo %d $i %s > w$((i%%40))/$i; done; %s`,
+					files, round, strings.Repeat(fmt.Sprint(round), 1000), held.script())
 				// A restart would write the same files, and so hide any that the lost attempt left.
 				c.ok("run", "--detach", "--max-attempts", "1", "--id", id, "--", "sh", "-ec", script)
 				held.await(t)
