@@ -747,8 +747,16 @@ type ListRunsRequest struct {
 	// Empty means every tenant that the caller may see.
 	Tenant string `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// How many to list of each kind. Zero means 100.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	LiveOnly      bool   `protobuf:"varint,3,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
+	Limit    uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	LiveOnly bool   `protobuf:"varint,3,opt,name=live_only,json=liveOnly,proto3" json:"live_only,omitempty"`
+	// Only runs that ended as "committed", "aborted" or "killed". "failed" is either of the last two, except a dry run that succeeded.
+	Outcome string `protobuf:"bytes,4,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	// Only runs that lost an attempt on this path or key, or on a path under it.
+	LostOn string `protobuf:"bytes,5,opt,name=lost_on,json=lostOn,proto3" json:"lost_on,omitempty"`
+	// Of the ended runs, only those that ended at or after this time.
+	SinceUnixNs int64 `protobuf:"varint,6,opt,name=since_unix_ns,json=sinceUnixNs,proto3" json:"since_unix_ns,omitempty"`
+	// The previous page's "next". Later pages have only ended runs.
+	After         string `protobuf:"bytes,7,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +812,34 @@ func (x *ListRunsRequest) GetLiveOnly() bool {
 	return false
 }
 
+func (x *ListRunsRequest) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *ListRunsRequest) GetLostOn() string {
+	if x != nil {
+		return x.LostOn
+	}
+	return ""
+}
+
+func (x *ListRunsRequest) GetSinceUnixNs() int64 {
+	if x != nil {
+		return x.SinceUnixNs
+	}
+	return 0
+}
+
+func (x *ListRunsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 type RunList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first.
@@ -811,7 +847,11 @@ type RunList struct {
 	// Newest first.
 	Ended []*Receipt `protobuf:"bytes,2,rep,name=ended,proto3" json:"ended,omitempty"`
 	// Runs that wait for their turn and are not accepted yet, oldest first. Their state is "queued", and their time is that of their arrival.
-	Queued        []*LiveRun `protobuf:"bytes,3,rep,name=queued,proto3" json:"queued,omitempty"`
+	Queued []*LiveRun `protobuf:"bytes,3,rep,name=queued,proto3" json:"queued,omitempty"`
+	// Set if there may be more ended runs. A page looks through about 65,000 versions, so it may be short or empty.
+	Next string `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
+	// With next: when the oldest run that the page looked at ended.
+	ReachedUnixNs int64 `protobuf:"varint,5,opt,name=reached_unix_ns,json=reachedUnixNs,proto3" json:"reached_unix_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +905,20 @@ func (x *RunList) GetQueued() []*LiveRun {
 		return x.Queued
 	}
 	return nil
+}
+
+func (x *RunList) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *RunList) GetReachedUnixNs() int64 {
+	if x != nil {
+		return x.ReachedUnixNs
+	}
+	return 0
 }
 
 type LogsRequest struct {
@@ -2770,9 +2824,11 @@ func (x *WatchRequest) GetPath() string {
 
 // DiffRequest names a run, whose commit or kept changes are wanted, or a version.
 type DiffRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Only this file, or those under this directory.
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2819,6 +2875,13 @@ func (x *DiffRequest) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *DiffRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // FileDiff is one changed file. A side on which it does not exist is unset.
@@ -4326,6 +4389,224 @@ func (x *TenantStatus) GetRefused() uint64 {
 	return 0
 }
 
+// Activity is what the caller's tenant, or for the operator every tenant, did in about the last minute.
+type Activity struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time covered. It is shorter when the gateway has just started, or had no leader.
+	SpanMs  uint32            `protobuf:"varint,1,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"`
+	Tenants []*TenantActivity `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The span in steps, oldest first.
+	Steps []*ActivityStep `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`
+	// From an agent's exit to its commit's acknowledgement, within 4%, on up to 32 workers. Unset if they report no commit.
+	CommitP50Us   *uint64 `protobuf:"varint,4,opt,name=commit_p50_us,json=commitP50Us,proto3,oneof" json:"commit_p50_us,omitempty"`
+	CommitP99Us   *uint64 `protobuf:"varint,5,opt,name=commit_p99_us,json=commitP99Us,proto3,oneof" json:"commit_p99_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *Activity) GetSpanMs() uint32 {
+	if x != nil {
+		return x.SpanMs
+	}
+	return 0
+}
+
+func (x *Activity) GetTenants() []*TenantActivity {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Activity) GetSteps() []*ActivityStep {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Activity) GetCommitP50Us() uint64 {
+	if x != nil && x.CommitP50Us != nil {
+		return *x.CommitP50Us
+	}
+	return 0
+}
+
+func (x *Activity) GetCommitP99Us() uint64 {
+	if x != nil && x.CommitP99Us != nil {
+		return *x.CommitP99Us
+	}
+	return 0
+}
+
+type ActivityStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	SpanMs        uint32                 `protobuf:"varint,1,opt,name=span_ms,json=spanMs,proto3" json:"span_ms,omitempty"`
+	Commits       uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActivityStep) Reset() {
+	*x = ActivityStep{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActivityStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActivityStep) ProtoMessage() {}
+
+func (x *ActivityStep) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
+func (*ActivityStep) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *ActivityStep) GetSpanMs() uint32 {
+	if x != nil {
+		return x.SpanMs
+	}
+	return 0
+}
+
+func (x *ActivityStep) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+type TenantActivity struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Commits uint64                 `protobuf:"varint,2,opt,name=commits,proto3" json:"commits,omitempty"`
+	Refused uint64                 `protobuf:"varint,3,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Parts of the whole cluster's commit cost and CPU time, from 0 to 1.
+	CommitShare float64 `protobuf:"fixed64,4,opt,name=commit_share,json=commitShare,proto3" json:"commit_share,omitempty"`
+	CpuShare    float64 `protobuf:"fixed64,5,opt,name=cpu_share,json=cpuShare,proto3" json:"cpu_share,omitempty"`
+	// Its part of the weights of the tenants that had work. Zero if it had none.
+	Entitlement   float64 `protobuf:"fixed64,6,opt,name=entitlement,proto3" json:"entitlement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantActivity) Reset() {
+	*x = TenantActivity{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantActivity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantActivity) ProtoMessage() {}
+
+func (x *TenantActivity) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
+func (*TenantActivity) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *TenantActivity) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TenantActivity) GetCommits() uint64 {
+	if x != nil {
+		return x.Commits
+	}
+	return 0
+}
+
+func (x *TenantActivity) GetRefused() uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *TenantActivity) GetCommitShare() float64 {
+	if x != nil {
+		return x.CommitShare
+	}
+	return 0
+}
+
+func (x *TenantActivity) GetCpuShare() float64 {
+	if x != nil {
+		return x.CpuShare
+	}
+	return 0
+}
+
+func (x *TenantActivity) GetEntitlement() float64 {
+	if x != nil {
+		return x.Entitlement
+	}
+	return 0
+}
+
 type VerifyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Ok    bool                   `protobuf:"varint,1,opt,name=ok,proto3" json:"ok,omitempty"`
@@ -4343,7 +4624,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4636,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4649,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -4425,7 +4706,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4718,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,15 +4806,21 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04wait\x18\x02 \x01(\bR\x04wait\"h\n" +
 	"\bRunState\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12*\n" +
-	"\x04live\x18\x02 \x01(\v2\x16.branchyard.v1.LiveRunR\x04live\"\\\n" +
+	"\x04live\x18\x02 \x01(\v2\x16.branchyard.v1.LiveRunR\x04live\"\xc9\x01\n" +
 	"\x0fListRunsRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tlive_only\x18\x03 \x01(\bR\bliveOnly\"\x93\x01\n" +
+	"\tlive_only\x18\x03 \x01(\bR\bliveOnly\x12\x18\n" +
+	"\aoutcome\x18\x04 \x01(\tR\aoutcome\x12\x17\n" +
+	"\alost_on\x18\x05 \x01(\tR\x06lostOn\x12\"\n" +
+	"\rsince_unix_ns\x18\x06 \x01(\x03R\vsinceUnixNs\x12\x14\n" +
+	"\x05after\x18\a \x01(\tR\x05after\"\xcf\x01\n" +
 	"\aRunList\x12*\n" +
 	"\x04live\x18\x01 \x03(\v2\x16.branchyard.v1.LiveRunR\x04live\x12,\n" +
 	"\x05ended\x18\x02 \x03(\v2\x16.branchyard.v1.ReceiptR\x05ended\x12.\n" +
-	"\x06queued\x18\x03 \x03(\v2\x16.branchyard.v1.LiveRunR\x06queued\"T\n" +
+	"\x06queued\x18\x03 \x03(\v2\x16.branchyard.v1.LiveRunR\x06queued\x12\x12\n" +
+	"\x04next\x18\x04 \x01(\tR\x04next\x12&\n" +
+	"\x0freached_unix_ns\x18\x05 \x01(\x03R\rreachedUnixNs\"T\n" +
 	"\vLogsRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x1d\n" +
@@ -4684,10 +4971,11 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04pathB\b\n" +
-	"\x06_after\"7\n" +
+	"\x06_after\"K\n" +
 	"\vDiffRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x99\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\x99\x01\n" +
 	"\bFileDiff\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
@@ -4811,14 +5099,32 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"commitCost\x12\x15\n" +
 	"\x06cpu_us\x18\a \x01(\x04R\x05cpuUs\x12\x14\n" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12\x18\n" +
-	"\arefused\x18\t \x01(\x04R\arefused\"\x9e\x01\n" +
+	"\arefused\x18\t \x01(\x04R\arefused\"\x85\x02\n" +
+	"\bActivity\x12\x17\n" +
+	"\aspan_ms\x18\x01 \x01(\rR\x06spanMs\x127\n" +
+	"\atenants\x18\x02 \x03(\v2\x1d.branchyard.v1.TenantActivityR\atenants\x121\n" +
+	"\x05steps\x18\x03 \x03(\v2\x1b.branchyard.v1.ActivityStepR\x05steps\x12'\n" +
+	"\rcommit_p50_us\x18\x04 \x01(\x04H\x00R\vcommitP50Us\x88\x01\x01\x12'\n" +
+	"\rcommit_p99_us\x18\x05 \x01(\x04H\x01R\vcommitP99Us\x88\x01\x01B\x10\n" +
+	"\x0e_commit_p50_usB\x10\n" +
+	"\x0e_commit_p99_us\"A\n" +
+	"\fActivityStep\x12\x17\n" +
+	"\aspan_ms\x18\x01 \x01(\rR\x06spanMs\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\"\xba\x01\n" +
+	"\x0eTenantActivity\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\acommits\x18\x02 \x01(\x04R\acommits\x12\x18\n" +
+	"\arefused\x18\x03 \x01(\x04R\arefused\x12!\n" +
+	"\fcommit_share\x18\x04 \x01(\x01R\vcommitShare\x12\x1b\n" +
+	"\tcpu_share\x18\x05 \x01(\x01R\bcpuShare\x12 \n" +
+	"\ventitlement\x18\x06 \x01(\x01R\ventitlement\"\x9e\x01\n" +
 	"\fVerifyReport\x12\x0e\n" +
 	"\x02ok\x18\x01 \x01(\bR\x02ok\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x18\n" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\x86\x13\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xc4\x13\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -4853,7 +5159,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rListMailboxes\x12\x19.branchyard.v1.KeyRequest\x1a\x1a.branchyard.v1.MailboxList\x128\n" +
 	"\tGetPolicy\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Policy\x12>\n" +
 	"\vListTenants\x12\x14.branchyard.v1.Empty\x1a\x19.branchyard.v1.TenantList\x128\n" +
-	"\tGetStatus\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Status\x12D\n" +
+	"\tGetStatus\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Status\x12<\n" +
+	"\vGetActivity\x12\x14.branchyard.v1.Empty\x1a\x17.branchyard.v1.Activity\x12D\n" +
 	"\tSetPolicy\x12\x1f.branchyard.v1.SetPolicyRequest\x1a\x16.branchyard.v1.Receipt\x12C\n" +
 	"\tSetTenant\x12\x1f.branchyard.v1.SetTenantRequest\x1a\x15.branchyard.v1.Tenant\x12@\n" +
 	"\vCreateToken\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Token\x12A\n" +
@@ -4874,7 +5181,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),             // 1: branchyard.v1.Empty
@@ -4941,53 +5248,56 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*ShardStatus)(nil),       // 62: branchyard.v1.ShardStatus
 	(*ReplicaStatus)(nil),     // 63: branchyard.v1.ReplicaStatus
 	(*TenantStatus)(nil),      // 64: branchyard.v1.TenantStatus
-	(*VerifyReport)(nil),      // 65: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil), // 66: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),           // 67: branchyard.v1.RunSpec
-	(*Receipt)(nil),           // 68: branchyard.v1.Receipt
-	(*LiveRun)(nil),           // 69: branchyard.v1.LiveRun
-	(*Reservation)(nil),       // 70: branchyard.v1.Reservation
-	(*Tenant)(nil),            // 71: branchyard.v1.Tenant
+	(*Activity)(nil),          // 65: branchyard.v1.Activity
+	(*ActivityStep)(nil),      // 66: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),    // 67: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),      // 68: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil), // 69: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),           // 70: branchyard.v1.RunSpec
+	(*Receipt)(nil),           // 71: branchyard.v1.Receipt
+	(*LiveRun)(nil),           // 72: branchyard.v1.LiveRun
+	(*Reservation)(nil),       // 73: branchyard.v1.Reservation
+	(*Tenant)(nil),            // 74: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	67, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	68, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	70, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	71, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	68, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	69, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	69, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	68, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	69, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	71, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	72, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	72, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	71, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	72, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	68, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	71, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
-	70, // 18: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	73, // 18: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
 	27, // 19: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
 	27, // 20: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
 	29, // 21: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
 	33, // 22: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
 	34, // 23: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
 	49, // 24: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	68, // 25: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	71, // 25: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
 	37, // 26: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
 	36, // 27: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
 	29, // 28: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
 	29, // 29: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
 	45, // 30: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
 	0,  // 31: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	66, // 32: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	69, // 32: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
 	36, // 33: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
 	47, // 34: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
 	49, // 35: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	71, // 36: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	71, // 37: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	74, // 36: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	74, // 37: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15, // 38: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 39: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 40: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
@@ -4995,85 +5305,89 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	62, // 42: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
 	64, // 43: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
 	63, // 44: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	1,  // 45: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 46: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 47: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 48: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 49: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 50: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 51: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 52: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 53: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	17, // 54: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 55: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 56: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 57: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 58: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	26, // 59: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	26, // 60: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	30, // 61: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	32, // 62: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	38, // 63: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	40, // 64: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	41, // 65: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	43, // 66: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	46, // 67: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	46, // 68: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	46, // 69: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	46, // 70: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	46, // 71: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	46, // 72: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 73: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 74: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 75: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	54, // 76: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	56, // 77: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	57, // 78: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	57, // 79: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	59, // 80: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 81: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 82: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 83: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 84: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 85: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 86: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 87: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 88: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 89: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	24, // 90: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	21, // 91: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 92: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 93: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 94: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	25, // 95: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	28, // 96: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	29, // 97: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	31, // 98: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	35, // 99: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	39, // 100: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	39, // 101: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	42, // 102: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	44, // 103: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	47, // 104: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	48, // 105: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	49, // 106: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	50, // 107: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	51, // 108: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	52, // 109: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	53, // 110: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	55, // 111: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	60, // 112: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	68, // 113: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	71, // 114: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	58, // 115: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 116: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 117: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	65, // 118: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	82, // [82:119] is the sub-list for method output_type
-	45, // [45:82] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	67, // 45: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	66, // 46: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 47: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 48: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 49: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 50: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 51: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 52: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 53: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 54: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 55: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	17, // 56: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 57: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 58: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 59: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 60: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	26, // 61: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	26, // 62: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	30, // 63: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	32, // 64: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	38, // 65: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	40, // 66: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	41, // 67: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	43, // 68: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	46, // 69: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	46, // 70: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	46, // 71: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	46, // 72: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	46, // 73: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	46, // 74: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 75: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 76: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 77: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 78: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	54, // 79: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	56, // 80: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	57, // 81: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	57, // 82: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	59, // 83: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 84: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 85: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 86: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 87: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 88: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 89: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 90: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 91: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 92: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	24, // 93: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	21, // 94: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 95: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 96: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 97: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	25, // 98: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	28, // 99: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	29, // 100: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	31, // 101: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	35, // 102: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	39, // 103: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	39, // 104: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	42, // 105: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	44, // 106: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	47, // 107: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	48, // 108: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	49, // 109: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	50, // 110: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	51, // 111: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	52, // 112: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	53, // 113: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	55, // 114: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	60, // 115: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	65, // 116: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	71, // 117: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	74, // 118: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	58, // 119: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 120: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 121: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	68, // 122: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	85, // [85:123] is the sub-list for method output_type
+	47, // [47:85] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5092,13 +5406,14 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[39].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[45].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[58].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[64].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   66,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -11,6 +11,11 @@ func (c *Client) Status(ctx context.Context) (*api.Status, error) {
 	return unary(ctx, c, service.GetStatus, &api.Empty{})
 }
 
+// Activity returns rates, shares and commit latency over about the last minute.
+func (c *Client) Activity(ctx context.Context) (*api.Activity, error) {
+	return unary(ctx, c, service.GetActivity, &api.Empty{})
+}
+
 // Policy returns the merge policy.
 func (c *Client) Policy(ctx context.Context) (*api.Policy, error) {
 	return unary(ctx, c, service.GetPolicy, &api.Empty{})

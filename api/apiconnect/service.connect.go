@@ -99,6 +99,8 @@ const (
 	BranchyardListTenantsProcedure = "/branchyard.v1.Branchyard/ListTenants"
 	// BranchyardGetStatusProcedure is the fully-qualified name of the Branchyard's GetStatus RPC.
 	BranchyardGetStatusProcedure = "/branchyard.v1.Branchyard/GetStatus"
+	// BranchyardGetActivityProcedure is the fully-qualified name of the Branchyard's GetActivity RPC.
+	BranchyardGetActivityProcedure = "/branchyard.v1.Branchyard/GetActivity"
 	// BranchyardSetPolicyProcedure is the fully-qualified name of the Branchyard's SetPolicy RPC.
 	BranchyardSetPolicyProcedure = "/branchyard.v1.Branchyard/SetPolicy"
 	// BranchyardSetTenantProcedure is the fully-qualified name of the Branchyard's SetTenant RPC.
@@ -158,6 +160,7 @@ type BranchyardClient interface {
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
+	GetActivity(context.Context, *api.Empty) (*api.Activity, error)
 	// The rest is for the operator.
 	SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error)
 	SetTenant(context.Context, *api.SetTenantRequest) (*api.Tenant, error)
@@ -364,6 +367,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("GetStatus")),
 			connect.WithClientOptions(opts...),
 		),
+		getActivity: connect.NewClient[api.Empty, api.Activity](
+			httpClient,
+			baseURL+BranchyardGetActivityProcedure,
+			connect.WithSchema(branchyardMethods.ByName("GetActivity")),
+			connect.WithClientOptions(opts...),
+		),
 		setPolicy: connect.NewClient[api.SetPolicyRequest, api.Receipt](
 			httpClient,
 			baseURL+BranchyardSetPolicyProcedure,
@@ -436,6 +445,7 @@ type branchyardClient struct {
 	getPolicy        *connect.Client[api.Empty, api.Policy]
 	listTenants      *connect.Client[api.Empty, api.TenantList]
 	getStatus        *connect.Client[api.Empty, api.Status]
+	getActivity      *connect.Client[api.Empty, api.Activity]
 	setPolicy        *connect.Client[api.SetPolicyRequest, api.Receipt]
 	setTenant        *connect.Client[api.SetTenantRequest, api.Tenant]
 	createToken      *connect.Client[api.TokenRequest, api.Token]
@@ -691,6 +701,15 @@ func (c *branchyardClient) GetStatus(ctx context.Context, req *api.Empty) (*api.
 	return nil, err
 }
 
+// GetActivity calls branchyard.v1.Branchyard.GetActivity.
+func (c *branchyardClient) GetActivity(ctx context.Context, req *api.Empty) (*api.Activity, error) {
+	response, err := c.getActivity.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetPolicy calls branchyard.v1.Branchyard.SetPolicy.
 func (c *branchyardClient) SetPolicy(ctx context.Context, req *api.SetPolicyRequest) (*api.Receipt, error) {
 	response, err := c.setPolicy.CallUnary(ctx, connect.NewRequest(req))
@@ -790,6 +809,7 @@ type BranchyardHandler interface {
 	GetPolicy(context.Context, *api.Empty) (*api.Policy, error)
 	ListTenants(context.Context, *api.Empty) (*api.TenantList, error)
 	GetStatus(context.Context, *api.Empty) (*api.Status, error)
+	GetActivity(context.Context, *api.Empty) (*api.Activity, error)
 	// The rest is for the operator.
 	SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error)
 	SetTenant(context.Context, *api.SetTenantRequest) (*api.Tenant, error)
@@ -992,6 +1012,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardGetActivityHandler := connect.NewUnaryHandlerSimple(
+		BranchyardGetActivityProcedure,
+		svc.GetActivity,
+		connect.WithSchema(branchyardMethods.ByName("GetActivity")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardSetPolicyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardSetPolicyProcedure,
 		svc.SetPolicy,
@@ -1092,6 +1118,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardListTenantsHandler.ServeHTTP(w, r)
 		case BranchyardGetStatusProcedure:
 			branchyardGetStatusHandler.ServeHTTP(w, r)
+		case BranchyardGetActivityProcedure:
+			branchyardGetActivityHandler.ServeHTTP(w, r)
 		case BranchyardSetPolicyProcedure:
 			branchyardSetPolicyHandler.ServeHTTP(w, r)
 		case BranchyardSetTenantProcedure:
@@ -1235,6 +1263,10 @@ func (UnimplementedBranchyardHandler) ListTenants(context.Context, *api.Empty) (
 
 func (UnimplementedBranchyardHandler) GetStatus(context.Context, *api.Empty) (*api.Status, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetStatus is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) GetActivity(context.Context, *api.Empty) (*api.Activity, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetActivity is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) SetPolicy(context.Context, *api.SetPolicyRequest) (*api.Receipt, error) {

@@ -4,22 +4,29 @@ package dashboard
 
 import (
 	"bytes"
+	"context"
 	"embed"
 	"errors"
 	"html/template"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 )
 
-//go:embed pages style.css
+//go:embed pages static
 var files embed.FS
 
-// maxViewers bounds the tokens whose recent samples are remembered.
-const maxViewers = 256
+const (
+	// maxViewers bounds the tokens whose clients are kept.
+	maxViewers = 256
+	// patience is how long a part of a page waits for the cluster before it says that it does not know.
+	patience = 3 * time.Second
+)
 
 type dashboard struct {
 	gateway string
@@ -30,10 +37,21 @@ type dashboard struct {
 	viewers map[string]*viewer // by token
 }
 
-// A viewer is one token's client, and the samples taken while it watched.
+// A viewer is one token's client, and the advice that was lately worked out for it.
 type viewer struct {
 	cluster *client.Client
-	trend   trend
+	adviser adviser
+}
+
+// A view is what every template is given.
+type view struct {
+	Caller *api.Caller
+	Page   any
+	// Problem stands in place of the page. Retry says that it may pass.
+	Problem string
+	Retry   bool
+	// Wanted is the page to show after signing in.
+	Wanted string
 }
 
 // Mount adds the pages to mux. They call the API at the gateway's own address.
@@ -44,8 +62,9 @@ func Mount(mux *http.ServeMux, gateway string) {
 		cookie: "branchyard-" + gateway[strings.LastIndexByte(gateway, ':')+1:],
 		pages:  template.Must(template.New("").Funcs(formats).ParseFS(files, "pages/*.html")),
 	}
-	mux.Handle("GET /style.css", http.FileServerFS(files))
+	mux.Handle("GET /static/{file}", http.FileServerFS(files))
 	mux.Handle("GET /{$}", d.page("overview.html", overviewOf))
+	mux.Handle("GET /runs", d.page("runs.html", runsOf))
 	mux.Handle("GET /run", d.page("run.html", runOf))
 	sameOrigin := http.NewCrossOriginProtection()
 	mux.Handle("POST /login", sameOrigin.Handler(http.HandlerFunc(d.login)))
@@ -57,23 +76,39 @@ func (d *dashboard) page(name string, load func(*http.Request, *viewer, *api.Cal
 	return func(w http.ResponseWriter, r *http.Request) {
 		cookie, err := r.Cookie(d.cookie)
 		if err != nil {
-			d.render(w, http.StatusUnauthorized, "login.html", "")
+			d.render(w, http.StatusUnauthorized, "login.html", view{Wanted: r.URL.RequestURI()})
 			return
 		}
+		var page any
 		v, caller, err := d.authenticate(r, cookie.Value)
-		if err != nil {
-			d.render(w, http.StatusUnauthorized, "login.html", err.Error())
+		if err == nil {
+			page, err = load(r, v, caller)
+		} else if !errors.Is(err, client.ErrUnavailable) {
+			d.render(w, http.StatusUnauthorized, "login.html", view{Wanted: r.URL.RequestURI(), Problem: err.Error()})
 			return
 		}
-		switch data, err := load(r, v, caller); {
+		switch {
+		case err == nil:
+			d.render(w, http.StatusOK, name, view{Caller: caller, Page: page})
 		case errors.Is(err, client.ErrNotFound):
-			d.render(w, http.StatusNotFound, "error.html", err.Error())
-		case err != nil:
-			d.render(w, http.StatusServiceUnavailable, "error.html", err.Error())
+			d.render(w, http.StatusNotFound, "error.html", view{Caller: caller, Problem: err.Error(), Retry: true}) // it may be queued
+		case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
+			d.render(w, http.StatusBadRequest, "error.html", view{Caller: caller, Problem: err.Error()})
 		default:
-			d.render(w, http.StatusOK, name, data)
+			d.render(w, http.StatusServiceUnavailable, "error.html", view{Caller: caller, Problem: problem(err), Retry: true})
 		}
 	}
+}
+
+// problem says why something is not known, or nothing if it is.
+func problem(err error) string {
+	switch {
+	case err == nil:
+		return ""
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, context.DeadlineExceeded):
+		return "Unknown: the cluster does not answer. This will update when it does."
+	}
+	return "Unknown: " + err.Error()
 }
 
 func (d *dashboard) authenticate(r *http.Request, token string) (*viewer, *api.Caller, error) {
@@ -95,34 +130,50 @@ func (d *dashboard) authenticate(r *http.Request, token string) (*viewer, *api.C
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if v := d.viewers[token]; v != nil { // another request was quicker, and may be using its client
+		cluster.Close()
+		return v, caller, nil
+	}
 	for other, evicted := range d.viewers {
-		if other == token || len(d.viewers) >= maxViewers {
+		if len(d.viewers) >= maxViewers {
 			evicted.cluster.Close()
 			delete(d.viewers, other)
 		}
 	}
-	d.viewers[token] = &viewer{cluster: cluster}
+	d.viewers[token] = &viewer{cluster: cluster, adviser: adviser{cluster: cluster}}
 	return d.viewers[token], caller, nil
 }
 
 func (d *dashboard) login(w http.ResponseWriter, r *http.Request) {
-	r.Body = http.MaxBytesReader(w, r.Body, 4<<10)
-	token := strings.TrimSpace(r.PostFormValue("token"))
+	r.Body = http.MaxBytesReader(w, r.Body, 64<<10)
+	token, wanted := strings.TrimSpace(r.PostFormValue("token")), ownPage(r.PostFormValue("wanted"))
 	if _, _, err := d.authenticate(r, token); err != nil {
-		d.render(w, http.StatusUnauthorized, "login.html", err.Error())
+		d.render(w, http.StatusUnauthorized, "login.html", view{Wanted: wanted, Problem: err.Error()})
 		return
 	}
 	d.remember(w, r, token, 0)
+	http.Redirect(w, r, wanted, http.StatusSeeOther)
 }
 
-func (d *dashboard) logout(w http.ResponseWriter, r *http.Request) { d.remember(w, r, "", -1) }
+// ownPage keeps a form from sending its user anywhere but to the dashboard.
+func ownPage(wanted string) string {
+	link, err := url.Parse(wanted)
+	if err != nil || link.Path != "/run" && link.Path != "/runs" {
+		return "/"
+	}
+	return (&url.URL{Path: link.Path, RawQuery: link.Query().Encode()}).String()
+}
 
-func (d *dashboard) remember(w http.ResponseWriter, r *http.Request, token string, maxAge int) {
-	http.SetCookie(w, &http.Cookie{Name: d.cookie, Value: token, Path: "/", MaxAge: maxAge, HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
+func (d *dashboard) logout(w http.ResponseWriter, r *http.Request) {
+	d.remember(w, r, "", -1)
 	http.Redirect(w, r, "/", http.StatusSeeOther)
 }
 
-func (d *dashboard) render(w http.ResponseWriter, status int, name string, data any) {
+func (d *dashboard) remember(w http.ResponseWriter, r *http.Request, token string, maxAge int) {
+	http.SetCookie(w, &http.Cookie{Name: d.cookie, Value: token, Path: "/", MaxAge: maxAge, HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode})
+}
+
+func (d *dashboard) render(w http.ResponseWriter, status int, name string, data view) {
 	var page bytes.Buffer
 	if err := d.pages.ExecuteTemplate(&page, name, data); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -130,8 +181,9 @@ func (d *dashboard) render(w http.ResponseWriter, status int, name string, data 
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Cache-Control", "no-store")
-	// Pages show what agents wrote, so they allow no script at all.
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'")
+	// Pages show what agents wrote, so they allow no script but the dashboard's own file.
+	w.Header().Set("Content-Security-Policy",
+		"default-src 'none'; script-src 'self'; connect-src 'self'; style-src 'self'; base-uri 'none'; form-action 'self'; frame-ancestors 'none'")
 	w.WriteHeader(status)
 	_, _ = page.WriteTo(w) // fails only if the viewer has gone
 }

@@ -2,47 +2,56 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/merge"
-	"github.com/branchyard/branchyard/internal/policy"
+	"github.com/branchyard/branchyard/client"
 )
 
 const (
-	patience = 3 * time.Second
-	// recentRuns is how many receipts the latencies and the contended paths are taken from.
-	recentRuns = 1000
-	rowsShown  = 8
+	// Run times and conflicts come from the runs that ended within recentSpan, or from the newest recentRuns of them.
+	recentSpan, recentRuns = 5 * time.Minute, 1000
+	rowsShown              = 8
 )
 
+// An overview has parts that are known or unknown each by itself, since an outage takes only some.
 type overview struct {
-	Caller *api.Caller
-	Status *api.Status
-	Paused bool
+	Status        *api.Status
+	Nodes         []nodeRow
+	HiddenWorkers int
+	NotUp         int
+	LiveRuns      uint32
 
-	Rate, ChartTop   float64
-	Chart            string
-	LiveRuns         uint32
-	RunTime, Waiting latency
-	Tenants          []share
-	Contended        []contention
-	Reservations     []*api.Reservation
-	Nodes            []nodeRow
-	HiddenWorkers    int
-	Live             []*api.LiveRun
-	Ended            []*api.Receipt
+	Figures      part[*figures]
+	Recent       part[*recent]
+	Reservations part[[]*api.Reservation]
 }
 
-type latency struct{ Median, P99 time.Duration }
+type part[T any] struct {
+	Value   T
+	Problem string
+}
+
+func (p *part[T]) set(value T, err error) { p.Value, p.Problem = value, problem(err) }
+
+type recent struct {
+	Span        time.Duration
+	Median, P99 time.Duration
+	Contended   []contention
+	Live        []*api.LiveRun
+	Ended       []*api.Receipt
+}
 
 type contention struct {
-	Path, Advice string
-	Conflicts    int
+	Path      string
+	Conflicts []*api.Conflict
+	losers    []*api.Receipt // of each conflict; nil while the run is live
+	Advice    advice
 }
 
 type nodeRow struct {
@@ -51,115 +60,102 @@ type nodeRow struct {
 	Lag    uint64
 }
 
+// Reports says whether the node's lag is known.
+func (n nodeRow) Reports() bool { return n.State != "down" && n.State != "unknown" }
+
 func overviewOf(r *http.Request, v *viewer, caller *api.Caller) (any, error) {
 	status, err := v.cluster.Status(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	page := &overview{Caller: caller, Status: status, Paused: r.FormValue("paused") != ""}
-	page.Nodes, page.HiddenWorkers = nodeRows(status)
+	page := &overview{Status: status}
+	page.addNodes()
 	if status.Note != "" { // no leader answers, so the rest would only wait
+		page.Figures.set(nil, client.ErrUnavailable)
+		page.Recent.set(nil, client.ErrUnavailable)
+		page.Reservations.set(nil, client.ErrUnavailable)
 		return page, nil
 	}
-	samples := v.trend.add(status)
-	from, to := windowStart(samples), samples[len(samples)-1]
-	page.Rate, page.Tenants = commitRate(from, to), shares(from, to)
-	page.Chart, page.ChartTop = chart(samples)
 	for _, tenant := range status.Tenants {
 		page.LiveRuns += tenant.LiveRuns
 	}
-	return page, page.addRuns(r, v)
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
+	defer cancel()
+	var parts sync.WaitGroup
+	parts.Go(func() { page.Figures.set(figuresOf(v.cluster.Activity(ctx))) })
+	parts.Go(func() { page.Recent.set(recentOf(ctx, v)) })
+	parts.Go(func() {
+		reservations, err := v.cluster.Reservations(ctx)
+		reservations = slices.DeleteFunc(reservations, func(r *api.Reservation) bool { return !caller.Operator && r.Tenant != caller.Tenant })
+		page.Reservations.set(first(reservations), err)
+	})
+	parts.Wait()
+	return page, nil
 }
 
-func (o *overview) addRuns(r *http.Request, v *viewer) error {
-	runs, err := v.cluster.Runs(r.Context(), &api.ListRunsRequest{Limit: recentRuns})
+func recentOf(ctx context.Context, v *viewer) (*recent, error) {
+	runs, err := v.cluster.Runs(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: time.Now().Add(-recentSpan).UnixNano()})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	current, err := v.cluster.Policy(r.Context())
-	if err != nil {
-		return err
+	r := &recent{Span: recentSpan, Contended: contended(runs), Live: runs.Live[:min(len(runs.Live), rowsShown/2)]}
+	r.Ended = runs.Ended[:min(len(runs.Ended), rowsShown-len(r.Live))]
+	if runs.Next != "" {
+		r.Span = max(0, time.Since(time.Unix(0, runs.ReachedUnixNs)))
 	}
-	rules, err := policy.Parse(current.Text)
-	if err != nil {
-		return err
+	var times []time.Duration
+	for _, receipt := range runs.Ended {
+		times = append(times, time.Duration(receipt.EndedUnixNs-receipt.AcceptedUnixNs))
 	}
-	o.RunTime = latencyOf(runs.Ended, func(r *api.Receipt) time.Duration { return time.Duration(r.EndedUnixNs - r.AcceptedUnixNs) })
-	o.Waiting = latencyOf(runs.Ended, func(r *api.Receipt) time.Duration { return time.Duration(r.WaitedUs+r.ParkedUs) * time.Microsecond })
-	o.Contended, o.Live, o.Ended = contended(runs, rules), first(runs.Live), first(runs.Ended)
-	reservations, err := v.cluster.Reservations(r.Context())
-	o.Reservations = first(reservations)
-	return err
+	if slices.Sort(times); len(times) > 0 {
+		r.Median, r.P99 = times[len(times)/2], times[len(times)*99/100]
+	}
+	v.adviser.advise(ctx, r.Contended)
+	return r, nil
 }
 
 func first[T any](rows []T) []T { return rows[:min(len(rows), rowsShown)] }
 
-func latencyOf(receipts []*api.Receipt, measure func(*api.Receipt) time.Duration) latency {
-	if len(receipts) == 0 {
-		return latency{}
-	}
-	durations := make([]time.Duration, len(receipts))
-	for i, receipt := range receipts {
-		durations[i] = measure(receipt)
-	}
-	slices.Sort(durations)
-	return latency{durations[len(durations)/2], durations[len(durations)*99/100]}
-}
-
-func contended(runs *api.RunList, rules *policy.Policy) []contention {
-	counts := map[string]int{}
-	tally := func(conflicts []*api.Conflict) {
+// contended returns the paths that lost the most attempts.
+func contended(runs *api.RunList) []contention {
+	byPath := map[string]contention{}
+	tally := func(conflicts []*api.Conflict, loser *api.Receipt) {
 		for _, conflict := range conflicts {
-			counts[conflict.Path]++
+			c := byPath[conflict.Path]
+			byPath[conflict.Path] = contention{Path: conflict.Path, Conflicts: append(c.Conflicts, conflict), losers: append(c.losers, loser)}
 		}
 	}
-	for _, run := range runs.Live {
-		tally(run.Conflicts)
-	}
 	for _, receipt := range runs.Ended {
-		tally(receipt.Conflicts)
+		tally(receipt.Conflicts, receipt)
 	}
-	var rows []contention
-	for _, path := range first(slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })) {
-		rows = append(rows, contention{path, advice(path, rules), counts[path]})
+	for _, run := range runs.Live {
+		tally(run.Conflicts, nil)
 	}
-	return rows
+	return first(slices.SortedFunc(maps.Values(byPath), func(a, b contention) int {
+		return cmp.Or(len(b.Conflicts)-len(a.Conflicts), cmp.Compare(a.Path, b.Path))
+	}))
 }
 
-// advice names the rule that would spare a path its conflicts.
-func advice(path string, rules *policy.Policy) string {
-	switch match := rules.Lookup(path); {
-	case strings.HasSuffix(path, "/"):
-		return "no rule applies: list a narrower directory"
-	case strings.Contains(path, ":"):
-		return "no rule applies: read it less, or use --repair"
-	case match.Rule.Kind == merge.None:
-		return `rule = "` + string(cmp.Or(policy.Suggest(path).Kind, merge.Lines)) + `"`
-	case !match.Tolerate:
-		return `has a rule; readers = "tolerate" would spare its readers`
-	}
-	return "has a rule; these edits touch the same part"
-}
-
-// nodeRows leaves out healthy workers past the first few, since there may be a thousand.
-func nodeRows(status *api.Status) (rows []nodeRow, hidden int) {
+// addNodes leaves out healthy workers past the first few, since there may be a thousand.
+func (o *overview) addNodes() {
 	workers := 0
-	for _, node := range status.Nodes {
-		if node.Role == "worker" && node.State == "up" {
+	for _, node := range o.Status.Nodes {
+		if node.State != "up" {
+			o.NotUp++
+		} else if node.Role == "worker" {
 			if workers++; workers > rowsShown {
-				hidden++
+				o.HiddenWorkers++
 				continue
 			}
 		}
 		row := nodeRow{NodeStatus: node}
-		for _, shard := range status.Shards {
+		for _, shard := range o.Status.Shards {
 			for _, replica := range shard.Replicas {
 				if replica.Node == node.Name {
 					row.Shards, row.Lag = row.Shards+1, max(row.Lag, replica.Lag)
 				}
 			}
 		}
-		rows = append(rows, row)
+		o.Nodes = append(o.Nodes, row)
 	}
-	return rows, hidden
 }

@@ -90,7 +90,7 @@ func Create(c *Cluster) error {
 	if err := errors.Join(
 		writeJSON(c.path("authority.json"), authorityFile{format, authority}),
 		renameio.WriteFile(c.path("authority.pem"), []byte(authority.Certificate), 0o644),
-		renameio.WriteFile(c.path("admin.token"), []byte(authority.NewToken()+"\n"), 0o600),
+		renameio.WriteFile(c.AdminTokenPath(), []byte(authority.NewToken()+"\n"), 0o600),
 	); err != nil {
 		return err
 	}
@@ -169,9 +169,12 @@ func (c *Cluster) Issue(name, role, host string) (pki.Credentials, error) {
 	return authority.Issue(name, role, host)
 }
 
+// AdminTokenPath returns the file that holds the operator's token.
+func (c *Cluster) AdminTokenPath() string { return c.path("admin.token") }
+
 // AdminToken returns the operator's token.
 func (c *Cluster) AdminToken() (string, error) {
-	token, err := os.ReadFile(c.path("admin.token"))
+	token, err := os.ReadFile(c.AdminTokenPath())
 	return string(bytes.TrimSpace(token)), err
 }
 

@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/snapshot"
 )
@@ -23,6 +24,10 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 		return err
 	}
 	defer transfers.leave()
+	within, err := parsePath(request.Path)
+	if err != nil {
+		return err
+	}
 	version := request.Version
 	if (request.Id == "") == (version == 0) {
 		return invalid("name either a run or a version above 0")
@@ -35,7 +40,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 		case live != nil:
 			return invalid("run %q has not ended yet", request.Id)
 		case end.Receipt.Outcome != api.Committed:
-			return g.diffKept(ctx, who, end, stream)
+			return g.diffKept(ctx, who, end, within, stream)
 		}
 		version = end.Receipt.Version
 	} else if _, err := g.viewAt(ctx, &version); err != nil {
@@ -50,6 +55,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 	if err != nil {
 		return err
 	}
+	files = slices.DeleteFunc(files, func(file changedFile) bool { return !access.Within(file.path, within) })
 	for group := range slices.Chunk(files, diffGroup) {
 		if err := diffFiles(ctx, before, after, group, stream); err != nil {
 			return err

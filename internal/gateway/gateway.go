@@ -40,6 +40,7 @@ type gateway struct {
 	roster  atomic.Pointer[roster]
 	contact *contact
 	ready   atomic.Bool
+	usage   usage
 
 	lifetime   context.Context
 	standingBy sync.Map // of standByKey
@@ -57,6 +58,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	g.roster.Store(newRoster(g.link.Config()))
 	g.contact = keepContact(ctx, g.link)
 
+	go g.followUse(ctx)
 	g.serveInvalidations(ctx)
 	link.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()

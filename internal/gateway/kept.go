@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/rope"
@@ -29,7 +30,7 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 }
 
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
-func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream *connect.ServerStream[api.FileDiff]) error {
+func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, stream *connect.ServerStream[api.FileDiff]) error {
 	if end.Collected && end.Receipt.ChangesKept {
 		return snapshot.ErrCollected
 	} else if end.KeptChanges == nil {
@@ -42,7 +43,9 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, stream
 	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
 		return err
 	}
-	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool { return m.Op > pb.Mutation_DELETE_FILE })
+	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool {
+		return m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, within)
+	})
 	slices.SortFunc(changes, func(a, b *pb.Mutation) int { return cmp.Compare(a.Key, b.Key) })
 	fork := g.stores.At(who.tenant, kept.Fork)
 	for group := range slices.Chunk(changes, diffGroup) {

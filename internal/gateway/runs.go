@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -44,15 +43,24 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		}
 		tenant = named.Name
 	}
-	limit := min(cmp.Or(request.Limit, defaultListLimit), maxListedRuns)
-	// A run only moves from queued to live to ended, so looking in that order misses none. Where it was seen last counts.
-	list, later := &api.RunList{Queued: g.listQueued(ctx, tenant, limit)}, map[string]bool{}
-	inspected, err := g.inspect(ctx, who.tenant, &pb.Inspect{Runs: limit, Tenant: tenant})
+	filter, err := newRunFilter(request, tenant)
 	if err != nil {
 		return nil, err
 	}
+	list, later, inspected := &api.RunList{}, map[string]bool{}, &pb.Response{Head: who.position.Head}
+	if request.After == "" && request.Outcome == "" {
+		// A run only moves from queued to live to ended, so looking in that order misses none. Where it was seen last counts.
+		wanted := uint32(maxListedRuns)
+		if request.LostOn == "" {
+			wanted = uint32(filter.limit)
+			list.Queued = g.listQueued(ctx, tenant, wanted)
+		}
+		if inspected, err = g.inspect(ctx, who.tenant, &pb.Inspect{Runs: wanted, Tenant: tenant}); err != nil {
+			return nil, err
+		}
+	}
 	if !request.LiveOnly {
-		list.Ended, err = g.recentReceipts(ctx, who, inspected.Head, tenant, int(limit))
+		err = g.listEnded(ctx, who, inspected.Head, filter, list)
 	}
 	for _, receipt := range list.Ended {
 		later[receipt.Id] = true
@@ -62,30 +70,10 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		later[run.Id] = true
 		return seen
 	}
-	list.Live = slices.DeleteFunc(inspected.Runs, seenLater)
+	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
+	list.Live = list.Live[:min(len(list.Live), filter.limit)]
 	list.Queued = slices.DeleteFunc(list.Queued, seenLater)
 	return list, err
-}
-
-// recentReceipts returns the newest receipts of a tenant, or of all, from the last scanLimit versions.
-func (g *gateway) recentReceipts(ctx context.Context, who *caller, head uint64, tenant string, limit int) (receipts []*api.Receipt, err error) {
-	ctx, cancel := context.WithTimeout(ctx, readPatience)
-	defer cancel()
-	err = backwards(head, scanLimit+uint64(limit), func(first, last uint64) (enough bool, err error) {
-		var found []*api.Receipt
-		for end, err := range g.stores.At(who.tenant, last).History(ctx, first, true) {
-			if err != nil {
-				return false, err
-			}
-			if tenant == "" || end.Receipt.Tenant == tenant {
-				found = append(found[max(0, len(found)-limit):], end.Receipt)
-			}
-		}
-		slices.SortStableFunc(found, func(a, b *api.Receipt) int { return cmp.Compare(b.EndedUnixNs, a.EndedUnixNs) })
-		receipts = append(receipts, found...)
-		return len(receipts) >= limit, nil
-	})
-	return receipts[:min(len(receipts), limit)], err
 }
 
 func (g *gateway) inspect(ctx context.Context, tenant string, what *pb.Inspect) (*pb.Response, error) {

@@ -12,7 +12,9 @@ const listedRuns = 100_000
 
 func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	s := l.state
-	l.use = nil
+	if l.use = nil; inspect.UseOnly {
+		return &pb.Response{Use: l.recentUse().all}
+	}
 	response := &pb.Response{Config: s.config, Use: l.recentUse().all}
 	if inspect.Nodes {
 		for _, node := range s.config.Nodes {

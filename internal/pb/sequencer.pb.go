@@ -2462,8 +2462,10 @@ type Inspect struct {
 	Nodes        bool                   `protobuf:"varint,1,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Reservations bool                   `protobuf:"varint,2,opt,name=reservations,proto3" json:"reservations,omitempty"`
 	// How many live runs to list, oldest first, and whose.
-	Runs          uint32 `protobuf:"varint,3,opt,name=runs,proto3" json:"runs,omitempty"`
-	Tenant        string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Runs   uint32 `protobuf:"varint,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	Tenant string `protobuf:"bytes,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Answer with nothing but the tenants' use.
+	UseOnly       bool `protobuf:"varint,5,opt,name=use_only,json=useOnly,proto3" json:"use_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2524,6 +2526,13 @@ func (x *Inspect) GetTenant() string {
 		return x.Tenant
 	}
 	return ""
+}
+
+func (x *Inspect) GetUseOnly() bool {
+	if x != nil {
+		return x.UseOnly
+	}
+	return false
 }
 
 // Configure makes one change.
@@ -2827,12 +2836,13 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\"0\n" +
 	"\x04Kill\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
-	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"o\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\"\x8a\x01\n" +
 	"\aInspect\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\bR\x05nodes\x12\"\n" +
 	"\freservations\x18\x02 \x01(\bR\freservations\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\tR\x06tenant\"\xc5\x02\n" +
+	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
+	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xc5\x02\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +

@@ -755,6 +755,96 @@ func (x *Driven) GetInvalid() string {
 	return ""
 }
 
+// GetLatencies asks how long a tenant's commits took lately, or with no tenant everyone's.
+type GetLatencies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetLatencies) Reset() {
+	*x = GetLatencies{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetLatencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetLatencies) ProtoMessage() {}
+
+func (x *GetLatencies) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetLatencies.ProtoReflect.Descriptor instead.
+func (*GetLatencies) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetLatencies) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+type Latencies struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts of commits, by rounded microseconds.
+	Counts        map[uint64]uint64 `protobuf:"bytes,1,rep,name=counts,proto3" json:"counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Latencies) Reset() {
+	*x = Latencies{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latencies) ProtoMessage() {}
+
+func (x *Latencies) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latencies.ProtoReflect.Descriptor instead.
+func (*Latencies) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Latencies) GetCounts() map[uint64]uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type Output_Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
@@ -766,7 +856,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +868,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +962,14 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x04call\"T\n" +
 	"\x06Driven\x120\n" +
 	"\x05reply\x18\x01 \x01(\v2\x1a.branchyard.v1.BranchReplyR\x05reply\x12\x18\n" +
-	"\ainvalid\x18\x02 \x01(\tR\ainvalidB.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
+	"\ainvalid\x18\x02 \x01(\tR\ainvalid\"&\n" +
+	"\fGetLatencies\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x89\x01\n" +
+	"\tLatencies\x12A\n" +
+	"\x06counts\x18\x01 \x03(\v2).branchyard.cluster.Latencies.CountsEntryR\x06counts\x1a9\n" +
+	"\vCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B.Z,github.com/branchyard/branchyard/internal/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_worker_proto_rawDescOnce sync.Once
@@ -886,7 +983,7 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),              // 0: branchyard.cluster.Execute
 	(*Executed)(nil),             // 1: branchyard.cluster.Executed
@@ -898,38 +995,42 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Kept)(nil),                 // 7: branchyard.cluster.Kept
 	(*Drive)(nil),                // 8: branchyard.cluster.Drive
 	(*Driven)(nil),               // 9: branchyard.cluster.Driven
-	(*Output_Frame)(nil),         // 10: branchyard.cluster.Output.Frame
-	(*api.RunSpec)(nil),          // 11: branchyard.v1.RunSpec
-	(Response_Status)(0),         // 12: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),          // 13: branchyard.v1.Receipt
-	(*Refusal)(nil),              // 14: branchyard.cluster.Refusal
-	(*Fence)(nil),                // 15: branchyard.cluster.Fence
-	(*Mutation)(nil),             // 16: branchyard.cluster.Mutation
-	(*api.ExecRequest)(nil),      // 17: branchyard.v1.ExecRequest
-	(*api.ExecInputRequest)(nil), // 18: branchyard.v1.ExecInputRequest
-	(*api.CommitRequest)(nil),    // 19: branchyard.v1.CommitRequest
-	(*api.CloseRequest)(nil),     // 20: branchyard.v1.CloseRequest
-	(*api.BranchReply)(nil),      // 21: branchyard.v1.BranchReply
+	(*GetLatencies)(nil),         // 10: branchyard.cluster.GetLatencies
+	(*Latencies)(nil),            // 11: branchyard.cluster.Latencies
+	(*Output_Frame)(nil),         // 12: branchyard.cluster.Output.Frame
+	nil,                          // 13: branchyard.cluster.Latencies.CountsEntry
+	(*api.RunSpec)(nil),          // 14: branchyard.v1.RunSpec
+	(Response_Status)(0),         // 15: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 16: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 17: branchyard.cluster.Refusal
+	(*Fence)(nil),                // 18: branchyard.cluster.Fence
+	(*Mutation)(nil),             // 19: branchyard.cluster.Mutation
+	(*api.ExecRequest)(nil),      // 20: branchyard.v1.ExecRequest
+	(*api.ExecInputRequest)(nil), // 21: branchyard.v1.ExecInputRequest
+	(*api.CommitRequest)(nil),    // 22: branchyard.v1.CommitRequest
+	(*api.CloseRequest)(nil),     // 23: branchyard.v1.CloseRequest
+	(*api.BranchReply)(nil),      // 24: branchyard.v1.BranchReply
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	11, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	12, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	13, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	14, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	14, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	15, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	16, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	17, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	10, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	15, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	16, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	17, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
-	18, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
-	19, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
-	20, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
-	21, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	18, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	19, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	20, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	21, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	22, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	23, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	24, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	13, // 13: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_worker_proto_init() }
@@ -951,7 +1052,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -13,6 +15,7 @@ type metrics struct {
 	aborts  prometheus.Counter
 	refused prometheus.Counter
 	commits prometheus.Histogram
+	recent  recentLatencies
 }
 
 func newMetrics(w *worker) *metrics {
@@ -59,5 +62,6 @@ func (m *metrics) ended(result *pb.Executed) {
 	m.aborts.Add(float64(receipt.ConflictAborts))
 	if receipt.Version != 0 {
 		m.commits.Observe(float64(result.CommitUs) / 1e6)
+		m.recent.add(time.Now(), receipt.Tenant, result.CommitUs)
 	}
 }

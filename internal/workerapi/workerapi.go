@@ -2,10 +2,15 @@
 package workerapi
 
 import (
+	"time"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/wire"
 )
+
+// LatencyWindow is how long a worker remembers how long its commits took.
+const LatencyWindow = time.Minute
 
 var (
 	// Execute carries a run to its receipt. An error means that the outcome is not known.
@@ -20,4 +25,6 @@ var (
 	Drive = wire.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
 	// Queued lists or kills the runs that wait for their turn.
 	Queued = wire.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
+	// Latencies covers the commits of the last LatencyWindow.
+	Latencies = wire.Method[pb.GetLatencies, pb.Latencies]{ID: 79, Name: "worker.latencies"}
 )

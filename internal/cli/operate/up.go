@@ -54,9 +54,12 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 			}); err != nil {
 				return err
 			}
-			return cli.Report(command, map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways()}, func(out io.Writer) {
+			dashboard := "http://" + cluster.Gateways()[0] + "/"
+			report := map[string]any{"dir": cluster.Dir, "gateways": cluster.Gateways(), "dashboard": dashboard, "token_file": cluster.AdminTokenPath()}
+			return cli.Report(command, report, func(out io.Writer) {
 				fmt.Fprintf(out, "%s serve at %s, with their data in %s\n",
-					cli.Count(len(cluster.Members), "node"), strings.Join(cluster.Gateways(), ","), cli.Inert(cluster.Dir))
+					cli.Count(len(cluster.Members), "node"), strings.Join(cluster.Gateways(), " and "), cli.Inert(cluster.Dir))
+				fmt.Fprintf(out, "dashboard: %s\nsign in with the token in %s\n", dashboard, cli.Inert(cluster.AdminTokenPath()))
 			})
 		},
 	}

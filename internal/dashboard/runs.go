@@ -1,0 +1,75 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+)
+
+const pageRows = 50
+
+type runsPage struct {
+	Tenant, State, LostOn string
+	Tenants               []*api.TenantStatus
+	States                []string
+
+	Problem string
+	Live    []*api.LiveRun
+	Ended   []*api.Receipt
+	// Links. First is empty on the first page.
+	First, MoreLive, Older string
+}
+
+func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
+	page := &runsPage{
+		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: strings.TrimSpace(r.FormValue("lost_on")),
+		States: []string{"live", api.Committed, "failed", api.Aborted, api.Killed},
+	}
+	skipped, _ := strconv.ParseUint(r.FormValue("skip"), 10, 20) // anything else is the first page
+	request := &api.ListRunsRequest{Tenant: page.Tenant, LostOn: page.LostOn, After: r.FormValue("after"), Limit: pageRows}
+	if request.LiveOnly = page.State == "live"; request.LiveOnly {
+		request.Limit += uint32(skipped)
+	} else {
+		request.Outcome = page.State
+	}
+	status, err := v.cluster.Status(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*patience)
+	defer cancel()
+	runs, err := v.cluster.Runs(ctx, request)
+	if page.Tenants = status.Tenants; errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+		page.Problem = problem(client.ErrUnavailable) // and the filters stay
+		return page, nil
+	} else if err != nil {
+		return nil, err
+	}
+	link := func(state string, more ...string) string {
+		query := url.Values{"tenant": {page.Tenant}, "state": {state}, "lost_on": {page.LostOn}}
+		for pair := range slices.Chunk(more, 2) {
+			query.Set(pair[0], pair[1])
+		}
+		return "/runs?" + query.Encode()
+	}
+	live := slices.Concat(runs.Live, runs.Queued)
+	live = live[min(len(live), int(skipped)):]
+	page.Live, page.Ended = live[:min(len(live), pageRows)], runs.Ended
+	if len(live) >= pageRows {
+		page.MoreLive = link("live", "skip", strconv.FormatUint(skipped+pageRows, 10))
+	}
+	if runs.Next != "" {
+		page.Older = link(page.State, "after", runs.Next)
+	}
+	if skipped > 0 || request.After != "" {
+		page.First = link(page.State)
+	}
+	return page, nil
+}

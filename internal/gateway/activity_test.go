@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+func TestActivityCoversTheLastMinuteAndTheWholeCluster(t *testing.T) {
+	var u usage
+	var samples []useSample
+	for second := uint64(0); second <= 600; second += 2 {
+		leader, cpu := "one", second
+		if second >= 580 { // its first totals are partial
+			leader, cpu = "two", min(second, (second-580)*1000)
+		}
+		samples = u.with(useSample{at: time.Unix(int64(second), 0), leader: leader, tenants: map[string]*pb.TenantUse{
+			"small": {Commits: second, CommitCost: second, CpuUs: cpu},
+			"large": {Commits: 99 * second, CommitCost: 99 * second, CpuUs: 3 * second},
+			"past":  {Commits: min(second, 100), CommitCost: min(second, 100)},
+		}}, true)
+	}
+	tenants := []*api.Tenant{{Name: "small"}, {Name: "large", Weight: 4}, {Name: "past", Weight: 50}}
+	activity := activityOf(samples, tenants, func(name string) bool { return name == "small" })
+	want := &api.TenantActivity{Name: "small", Commits: 60, CommitShare: 0.01, CpuShare: 0.25, Entitlement: 0.2}
+	if len(activity.Tenants) != 1 || activity.Tenants[0].String() != want.String() || activity.SpanMs != 60_000 || activity.Steps[0].Commits != 2 {
+		t.Errorf("got %v, want %v", activity, want)
+	}
+}

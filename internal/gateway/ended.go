@@ -1,0 +1,102 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/access"
+	"github.com/branchyard/branchyard/internal/pb"
+)
+
+// A place orders ended runs: by the head at their end, which no clock can disturb, and then by time and serial.
+type place struct {
+	head   uint64
+	unixNs int64
+	serial uint64
+}
+
+const placeFormat = "%d-%d-%d"
+
+func placeOf(end *pb.End) place { return place{end.Head, end.Receipt.EndedUnixNs, end.Serial} }
+
+func (p place) String() string { return fmt.Sprintf(placeFormat, p.head, p.unixNs, p.serial) }
+
+func (p place) compare(q place) int {
+	return cmp.Or(cmp.Compare(p.head, q.head), cmp.Compare(p.unixNs, q.unixNs), cmp.Compare(p.serial, q.serial))
+}
+
+// A runFilter is a checked ListRunsRequest.
+type runFilter struct {
+	request *api.ListRunsRequest
+	tenant  string
+	limit   int
+	before  place
+}
+
+func newRunFilter(request *api.ListRunsRequest, tenant string) (*runFilter, error) {
+	f := &runFilter{request, tenant, int(min(cmp.Or(request.Limit, defaultListLimit), maxListedRuns)), place{head: math.MaxUint64}}
+	if !slices.Contains([]string{"", api.Committed, api.Aborted, api.Killed, "failed"}, request.Outcome) {
+		return nil, invalid("%q is not an outcome: use committed, aborted, killed or failed", request.Outcome)
+	}
+	if request.After != "" {
+		if _, err := fmt.Sscanf(request.After, placeFormat, &f.before.head, &f.before.unixNs, &f.before.serial); err != nil {
+			return nil, invalid("%q is not the end of a page of runs", request.After)
+		}
+	}
+	return f, nil
+}
+
+func (f *runFilter) lost(conflicts []*api.Conflict) bool {
+	within := strings.TrimSuffix(f.request.LostOn, "/")
+	return f.request.LostOn == "" || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return access.Within(c.Path, within) })
+}
+
+func (f *runFilter) matches(end *pb.End) bool {
+	r, outcome := end.Receipt, f.request.Outcome
+	return (f.tenant == "" || r.Tenant == f.tenant) && r.EndedUnixNs >= f.request.SinceUnixNs && placeOf(end).compare(f.before) < 0 &&
+		(outcome == "" || outcome == r.Outcome || outcome == "failed" && r.Outcome != api.Committed && !r.DryRunSucceeded()) && f.lost(r.Conflicts)
+}
+
+// listEnded adds a page of receipts to a list, newest first.
+func (g *gateway) listEnded(ctx context.Context, who *caller, head uint64, filter *runFilter, list *api.RunList) error {
+	ctx, cancel := context.WithTimeout(ctx, readPatience)
+	defer cancel()
+	var found []*pb.End
+	keepNewest := func() { // and one more, which shows that there is another page
+		slices.SortFunc(found, func(a, b *pb.End) int { return placeOf(b).compare(placeOf(a)) })
+		found = found[:min(len(found), filter.limit+1)]
+	}
+	newest, reached := min(head, filter.before.head), int64(math.MaxInt64)
+	err := backwards(newest, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
+		for end, err := range g.stores.At(who.tenant, last).History(ctx, first, true) {
+			if err != nil {
+				return false, err
+			}
+			if reached = min(reached, end.Receipt.EndedUnixNs); filter.matches(end) {
+				found = append(found, &pb.End{Head: end.Head, Serial: end.Serial, Receipt: end.Receipt})
+			}
+			if len(found) > 2*filter.limit {
+				keepNewest()
+			}
+		}
+		switch keepNewest(); {
+		case len(found) > filter.limit:
+			found = found[:filter.limit]
+			list.Next, list.ReachedUnixNs = placeOf(found[len(found)-1]).String(), found[len(found)-1].Receipt.EndedUnixNs
+		case reached < filter.request.SinceUnixNs:
+			return true, nil
+		case first > 0 && newest-first >= scanLimit+uint64(filter.limit):
+			list.Next, list.ReachedUnixNs = place{head: first}.String(), reached
+		}
+		return list.Next != "", nil
+	})
+	for _, end := range found {
+		list.Ended = append(list.Ended, end.Receipt)
+	}
+	return err
+}
