@@ -31,9 +31,9 @@ func (b openBranch) script(script string) []string {
 	return []string{"branch", "exec", b.id, "--", "sh", "-ec", script}
 }
 
-func (b openBranch) exec(script string) string {
+func (b openBranch) exec(script string) {
 	b.t.Helper()
-	return b.ok(b.script(script)...)
+	b.ok(b.script(script)...)
 }
 
 // talk starts a script, and returns its streams.
@@ -151,8 +151,10 @@ func TestOpenBranchRepairs(t *testing.T) {
 	b = c.open()
 	b.exec("mkdir new; echo 1 > new/mine; touch /tmp/scratch")
 	c.sh("mkdir new; echo 2 > new/theirs")
-	if !b.loses("new").Restarted || !b.loses("new").Restarted {
-		t.Error("the branch did not say that it restarted")
+	for range 2 {
+		if !b.loses("new").Restarted {
+			t.Error("the branch did not say that it restarted")
+		}
 	}
 	b.prints("theirs\n", b.script("test -e /tmp/scratch; ls new; echo 1 > new/mine")...)
 	b.commit(0)

@@ -24,8 +24,8 @@ func newBranchOpen() *cobra.Command {
 		Long: `Start a run that waits for commands, and print its id. It has one sandbox, so processes and scratch files last
 between commands. If it is neither committed nor closed within --timeout, it is killed.`,
 		Example: `  id=$(branchyard branch open --timeout 30m)
-  branchyard branch exec "$id" -- sed -i s/teh/the/ README.md
-  branchyard branch commit "$id" -m 'Fix a typo'`,
+  branchyard branch exec "$id" -- sed -i s/colour/color/ README.md
+  branchyard branch commit "$id" -m 'Respell a word'`,
 		Args: cobra.NoArgs,
 	}
 	s, repair := newAgentSubmission(command)

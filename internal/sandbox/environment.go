@@ -22,8 +22,9 @@ var defaultEnvironment = []string{
 	// Otherwise importing a module would write bytecode into the workspace.
 	// A cache in /tmp would hide the standard library's, which every run would then compile again.
 	"PYTHONDONTWRITEBYTECODE=1",
-	// Otherwise Claude Code would search with an rg of its own, which reads every file.
+	// Otherwise Claude Code would search with an rg, a grep and a find of its own, which read every file.
 	"USE_BUILTIN_RIPGREP=0",
+	"CLAUDE_ENV_FILE=" + confine.UnshadowScript,
 }
 
 // ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.

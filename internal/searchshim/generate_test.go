@@ -139,7 +139,7 @@ func (g generator) patternArguments(d dialect) []string {
 var lineOptions = []string{"-n", "-n", "-i", "-l", "-c", "-w", "-v", "-o", "-q", "-A1", "-B 2", "-C1", "--context=2", "-m1", "--max-count 2", "-in", "-H"}
 
 func (g generator) rg(operands []string) []string {
-	args := g.some(2, "--hidden", "--no-ignore", "-u", "-uu", "-g *.go", "-g !*.txt", "--glob=!.git/*", "-g src/**", "-g **/a/*.py", "-g *.{go,md}", "-g !lib", "-g !src/",
+	args := g.some(2, "--hidden", "--no-follow", "--no-ignore", "-u", "-uu", "-g *.go", "-g !*.txt", "--glob=!.git/*", "-g src/**", "-g **/a/*.py", "-g *.{go,md}", "-g !lib", "-g !src/",
 		"-g {src/*.go,*.py}", "-g /main.go", "-g a*", "-g ?.[pt]*", "-g **/*", "-g !**/build/**", "-tgo", "--type py", "-T go", "--max-depth 2", "--follow", "--no-messages")
 	if g.IntN(6) == 0 {
 		args = append(append(args, "--files"), g.some(1, "-0", "--sortr=path", "-q")...)

@@ -35,7 +35,7 @@ func (r *ripgrep) table() []option {
 		on("--heading", &r.heading), off("--no-heading", &r.heading), count("-M --max-columns", 0, &r.maxColumns),
 		on("--files", &r.listing), on("--json", &r.json), oneOf("--color", &r.when, "never", "auto", "always"),
 		list("-g --glob", &q.Globs), list("-t --type", &r.types), list("-T --type-not", &r.otherTypes),
-		on("-. --hidden", &q.Hidden), off("--no-hidden", &q.Hidden), on("--no-ignore", &q.NoIgnore), on("-L --follow", &q.Links),
+		on("-. --hidden", &q.Hidden), off("--no-hidden", &q.Hidden), on("--no-ignore", &q.NoIgnore), on("-L --follow", &q.Links), off("--no-follow", &q.Links),
 		option{names: "-u --unrestricted", many: true, set: func() { r.unrestricted++ }}, count("--max-depth --maxdepth", 1, &q.MaxDepth),
 		oneOf("--sort", &r.sort, "path", "modified", "none"), oneOf("--sortr", &r.reverseSort, "path", "modified"),
 		count("-j --threads", 0, &threads), oneOf("--engine", &engine, "default", "auto"), on("--no-config"),

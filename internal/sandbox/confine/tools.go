@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/python"
@@ -16,12 +17,18 @@ const PythonDir = "/.branchyard/python"
 // StandIns are the programs that the binary stands in for.
 var StandIns = []string{"git", "rg", "grep", "find"}
 
+// UnshadowScript is a shell script that removes any functions which hide the stand-ins.
+const UnshadowScript = "/.branchyard/unshadow.sh"
+
 // addTools adds what comes with the binary: the programs that it stands in for, and the Python package.
 func addTools() error {
 	for _, program := range StandIns {
 		if err := os.Symlink("branchyard", BinaryDir+"/"+program); err != nil {
 			return err
 		}
+	}
+	if err := os.WriteFile(UnshadowScript, []byte("unset -f "+strings.Join(StandIns, " ")+" 2>/dev/null || true\n"), 0o644); err != nil {
+		return err
 	}
 	return fs.WalkDir(python.Sources, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -39,9 +46,11 @@ func addTools() error {
 }
 
 // RealProgram finds the first program of some name on the PATH that is not this binary.
+// It passes over any that comes before the stand-in, since that may be a wrapper which called it.
 func RealProgram(name string) (string, error) {
+	dirs := strings.Split(os.Getenv("PATH")+":/usr/bin:/bin", ":")
 	self, _ := os.Stat(BinaryDir + "/branchyard")
-	for dir := range strings.SplitSeq(os.Getenv("PATH")+":/usr/bin:/bin", ":") {
+	for _, dir := range dirs[slices.Index(dirs, BinaryDir)+1:] {
 		if file := path.Join(dir, name); path.IsAbs(dir) {
 			if info, err := os.Stat(file); err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0 && !os.SameFile(info, self) {
 				return file, nil

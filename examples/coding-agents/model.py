@@ -1,0 +1,114 @@
+"""A mock model for Claude Code and Codex. Given "Resolve TASK_N", it has them search, edit a file and commit."""
+
+import json
+import re
+import ssl
+import threading
+from collections.abc import Callable, Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+# A tool's name and its arguments.
+Call = tuple[str, Json]
+
+
+def commit(task: str, path: str) -> str:
+    return f"git status --short && git diff && git add {path} && git commit -m 'Resolve {task}'"
+
+
+def claude_calls(task: str, path: str) -> list[Call]:
+    return [
+        ("Bash", {"command": "ls && find . -name '*_test.go' | head"}),
+        ("Bash", {"command": f"grep -rn {task} ."}),
+        ("Bash", {"command": f"rg -n {task}"}),
+        ("Glob", {"pattern": "**/file1?.go"}),
+        ("Grep", {"pattern": task}),
+        ("Grep", {"pattern": task, "output_mode": "content", "-n": True, "-C": 2, "glob": "*.go"}),
+        ("Grep", {"pattern": task.lower(), "output_mode": "count", "-i": True, "type": "go"}),
+        ("Read", {"file_path": f"/workspace/{path}"}),
+        ("Edit", {"file_path": f"/workspace/{path}", "old_string": f"TODO {task}", "new_string": f"Done {task}"}),
+        ("Bash", {"command": commit(task, path)}),
+    ]
+
+
+def codex_calls(task: str, path: str) -> list[Call]:
+    patch = f"*** Begin Patch\n*** Update File: {path}\n@@\n-// TODO {task}\n+// Done {task}\n*** End Patch"
+    return [("exec_command", {"cmd": command}) for command in (
+        " ls && rg --files -g '*_test.go' | head", f"rg -n {task}", f"sed -n 1,80p {path}",
+        f"apply_patch <<'END'\n{patch}\nEND", commit(task, path))]
+
+
+def messages_events(call: Call | None, turn: int) -> Iterator[Json]:
+    """Answer as Anthropic's Messages API does."""
+    usage = {"input_tokens": 1, "output_tokens": 1}
+    yield {"type": "message_start", "message": {"id": f"msg_{turn}", "type": "message", "role": "assistant",
+                                                "model": "mock", "content": [], "usage": usage}}
+    block: Json = {"type": "text", "text": ""}
+    delta = {"type": "text_delta", "text": "Done."}
+    if call:
+        block = {"type": "tool_use", "id": f"toolu_{turn}", "name": call[0], "input": {}}
+        delta = {"type": "input_json_delta", "partial_json": json.dumps(call[1])}
+    yield {"type": "content_block_start", "index": 0, "content_block": block}
+    yield {"type": "content_block_delta", "index": 0, "delta": delta}
+    yield {"type": "content_block_stop", "index": 0}
+    yield {"type": "message_delta", "delta": {"stop_reason": "tool_use" if call else "end_turn"}, "usage": usage}
+    yield {"type": "message_stop"}
+
+
+def responses_events(call: Call | None, turn: int) -> Iterator[Json]:
+    """Answer as OpenAI's Responses API does."""
+    item: Json = {"type": "message", "role": "assistant", "content": [{"type": "output_text", "text": "Done."}]}
+    if call:
+        item = {"type": "custom_tool_call", "call_id": f"call_{turn}", "name": "exec",
+                "input": f"text((await tools.{call[0]}({json.dumps(call[1])})).output)"}
+    yield {"type": "response.output_item.done", "item": item}
+    yield {"type": "response.completed", "response": {"id": f"resp_{turn}"}}
+
+
+def tool_results(request: Json) -> list[Any]:
+    blocks = [block for message in request.get("messages", []) for block in message["content"]]
+    return [item for item in blocks + request.get("input", [])
+            if isinstance(item, dict) and item.get("type") in ("tool_result", "custom_tool_call_output")]
+
+
+class Model(ThreadingHTTPServer):
+    """Serves on loopback. `before_done` is called with a task before the agent is told that it has finished."""
+
+    def __init__(self, folder: Path, before_done: Callable[[str], object]) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(folder / "model.pem", folder / "model.key")
+        self.socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
+        self.before_done = before_done
+        self.turns: list[str] = []  # the task of each request that a real model would charge for
+        self.failures: set[str] = set()  # what tools said when they failed
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: Model
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        request, asked = json.loads(body), re.search(r"Resolve (TASK_\d+)", body)
+        results, call = tool_results(request), None
+        calls, events = (claude_calls, messages_events) if "messages" in request else (codex_calls, responses_events)
+        self.server.failures.update(str(result["content"]) for result in results if result.get("is_error"))
+        if asked:
+            self.server.turns.append(task := asked[1])
+            # It learns which file to edit only from the agent's search.
+            found = re.search(rf"(src/[\w/.]+):\d+:// TODO {task}\b", json.dumps(results))
+            if rest := calls(task, found[1] if found else "not-found")[len(results):]:
+                call = rest[0]
+            else:
+                self.server.before_done(task)
+        self.send_response(200)
+        self.send_header("Content-Type", "text/event-stream")
+        self.end_headers()
+        for event in events(call, len(results)):
+            self.wfile.write(f"event: {event['type']}\ndata: {json.dumps(event)}\n\n".encode())
+
+    def log_message(self, format: str, *args: Any) -> None:
+        pass
