@@ -28,6 +28,9 @@ type link struct {
 	open *lifecycle.Open
 	log  [2]io.Writer // the run's standard output and error
 	conn *net.UnixConn
+	// stop ends the sandbox.
+	stop        func()
+	outOfMemory func() (bool, error)
 	// ctx ends when the supervisor does.
 	ctx     context.Context
 	sending sync.Mutex
@@ -41,6 +44,8 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		var linked, closed atomic.Bool
+		var outOfMemory func() (bool, error)
+		command.Limited = func(ask func() (bool, error)) { outOfMemory = ask }
 		typedCalls := command.Socket
 		command.Socket = func(conn net.Conn) {
 			// Nothing else runs in the sandbox until the supervisor has connected.
@@ -48,11 +53,8 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 				typedCalls(conn)
 				return
 			}
-			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn)}
-			b.serve(ctx, l, func() {
-				closed.Store(true)
-				stop()
-			})
+			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn), stop: stop, outOfMemory: outOfMemory}
+			closed.Store(b.serve(ctx, l))
 		}
 		result, err := run(ctx, command)
 		if closed.Load() {
@@ -63,8 +65,8 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 	}
 }
 
-// serve makes the commits that are asked for until the supervisor ends. If the branch is closed, it has stop end it.
-func (b *Branch) serve(ctx context.Context, l *link, stop func()) {
+// serve makes the commits that are asked for until the supervisor ends, and reports whether the caller closed the branch.
+func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 	var hangUp context.CancelFunc
 	l.ctx, hangUp = context.WithCancel(ctx)
 	l.working.Go(func() {
@@ -86,10 +88,10 @@ func (b *Branch) serve(ctx context.Context, l *link, stop func()) {
 	}
 	b.link = l
 	b.notify()
-	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil {
+	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil && !l.enforceMemory() {
 		if b.pending == nil {
-			stop()
-			return
+			l.stop()
+			return true
 		}
 		// A caller that missed the news of a conflict, and asks again, must not land what is left of its work.
 		conflict, message := b.conflict, b.pending.message
@@ -98,10 +100,20 @@ func (b *Branch) serve(ctx context.Context, l *link, stop func()) {
 		}
 		if conflict == nil {
 			b.await(l.ctx, func() bool { return false })
-			return
+			break
 		}
 		b.lose(conflict)
 	}
+	return false
+}
+
+// enforceMemory ends a sandbox that has passed its memory limit, as any run's would be, and reports whether it did.
+func (l *link) enforceMemory() bool {
+	passed, _ := l.outOfMemory() // the sandbox reports an error when it ends
+	if passed {
+		l.stop()
+	}
+	return passed
 }
 
 // listen hears of commands' exits, until the connection ends or has anything else.
@@ -111,6 +123,7 @@ func (b *Branch) listen(l *link) {
 		if err != nil || len(report) != 3 || string(report[0]) != supervisor.Exited {
 			return
 		}
+		l.enforceMemory()
 		code, _ := strconv.ParseUint(string(report[2]), 10, 8) // it is the sandbox's word anyway
 		b.update(func() {
 			if c := b.commands[string(report[1])]; c != nil && c.process != nil && c.process.code == nil {

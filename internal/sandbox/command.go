@@ -36,6 +36,8 @@ type Command struct {
 	Started func(runnable func() bool)
 	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
 	Metered func(used func() time.Duration)
+	// Limited, if set, is called then too. Until the command ends, outOfMemory says what its Result would.
+	Limited func(outOfMemory func() (bool, error))
 
 	// Tenant names the CPU group and the build cache.
 	Tenant string

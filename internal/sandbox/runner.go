@@ -112,6 +112,9 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if command.Started != nil {
 		command.Started(s.group.Runnable)
 	}
+	if command.Limited != nil {
+		command.Limited(s.group.OutOfMemory)
+	}
 	if command.Metered != nil {
 		command.Metered(s.cpuSoFar)
 	}
