@@ -30,6 +30,9 @@ A relayed worker already left a silent gateway in about half a second. It now al
 | a relayed worker whose gateway holds its calls and answers pings | not measured | 0.45 to 0.57 s |
 | `chaos --only pause:gateway --pace 0.3`, p99 of the smallest runs, seeds 1 and 2 | 2,807 and 2,852 ms | 359 and 428 ms |
 
-With 12 sandboxes a worker, a tenant flooding them and a gateway paused for 13 s, none of the other tenants' 400 runs was refused.
+**With a flood** (`noisy-tenant --variant sandboxes`, 12 sandboxes a worker, a gateway paused for 13 s), none of the other tenants'
+400 runs was refused in any of six trials. But at first the flooding tenant itself fell short in one window, in three trials of three, and in neither of two
+without the pause: it got just under the 95% of its CPU share that excuses its commits. A gateway holds a refused tenant to the runs that it has
+under way there, and the runs that moved in counted against that. They now bring their places with them. It then got 96 to 97%, as without a pause, in three of three.
 
 **The cost.** A client that waits for a long run asks for the head four or five times a second. A gateway shares one call to the leader among all who ask at once.

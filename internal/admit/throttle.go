@@ -32,11 +32,32 @@ type Throttle struct {
 func (t *Throttle) Enter(now time.Time) *api.Refusal {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if since := now.Sub(t.refusedAt); since < throttleMemory &&
-		float64(t.underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds()) {
+	if t.over(now, t.underWay) {
 		return t.refusal
 	}
 	t.underWay++
+	return nil
+}
+
+func (t *Throttle) over(now time.Time, underWay int) bool {
+	since := now.Sub(t.refusedAt)
+	return since < throttleMemory && float64(underWay) >= float64(t.ceiling+1)*(1+throttleGrowth*since.Seconds())
+}
+
+// Adopt is Enter for a run that may be under way already, through another gateway. It brings its place with it.
+func (t *Throttle) Adopt() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.underWay, t.ceiling = t.underWay+1, t.ceiling+1
+}
+
+// Readmit judges an adopted run that has turned out to be new. It must Leave even if it is refused.
+func (t *Throttle) Readmit(now time.Time) *api.Refusal {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ceiling--; t.over(now, t.underWay-1) {
+		return t.refusal
+	}
 	return nil
 }
 

@@ -33,3 +33,20 @@ func TestAThrottleHoldsARefusedTenantToWhatItHasUnderWay(t *testing.T) {
 		t.Error("the ceiling was not forgotten")
 	}
 }
+
+func TestRunsFromAnotherGatewayBringTheirPlaces(t *testing.T) {
+	var throttle Throttle
+	now := time.Now()
+	throttle.Enter(now)
+	throttle.Tighten(now, &api.Refusal{})
+	throttle.Adopt()
+	throttle.Adopt()
+	if throttle.Readmit(now) == nil {
+		t.Error("a new run passed the ceiling by claiming to be resent")
+	}
+	throttle.Leave()
+	throttle.Leave()
+	if throttle.Enter(now) != nil || throttle.Enter(now) == nil {
+		t.Error("the adopted run did not leave exactly one place")
+	}
+}

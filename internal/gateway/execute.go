@@ -60,7 +60,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
 	refusal := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
-		refusal = quotas.enterRun(time.Now())
+		refusal = quotas.enterRun(time.Now(), request.Resent)
 	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
@@ -148,6 +148,11 @@ func (e *execution) Owns(tenant string) bool { return e.caller.owns(tenant) }
 func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
 	if request.Restart {
 		return e.sendRestart(ctx, request)
+	}
+	if e.Resent && e.worker == nil {
+		if refusal := e.quotas.throttle.Readmit(time.Now()); refusal != nil {
+			return nil, refused{refusal}
+		}
 	}
 	return e.send(ctx, request)
 }

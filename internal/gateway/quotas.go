@@ -46,11 +46,13 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 }
 
 // enterRun counts a run until leaveRun, or refuses it.
-func (q *tenantQuotas) enterRun(now time.Time) error {
+func (q *tenantQuotas) enterRun(now time.Time, resent bool) error {
 	if err := q.runs.enter(); err != nil {
 		return err
 	}
-	if refusal := q.throttle.Enter(now); refusal != nil {
+	if resent {
+		q.throttle.Adopt()
+	} else if refusal := q.throttle.Enter(now); refusal != nil {
 		q.runs.leave()
 		return refused{refusal}
 	}
