@@ -1,13 +1,12 @@
 // Package shims is the part of package reexec that stands in for other programs, which in a sandbox are links to this
 // binary, and that supervises an open branch. It stands apart because what it imports would add a third
-// to every scripted agent's start.
+// to every scripted agent's start. The stand-in for git imports so much that it starts from main.
 package shims
 
 import (
 	"os"
 	"path"
 
-	"github.com/branchyard/branchyard/internal/gitshim"
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
 	"github.com/branchyard/branchyard/internal/searchshim"
 	"github.com/branchyard/branchyard/internal/supervisor"
@@ -15,8 +14,6 @@ import (
 
 func init() {
 	switch program := path.Base(os.Args[0]); {
-	case program == "git":
-		os.Exit(gitshim.Main(os.Args[1:]))
 	case searchshim.StandsInFor(program):
 		os.Exit(searchshim.Main(program, os.Args[1:]))
 	case len(os.Args) == 2 && os.Args[1] == supervisor.Command:
