@@ -13,12 +13,11 @@ import (
 
 // Sandbox is one sandbox's group.
 type Sandbox struct {
-	tenant       *Tenant
-	folder       string
-	memoryBytes  uint64
-	kill         func()
-	evicted      atomic.Bool
-	events, used gauge
+	tenant      *Tenant
+	folder      string
+	memoryBytes uint64
+	kill        func()
+	evicted     atomic.Bool
 }
 
 // NewSandbox makes a group with the given limits.
@@ -89,7 +88,7 @@ func (s *Sandbox) OutOfMemory() (bool, error) {
 	if !s.tenant.tree.Enabled() {
 		return false, nil
 	}
-	kills, err := s.events.read(func() string { return s.path(memory, s.tenant.tree.version.memoryEvents) }, "oom_kill")
+	kills, err := peekNumber(s.path(memory, s.tenant.tree.version.memoryEvents), "oom_kill")
 	return kills > 0 || s.Evicted(), err
 }
 
@@ -99,7 +98,7 @@ func (s *Sandbox) HoldsMemory() bool {
 	if !s.tenant.tree.Enabled() {
 		return false
 	}
-	used, err := s.used.read(func() string { return s.path(memory, s.tenant.tree.version.memoryUsed) }, "")
+	used, err := peekNumber(s.path(memory, s.tenant.tree.version.memoryUsed), "")
 	return err != nil || used > s.memoryBytes/16
 }
 
@@ -135,6 +134,21 @@ func runnable(thread string) bool {
 	return bytes.HasPrefix(rest, []byte(" R")) || bytes.HasPrefix(rest, []byte(" D"))
 }
 
+// peekNumber is readNumber for a small file, in three system calls. A worker has too few descriptors to keep each sandbox's open.
+func peekNumber(path, key string) (uint64, error) {
+	fd, err := syscall.Open(path, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer syscall.Close(fd)
+	var content [1024]byte
+	size, err := syscall.Read(fd, content[:])
+	if err != nil {
+		return 0, &os.PathError{Op: "read", Path: path, Err: err}
+	}
+	return findNumber(content[:size], key)
+}
+
 // Remove removes the group, which must hold no processes.
 func (s *Sandbox) Remove() error {
 	s.tenant.tree.mu.Lock()
@@ -143,8 +157,6 @@ func (s *Sandbox) Remove() error {
 	if !s.tenant.tree.Enabled() {
 		return nil
 	}
-	s.events.close()
-	s.used.close()
 	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")))
 }
 

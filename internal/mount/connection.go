@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,8 +34,8 @@ var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 type connection struct {
 	device   *os.File
 	raw      syscall.RawConn
-	bell     *bell
 	protocol *fuse.ProtocolServer
+	closing  atomic.Bool
 	done     chan struct{}
 
 	// answering is held while requests are answered, and guards the rest.
@@ -50,29 +51,30 @@ type connection struct {
 }
 
 func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
-	// The device still blocks, so NewFile keeps it out of Go's poller.
+	if err := syscall.SetNonblock(device, true); err != nil {
+		return nil, errors.Join(err, syscall.Close(device))
+	}
 	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, lingerer: newLingerer(charge, startingRequests), done: make(chan struct{})}
-	err := syscall.SetNonblock(device, true)
-	if err == nil {
-		c.raw, err = c.device.SyscallConn()
-	}
-	if err == nil {
-		c.bell, err = newBell(device)
-	}
-	if err != nil {
-		return nil, errors.Join(err, c.device.Close())
-	}
+	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	return c, nil
 }
 
 // serve returns when the connection is closed or the file system is unmounted.
 func (c *connection) serve() {
 	defer close(c.done)
-	defer c.device.Close() // whatever ended the loop, no process may wait for an answer
-	c.bell.listen(func() bool {
-		c.answering.Lock()
-		defer c.answering.Unlock()
-		return c.answerAll(c.bell.device, func() bool { return c.wanted.Load() == 0 })
+	defer c.device.Close()                     // whatever ended the loop, no process may wait for an answer
+	_ = c.raw.Read(func(device uintptr) bool { // an error means that it was closed
+		for {
+			c.answering.Lock()
+			more := true
+			ended := c.answerAll(int(device), func() bool { more = c.wanted.Load() == 0 && !c.closing.Load(); return more })
+			c.answering.Unlock()
+			// The poller tells only of new requests, so the server sleeps only once it has found none.
+			if ended = ended || c.closing.Load(); ended || more {
+				return ended
+			}
+			runtime.Gosched()
+		}
 	})
 }
 
@@ -151,6 +153,7 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 
 // close ends the connection.
 func (c *connection) close() {
-	c.bell.Close()
+	c.closing.Store(true)
+	c.device.Close()
 	<-c.done
 }

@@ -7,13 +7,14 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/internal/sandbox/confine"
 )
 
-// arguments reads those of a sandbox's system calls. It keeps the last thread's files in /proc open, since opening them
+// arguments reads those of a sandbox's system calls. It keeps the last thread's files in /proc open for a moment, since opening them
 // costs ten times as much as reading.
 type arguments struct {
 	initPID int
@@ -22,6 +23,8 @@ type arguments struct {
 	thread uint32
 	files  []int
 }
+
+const keepFilesFor = 50 * time.Millisecond
 
 // The files, by their place.
 const callFile, memoryFile = 0, 1
@@ -45,6 +48,9 @@ func (a *arguments) path(thread uint32) (path string) {
 
 func (a *arguments) open(thread uint32) {
 	confine.CloseAll(a.files...)
+	if len(a.files) == 0 {
+		time.AfterFunc(keepFilesFor, a.close)
+	}
 	a.thread, a.files = thread, nil
 	for _, name := range threadFiles {
 		if fd, err := syscall.Open(fmt.Sprintf("/proc/%d/root/proc/%d/%s", a.initPID, thread, name), syscall.O_RDONLY|syscall.O_CLOEXEC, 0); err == nil {

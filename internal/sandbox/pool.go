@@ -143,7 +143,9 @@ func (p *pool) giveBack(s *sandbox, clean func() bool) {
 func (p *pool) trim() {
 	p.mu.Lock()
 	p.lately = max(p.lately, p.leased)
-	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-max(leastIdleLimit, p.lately*3/2-p.leased))])
+	room := max(leastIdleLimit, p.lately*3/2-p.leased)
+	room = min(room, max(0, (files()-p.leased*filesInUse)/filesIdle))
+	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-room)])
 	p.idle = slices.Delete(p.idle, 0, len(surplus))
 	p.mu.Unlock()
 	for _, s := range surplus {

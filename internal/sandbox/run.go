@@ -78,7 +78,12 @@ func (s *sandbox) await(ctx context.Context) (result Result, err error) {
 		_ = s.control.Stop() // if init is gone, Receive says so
 		stopping <- impatience
 	})
-	s.exited, _, err = s.control.Receive(0)
+	var listener []int
+	if s.exited, listener, err = s.control.Receive(0); len(listener) > 0 {
+		if s.heldCalls, err = paceAllocations(listener[0], s.pace); err == nil {
+			s.exited, _, err = s.control.Receive(0)
+		}
+	}
 	result = Result{ExitCode: s.exited.Status.ExitStatus(), CPU: s.exited.CPU, Killed: !spare()}
 	if s.exited.Status.Signaled() {
 		result.ExitCode = 128 + int(s.exited.Status.Signal())

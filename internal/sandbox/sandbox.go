@@ -48,7 +48,9 @@ type sandbox struct {
 	// device is nil in a sandbox that has no mount.
 	device    *mount.Device
 	arguments arguments
+	// heldCalls is nil until a program has called fallocate.
 	heldCalls *os.File
+	pace      *allocationPace
 	// sockets are in the order of the Ready message.
 	sockets   []listeningSocket
 	createdAt time.Time
@@ -76,7 +78,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if setup.Cache, err = r.caches.folder(shape.tenant); err != nil {
 		return nil, err
 	}
-	s := &sandbox{shape: shape, setup: setup, createdAt: time.Now()}
+	s := &sandbox{shape: shape, setup: setup, pace: r.caches.pace(shape.tenant), createdAt: time.Now()}
 	if s.tenant, err = r.groups.Tenant(shape.tenant); err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if err != nil {
 		return nil, errors.Join(s.explain(err), s.group.Remove())
 	}
-	if err := s.setUp(r.caches.pace(shape.tenant)); err != nil {
+	if err := s.setUp(); err != nil {
 		defer r.discard(s)
 		return nil, s.explain(err)
 	}
@@ -141,7 +143,7 @@ func (s *sandbox) launch(launcher *launcher) (err error) {
 	return nil
 }
 
-func (s *sandbox) setUp(pace *allocationPace) (err error) {
+func (s *sandbox) setUp() (err error) {
 	if s.initPID, err = s.init.id(); err != nil {
 		return err
 	}
@@ -159,17 +161,12 @@ func (s *sandbox) setUp(pace *allocationPace) (err error) {
 	if err != nil {
 		return err
 	}
-	_, opened, err := s.control.Receive(s.setup.Openings())
+	_, opened, err := s.control.Receive(s.setup.Devices())
 	if err != nil {
 		return err
 	}
 	if s.setup.Mount {
 		s.device.KeepTop(opened[0])
-	}
-	if s.setup.HoldAllocations {
-		if s.heldCalls, err = paceAllocations(opened[len(opened)-1], pace); err != nil {
-			return err
-		}
 	}
 	return s.awaitReady()
 }
@@ -180,7 +177,6 @@ func (s *sandbox) clean() (err error) {
 		return errors.New("the sandbox's network or IPC namespace was used")
 	}
 	if s.device != nil {
-		s.arguments.close()
 		if err := s.device.Sweep(); err != nil {
 			return err
 		}
@@ -241,7 +237,6 @@ func (s *sandbox) destroy() error {
 	s.heldCalls.Close() // it may be nil
 	if s.device != nil {
 		s.device.Close()
-		s.arguments.close()
 	}
 	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
 }

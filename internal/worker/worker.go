@@ -69,6 +69,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 	defer w.runner.Close()
 	memoryBytes := w.runner.Groups().MemoryBytes()
 	w.sandboxes = cmp.Or(n.Settings.Slots, defaultSandboxes(memoryBytes))
+	if most := sandbox.Capacity(); w.sandboxes > most {
+		n.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", w.sandboxes, "slots", most)
+		w.sandboxes = most
+	}
 	w.admission = admit.New(admit.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))

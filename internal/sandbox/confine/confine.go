@@ -9,9 +9,10 @@
 //	                                    <-   Launched, with a pidfd of init
 //	Proceed                             ->
 //	                                    <-   Built, with the FUSE device
-//	                                    <-   Opened, with the FUSE file system's top folder and the filter's listener
+//	                                    <-   Opened, with the FUSE file system's top folder
 //	                                    <-   Ready, with the listeners
 //	Start, with the standard streams    ->
+//	                                    <-   Holding, with the filter's listener, at the sandbox's first fallocate
 //	Stop, if it is to be killed         ->
 //	                                    <-   Exited, once every process is gone
 //	Proceed, if the scratch was used    ->

@@ -22,9 +22,9 @@ import (
 
 // initProcess is everything that an init knows. It lies in the arena.
 type initProcess struct {
-	// waiting has the worker's socket, and then the signalfd that tells of children.
-	waiting                        [2]unix.PollFd
-	devices, openings, furnishings int
+	// waiting has the worker's socket, the signalfd that tells of children, and the filter's listener until the worker needs it.
+	waiting              [3]unix.PollFd
+	devices, furnishings int
 	// start is a buffer for Start messages.
 	start            []uintptr
 	arena, pageBytes uintptr
@@ -111,7 +111,7 @@ func (n *initProcess) live() {
 	n.send(n.devices, "")
 	closeStreams()
 	n.carryOut(n.open)
-	n.send(n.openings, "")
+	n.send(n.devices, "")
 	closeStreams()
 	n.remember(&n.namespaces)
 	for {
@@ -245,6 +245,9 @@ func (n *initProcess) reap(program int) {
 		case pid == 0 && program != 0:
 			call(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&n.waiting)), uintptr(len(n.waiting)), 0, 0, 0, 0)
 			call(unix.SYS_READ, uintptr(n.waiting[1].Fd), uintptr(unsafe.Pointer(&n.signal)), unsafe.Sizeof(n.signal), 0, 0, 0)
+			if n.waiting[2].Revents&unix.POLLIN != 0 {
+				n.handOverListener()
+			}
 			if n.waiting[0].Revents != 0 {
 				n.receive()
 				call(unix.SYS_KILL, uintptr(program), uintptr(unix.SIGKILL), 0, 0, 0, 0)
@@ -264,6 +267,18 @@ func (n *initProcess) reap(program int) {
 		n.report.cpu += time.Duration(n.usage.Utime.Sec+n.usage.Stime.Sec)*time.Second +
 			time.Duration(n.usage.Utime.Usec+n.usage.Stime.Usec)*time.Microsecond
 	}
+}
+
+// handOverListener waits until now because the worker is short of descriptors, and few programs need this one.
+//
+//go:nosplit
+//go:norace
+func (n *initProcess) handOverListener() {
+	soFar := n.report
+	n.report.holding, n.rights.fds[0] = true, n.waiting[2].Fd
+	n.send(1, "")
+	call(unix.SYS_CLOSE, uintptr(n.waiting[2].Fd), 0, 0, 0, 0, 0)
+	n.report, n.waiting[2].Fd = soFar, -1
 }
 
 // receive reads a message into n.start. Init has no signal handlers, so no call of its is ever interrupted.

@@ -37,20 +37,12 @@ type Features struct {
 	DataBytes uint64
 }
 
-// Devices counts the descriptors in a Built message.
+// Devices counts the descriptors in a Built message, and in an Opened one.
 func (f *Features) Devices() int {
 	if f.Mount {
 		return 1
 	}
 	return 0
-}
-
-// Openings counts the descriptors in an Opened message.
-func (f *Features) Openings() int {
-	if f.HoldAllocations {
-		return f.Devices() + 1
-	}
-	return f.Devices()
 }
 
 // Furnishings counts the descriptors in a Ready message.
@@ -130,9 +122,10 @@ type rawReport struct {
 	errno, status               uint32
 	cpu                         time.Duration
 	usedScratch, usedNamespaces bool
+	holding                     bool
 }
 
-const rawReportBytes = 18
+const rawReportBytes = 19
 
 // Failure is a report that a step failed. If no program could be executed, it is just the last one's errno.
 type Failure struct {
@@ -147,7 +140,7 @@ func (f Failure) NoProgram() bool {
 	return f.text == errnoMark && passedOver(f.errno)
 }
 
-// Receive returns the next report, which must come with count descriptors unless it is a Failure.
+// Receive returns the next report, which must come with count descriptors unless it is a Failure. A Holding has one more.
 func (c Channel) Receive(count int) (Report, []int, error) {
 	body, fds, err := c.receive()
 	switch {
@@ -157,7 +150,7 @@ func (c Channel) Receive(count int) (Report, []int, error) {
 		err = errors.New("the sandbox's init sent a short report")
 	case len(body) > rawReportBytes:
 		err = Failure{string(body[rawReportBytes:]), syscall.Errno(binary.NativeEndian.Uint32(body))}
-	case len(fds) != count:
+	case len(fds) != count+int(body[18]):
 		err = fmt.Errorf("the worker cannot take a sandbox's descriptors: %w", syscall.EMFILE)
 	default:
 		status, cpu := binary.NativeEndian.Uint32(body[4:]), binary.NativeEndian.Uint64(body[8:])

@@ -39,7 +39,7 @@ func opened(fds []int) []int {
 }
 
 // ownDescriptors are those that an init opens and keeps. Their numbers are above all that it inherits.
-type ownDescriptors struct{ children, interfaces, queues int }
+type ownDescriptors struct{ children, interfaces, queues, listener int }
 
 // planInit plans a sandbox's whole life.
 func planInit(a *arena, features *Features, inherited *inheritance, start []uintptr) (*initProcess, error) {
@@ -49,7 +49,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	}
 	needed := opened(append(inherited.groups[:], inherited.cache, inherited.fuse, inherited.socket))
 	last := slices.Max(needed)
-	own := &ownDescriptors{last + 1, last + 2, last + 3}
+	own := &ownDescriptors{last + 1, last + 2, last + 3, last + 4}
 	detach, setUp, open, enter := plan{arena: a}, plan{arena: a}, plan{arena: a}, plan{arena: a}
 	furnish, remove := plan{arena: a, password: uintptr(password)}, plan{arena: a, password: uintptr(password)}
 
@@ -65,6 +65,11 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	open.add("enter "+Workspace, unix.SYS_CHDIR, Workspace)
 	err = errors.Join(err, open.setLimits(features))
 	open.restrictPrograms(password, features.HoldAllocations)
+	listener := -1
+	if features.HoldAllocations {
+		listener = own.listener
+		open.add("dup3", unix.SYS_DUP3, features.Devices(), listener, unix.O_CLOEXEC)
+	}
 	furnish.furnish(features)
 	enter.becomeAgent()
 	remove.clear()
@@ -72,8 +77,10 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
 	n.scratch, n.namespaces = probeScratch(a), probeNamespaces(a, own)
-	n.waiting = [2]unix.PollFd{{Fd: int32(inherited.socket), Events: unix.POLLIN}, {Fd: int32(own.children), Events: unix.POLLIN}}
-	n.devices, n.openings, n.furnishings, n.start = features.Devices(), features.Openings(), features.Furnishings(), start
+	for i, fd := range []int{inherited.socket, own.children, listener} {
+		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
+	}
+	n.devices, n.furnishings, n.start = features.Devices(), features.Furnishings(), start
 	n.arena, n.pageBytes, n.birth.cgroup = address(&a.memory[0]), uintptr(os.Getpagesize()), uintptr(inherited.birthplace)
 	n.detach, n.setUp, n.open, n.furnish = detach.finish(), setUp.finish(), open.finish(), furnish.finish()
 	n.enter, n.clear = enter.finish(), remove.finish()
