@@ -26,9 +26,13 @@ func TestFallocate(t *testing.T) {
 	if content, err := command.Branch.ReadFile("f"); err != nil || len(content) != 1049576 {
 		t.Errorf("the branch has %d bytes (%v)", len(content), err)
 	}
-	if runner.caches.pace("test").next.IsZero() {
-		t.Error("the allocations were not paced")
-	}
+	pace := runner.caches.pace("test")
+	pace.admit(0, func() error {
+		if pace.next.IsZero() {
+			t.Error("the allocations were not paced")
+		}
+		return nil
+	})
 	refused(t, runner, shell(`fallocate -n -l 1025M /cache/f`), "support")
 }
 
