@@ -65,7 +65,7 @@ The price is that more pairs of stores share a shard: with these sizes, losing a
 Reads go on, and so do commits that stage nothing there.
 
 With one slow store of three, `commit-path --concurrency 16` had a commit p99 of 7.1 ms, against 7.5 with none. But its added wait p99 was 28 ms against 16: a store that stalls
-by turns passes one trial in five. It must now pass three in a row. That was not measured again.
+by turns passes one trial in five. It must now pass three in a row. On a busy machine, two runs each way could not tell the difference.
 
 ## A lockfile and a thousand workers
 
