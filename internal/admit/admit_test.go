@@ -231,6 +231,19 @@ func TestTenantsWhoseRunsComputeForLongDivideTheCoresByWeight(t *testing.T) {
 	}
 }
 
+func TestACostIsLearnedBeforeAnyRunEnds(t *testing.T) {
+	m := newModel(false)
+	m.offer("flood", 1, 0)
+	m.queue[0].ticket.Computing(time.Second)
+	m.offer("flood", 1000, 0)
+	for range 2 * patience {
+		m.Tick()
+	}
+	if most := 2 * modelCores * computingPerCore; m.started("flood") > most {
+		t.Errorf("%d runs compute at once", m.started("flood"))
+	}
+}
+
 func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
 	for fifo, want := range map[bool]int{false: 6, true: 0} {
 		m := newModel(fifo)

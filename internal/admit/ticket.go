@@ -106,11 +106,12 @@ func (t *Ticket) Heavy() bool {
 
 func (q *queue) heavy() bool { return q.cost >= heavyCost }
 
-// Computing says that the run has computed for long, which makes its tenant's runs heavy before any has ended.
-func (t *Ticket) Computing() {
+// Computing says that the run computes for this long at least. Runs that share the cores all end late, so their
+// tenant's usual cost cannot wait for one to end.
+func (t *Ticket) Computing(length time.Duration) {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
-	t.queue.cost = max(t.queue.cost, heavyCost)
+	t.queue.cost = max(t.queue.cost, min(length, heavyCost))
 }
 
 // Done ends the run and settles its cost. Later calls do nothing.

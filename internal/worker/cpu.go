@@ -69,6 +69,9 @@ func (c inlineClock) Sleep(d time.Duration) error {
 }
 
 func (c inlineClock) Burn(d time.Duration) error {
+	if d > burnTurn {
+		c.admission.Computing(d)
+	}
 	for ; d > 0; d -= burnTurn {
 		turn := min(d, burnTurn)
 		if err := c.shares.gate.Acquire(c.Context, c.tenant, uint64(turn.Microseconds())); err != nil {

@@ -39,7 +39,7 @@ func (n *napWatch) start(runnable func() bool) {
 		}
 		n.idle = asleep
 		if !asleep && time.Since(woke) >= rarestLook {
-			n.admission.Computing()
+			n.admission.Computing(rarestLook)
 		}
 		if !asleep || n.admission.Heavy() {
 			wait = min(wait+wait/2, rarestLook)

@@ -3,7 +3,6 @@ package main
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/fairness"
@@ -48,7 +47,7 @@ func (w *world) report() *report {
 	}
 	report := &report{mix: w.mix, Verdict: fairness.Judge(trial), trial: trial}
 	for _, portion := range report.Shortfalls() {
-		i := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == strings.Fields(portion.Tenant)[0] })
+		i := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == portion.Tenant })
 		if len(w.tenants[i].floods) == 0 && (report.bystander == nil || portion.Ratio < report.bystander.Ratio) {
 			report.bystander = &portion
 		}

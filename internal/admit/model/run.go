@@ -162,7 +162,7 @@ func (r *run) ponder(until time.Duration) {
 func (r *run) work() {
 	g := &r.worker.groups[r.Tenant]
 	if r.script.cpu > checkPeriod {
-		r.after(checkPeriod, r.ticket.Computing)
+		r.after(checkPeriod, func() { r.ticket.Computing(checkPeriod) })
 	}
 	g.jobs = append(g.jobs, job{r, r.script.cpu, r.then(func() {
 		r.ticket.Computed(r.script.cpu)
@@ -221,6 +221,7 @@ func (r *run) lose(stale []*pb.Stale) {
 	lost := fairness.ToOwnTenant
 	for _, s := range stale {
 		conflicts = append(conflicts, &api.Conflict{Path: strconv.FormatUint(s.Key, 36), Version: s.Version})
+		r.footprint.Lost = append(r.footprint.Lost, s.Key)
 		if author, known := r.authors[s.Version]; known && author != r.Tenant {
 			lost = fairness.ToOthers
 		}
