@@ -182,14 +182,21 @@ func TestDashboardWithManyTenants(t *testing.T) {
 		}
 	}
 
-	b.signIn("/", token)
+	b.visit("/runs")
+	b.do(chromedp.Focus(chromedp.CSS("tbody tr:nth-child(3) a")))
+	focused := b.evaluate("document.activeElement.href")
 	for i := range 200 {
 		run(fmt.Sprint("later", i), fmt.Sprint("t", max(i%39, 39*(i%100/99))), api.Effect_KIND_MESSAGE_SEND)
 	}
 	if err := group.Wait(); err != nil {
 		t.Fatal(err)
 	}
-	b.visit("/")
+	eventually(t, "new runs fill the page", func() bool { return strings.Count(b.evaluate(ids), "later") == 50 })
+	if now := b.evaluate("document.activeElement.href"); now != focused {
+		t.Errorf("new runs moved the focus from %s to %s", focused, now)
+	}
+
+	b.signIn("/", token)
 	percent := func(column string) float64 {
 		number, _ := strconv.ParseFloat(strings.Trim(b.text(fmt.Sprintf(`#tenant-t39 [data-label=%q]`, column)), " %"), 64)
 		return number
@@ -217,6 +224,9 @@ func TestFollowingTheDashboardsAdviceEndsConflicts(t *testing.T) {
 		b.visit("/")
 		row := fmt.Sprintf("[id='path-%s']", race.path)
 		b.await(row, "rule") // in the advice, or in why there is none
+		if race.rule != "" {
+			b.do(chromedp.Click(chromedp.CSS(row + " summary")))
+		}
 		if advised := b.text(row + " pre"); race.rule == "" && advised != "" || race.rule != "" && !strings.Contains(advised, race.rule) {
 			t.Errorf("want the rule %q, got: %s", race.rule, b.text(row))
 		}

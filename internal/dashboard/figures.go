@@ -15,7 +15,9 @@ type figures struct {
 	Span       time.Duration
 	Rate, Peak float64
 	// Chart is a line of commits a second in a box of 100 by 100.
-	Chart    string
+	Chart string
+	// TopShare is the largest share, which fills a bar.
+	TopShare float64
 	ByTenant map[string]*tenantFigures
 }
 
@@ -34,6 +36,7 @@ func figuresOf(activity *api.Activity, err error) (*figures, error) {
 	f := &figures{Activity: activity, Span: time.Duration(activity.SpanMs) * time.Millisecond, ByTenant: map[string]*tenantFigures{}}
 	for _, tenant := range activity.Tenants {
 		f.ByTenant[tenant.Name] = &tenantFigures{tenant, float64(tenant.Commits) / f.Span.Seconds()}
+		f.TopShare = max(f.TopShare, tenant.CommitShare, tenant.CpuShare, tenant.Entitlement)
 		f.Rate += f.ByTenant[tenant.Name].Rate
 	}
 	// The last step ends now, and may be too short to have a rate.

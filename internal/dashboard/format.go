@@ -15,7 +15,6 @@ import (
 var formats = template.FuncMap{
 	"rate":     rate,
 	"percent":  percent,
-	"width":    func(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) },
 	"duration": brief,
 	"span":     span,
 	"micros":   func(us uint64) string { return brief(time.Duration(us) * time.Microsecond) },

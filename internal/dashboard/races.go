@@ -90,7 +90,7 @@ func adviceFor(path string, races []race, has policy.Match, settled bool) advice
 		if settled {
 			return advice{Text: fmt.Sprintf("These came before the policy was set. Its rule %q merges such edits.", best.Kind)}
 		}
-		return advice{Text: fmt.Sprintf("Its rule %q merges these edits, so the runs lost for reading the file too, or for its project's other files.", best.Kind)}
+		return advice{Text: fmt.Sprintf("Its rule %q merges these edits as text. Look for a typed call that it does not cover, or a clash in a project's other files.", best.Kind)}
 	}
 	declaration := policy.Declaration{Path: policy.Literal(path), Rule: string(best.Kind)}
 	if best.Kind == has.Rule.Kind {
@@ -99,18 +99,18 @@ func adviceFor(path string, races []race, has policy.Match, settled bool) advice
 	if best.Kind == merge.Keys && best.Format != policy.Suggest(path).Format && (best.Format != merge.KeyValue || policy.Suggest(path).Kind == merge.Keys) {
 		declaration.Format = best.Format
 	}
-	text := fmt.Sprintf("Tried on %[2]d of these conflicts, this spares %[1]d", len(spared), len(races))
+	text := fmt.Sprintf("The rule %q spares %d of %d conflicts tried", best.Kind, len(spared), len(races))
 	if readers {
-		declaration.Readers, text = "tolerate", text+", if the runs that only read the file can do with an older copy"
+		declaration.Readers, text = "tolerate", text+", if readers may see an older copy"
 	}
-	return advice{text + ":", policy.Render([]policy.Declaration{declaration})}
+	return advice{text + ".", policy.Render([]policy.Declaration{declaration})}
 }
 
 func whyNoRule(races []race) string {
 	most := func(is func(race) bool) bool {
 		return 2*len(slices.DeleteFunc(slices.Clone(races), is)) <= len(races)
 	}
-	const remedy = " Have runs write separate files, or take turns with --reserve."
+	const remedy = " Have runs write separate files, or reserve this one."
 	switch {
 	case most(func(r race) bool { return r.winner.DataOmitted }):
 		return "The file is too large to try rules on."
