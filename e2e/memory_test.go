@@ -129,3 +129,19 @@ func TestAClusterStartedFromALoginSessionHasCgroups(t *testing.T) {
 	c.try("run", "--tenant", "small", "--id", "large", "--", "sh", "-c", "head -c 200M /dev/zero >/tmp/hoard")
 	ended(t, c.receipt("large"), api.Killed, api.ReasonMemoryLimit)
 }
+
+// An agent can outlive the child that passed the limit, and then ask to commit half of its work.
+func TestAnAgentThatLostAChildForMemoryCannotSubmit(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	c := up(t, "--workers", "1")
+	c.ok("tenant", "set", "small", "--memory", "128MiB")
+	const script = `touch half; dd if=/dev/zero of=/dev/null count=1 bs=400M; python3 -c "import branchyard; branchyard.Branch().$0()"`
+	for _, call := range []string{"submit", "submit_or_restart"} {
+		c.try("run", "--tenant", "small", "--id", call, "--", "sh", "-c", script, call)
+		ended(t, c.receipt(call), api.Killed, api.ReasonMemoryLimit)
+	}
+}

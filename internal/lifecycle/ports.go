@@ -102,6 +102,8 @@ type Command struct {
 	Open *Open
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
 	Metered func(used func() time.Duration)
+	// Limited is given, likewise, a way to ask whether one of the program's processes has been ended for memory.
+	Limited func(outOfMemory func() (bool, error))
 	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
 	Streaming func(catchUp func())
 }

@@ -35,6 +35,7 @@ type session struct {
 	stopAgent context.CancelFunc
 	verdict   error
 	agentCPU  func() time.Duration // of the program that is running, if one is
+	agentOOM  func() (bool, error) // likewise
 
 	effects    *branch.Effects // set once the current attempt is sealed
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
@@ -227,9 +228,10 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 	defer stopAgent()
 	s.stopAgent = stopAgent
 	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
+	command.Limited = func(outOfMemory func() (bool, error)) { s.agentOOM = outOfMemory }
 	command.Streaming = s.Output.setCatchUp
 	exit, err := s.machine.Run(ctx, command)
-	s.agentCPU = nil
+	s.agentCPU, s.agentOOM = nil, nil
 	s.tally.cpu.Add(int64(exit.CPU))
 	s.Output.flush()
 	switch {
@@ -245,6 +247,15 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
 	}
 	return exit.Code, err
+}
+
+// outOfMemory reports whether the running program has lost a process for memory. Its exit will then say so.
+func (s *session) outOfMemory() bool {
+	if s.agentOOM == nil {
+		return false
+	}
+	passed, _ := s.agentOOM() // the sandbox reports an error when it ends
+	return passed
 }
 
 func (r *Run) rules() access.Rules {

@@ -29,8 +29,7 @@ type link struct {
 	log  [2]io.Writer // the run's standard output and error
 	conn *net.UnixConn
 	// stop ends the sandbox.
-	stop        func()
-	outOfMemory func() (bool, error)
+	stop func()
 	// ctx ends when the supervisor does.
 	ctx     context.Context
 	sending sync.Mutex
@@ -44,8 +43,6 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		var linked, closed atomic.Bool
-		var outOfMemory func() (bool, error)
-		command.Limited = func(ask func() (bool, error)) { outOfMemory = ask }
 		typedCalls := command.Socket
 		command.Socket = func(conn net.Conn) {
 			// Nothing else runs in the sandbox until the supervisor has connected.
@@ -53,7 +50,7 @@ func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
 				typedCalls(conn)
 				return
 			}
-			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn), stop: stop, outOfMemory: outOfMemory}
+			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn), stop: stop}
 			closed.Store(b.serve(ctx, l))
 		}
 		result, err := run(ctx, command)
@@ -109,7 +106,7 @@ func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
 
 // enforceMemory ends a sandbox that has passed its memory limit, as any run's would be, and reports whether it did.
 func (l *link) enforceMemory() bool {
-	passed, _ := l.outOfMemory() // the sandbox reports an error when it ends
+	passed := l.open.OutOfMemory()
 	if passed {
 		l.stop()
 	}

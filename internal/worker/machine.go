@@ -42,7 +42,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
 		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(tune.Socket(connection)) },
-		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered,
+		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered, Limited: c.Limited,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}
 	if len(c.Tenant.AllowHosts) > 0 {
