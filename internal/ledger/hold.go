@@ -36,6 +36,11 @@ type stock struct {
 
 func (s *stock) keeps(commits int) bool { return s.arrears < 0.5 && float64(commits) <= s.wanted }
 
+// dropDeparted forgets the runs that have ended or lost since they were held. One of those may be about to be held again.
+func (s *stock) dropDeparted() {
+	s.stocked = slices.DeleteFunc(s.stocked, func(r *run) bool { return r.state != held || r.wait == nil })
+}
+
 // noteLanded counts a commit towards its tenant's share.
 func (s *standing) noteLanded(cost float64) {
 	s.landed.Serve(cost)
@@ -43,16 +48,18 @@ func (s *standing) noteLanded(cost float64) {
 }
 
 // holdCommit reports whether a commit goes into its tenant's stock. One that others may wait for never does.
+// Nor does an attempt's second submission: its searches have been followed to the head, and would fall behind again.
 func (l *Leader) holdCommit(r *run) bool {
 	t := r.tenant
 	if r.wait != nil {
 		return r.state == held
 	}
-	if t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
+	again := r.submitted == r.attempt()
+	if r.submitted = r.attempt(); again || t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
 		return false
 	}
 	t.length += smoothing * (min(l.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
-	if len(t.stocked) == 0 && !t.keeps(1) {
+	if t.dropDeparted(); len(t.stocked) == 0 && !t.keeps(1) {
 		return false
 	}
 	t.stocked = append(t.stocked, r)
@@ -67,7 +74,7 @@ func (l *Leader) releaseCommits(t *tenant) {
 	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
 		t.wanted, t.arrears = 0, 0
 	}
-	t.stocked = slices.DeleteFunc(t.stocked, func(r *run) bool { return r.state != held || r.wait == nil })
+	t.dropDeparted()
 	for len(t.stocked) > 0 && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
 		r := t.stocked[0]
 		t.stocked[0], t.stocked = nil, t.stocked[1:]

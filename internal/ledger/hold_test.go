@@ -63,3 +63,27 @@ func TestWhatIsNeverHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatLosesInStockAndComesBackLandsOnce(t *testing.T) {
+	c, ready := slowRuns(t, Options{}, 2)
+	a := ready[0]
+	a.submit(nil, create("a")).is(pb.Response_WAITING)
+	c.setTenant(&api.Tenant{Name: "prompt"})
+	c.startAs("prompt", "prompt").submit(nil, create("a")).commits()
+	a.submit(nil, create("a")).is(pb.Response_CONFLICT)
+	again := a.began(a.retry("a", nil, nil)).held("b")
+	c.queue(api.DefaultTenant, 0)
+	c.pass(time.Second)
+	again.commits()
+}
+
+func TestACommitThatMustFollowItsSearchesIsNotHeldAgain(t *testing.T) {
+	c, ready := slowRuns(t, Options{}, 2)
+	searcher := ready[0]
+	searcher.searched(searcher.fork, 0).is(pb.Response_WAITING)
+	c.setTenant(&api.Tenant{Name: "prompt"})
+	c.startAs("prompt", "prompt").submit(nil, put("d/prompt")).commits()
+	c.pass(longestHold + time.Second/2)
+	head := searcher.searched(searcher.fork, 0).is(pb.Response_SEARCH_AGAIN).Head
+	searcher.searched(head, 50).commits()
+}

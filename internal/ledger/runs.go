@@ -49,6 +49,8 @@ type run struct {
 	wait   *wait
 	level  reserve.Level // the least at which its next attempt reserves
 	length time.Duration // of its first attempt, if that lost
+	// submitted is the last attempt whose commit could have been held.
+	submitted uint32
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
 	watchers             []*call
