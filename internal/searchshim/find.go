@@ -58,7 +58,8 @@ func findQuery(words []string) (query agent.Query, end byte, err error) {
 			depth, err := strconv.ParseUint(words[1], 10, 31)
 			if err != nil || word == "-maxdepth" && depth == 0 {
 				return query, 0, errDeclined
-			} else if word == "-maxdepth" {
+			}
+			if word == "-maxdepth" {
 				query.MaxDepth = int(depth)
 			} else {
 				query.MinDepth = int(depth)

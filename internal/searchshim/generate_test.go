@@ -2,6 +2,7 @@ package searchshim
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf16"
@@ -187,7 +188,7 @@ func (g generator) find(operands []string) []string {
 		}
 		return append(append(append(append([]string{"("}, test(depth-1)...), "-o"), test(depth-1)...), ")")
 	}
-	args := append(operands, g.some(1, "-maxdepth "+strconv.Itoa(g.IntN(3)), "-mindepth "+strconv.Itoa(g.IntN(3)))...)
+	args := slices.Concat(operands, g.some(1, "-maxdepth "+strconv.Itoa(g.IntN(3)), "-mindepth "+strconv.Itoa(g.IntN(3))))
 	if g.IntN(8) > 0 {
 		args = append(args, test(2)...)
 	}

@@ -62,12 +62,12 @@ func Main(program string, args []string) int {
 			return s.finish(code)
 		}
 	}
-	real, err := confine.RealProgram(program)
+	path, err := confine.RealProgram(program)
 	if err == nil {
 		if program == "rg" && s.mayTouchWorkspace(args) && !slices.Contains(args, asInCheckout) {
 			args = append([]string{asInCheckout}, args...)
 		}
-		err = syscall.Exec(real, append([]string{program}, args...), os.Environ())
+		err = syscall.Exec(path, append([]string{program}, args...), os.Environ())
 	}
 	fmt.Fprintf(os.Stderr, "%s: %v\n", program, err)
 	return exitNotInstalled
@@ -158,12 +158,12 @@ func (s *shim) search(query agent.Query, dir, operand string) (hits []agent.Hit,
 
 // runReal returns the real program's output and exit code.
 func (s *shim) runReal(args ...string) (output []byte, code int, err error) {
-	real, err := confine.RealProgram(s.program)
+	path, err := confine.RealProgram(s.program)
 	if err != nil {
 		return nil, 0, err
 	}
 	var out bytes.Buffer
-	command := &exec.Cmd{Path: real, Args: append([]string{s.program}, args...), Dir: s.dir, Stdout: &out, Stderr: &s.errors}
+	command := &exec.Cmd{Path: path, Args: append([]string{s.program}, args...), Dir: s.dir, Stdout: &out, Stderr: &s.errors}
 	if err = command.Run(); command.ProcessState != nil && command.ProcessState.Exited() {
 		err = nil
 	}

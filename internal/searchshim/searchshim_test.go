@@ -69,8 +69,8 @@ var (
 	bytesSearched = regexp.MustCompile(`"bytes_searched":\d+`)
 )
 
-// comparable hides the order in which the disk lists a directory, which grep and find follow.
-func comparable(program string, args []string, output []byte) string {
+// normalised hides the order in which the disk lists a directory, which grep and find follow.
+func normalised(program string, args []string, output []byte) string {
 	text := times.ReplaceAllString(string(output), "")
 	if slices.Contains(args, "-m1") || slices.Contains(args, "--max-count") {
 		text = bytesSearched.ReplaceAllString(text, "")
@@ -146,26 +146,26 @@ func compare(t *testing.T, seed uint64, s *shim, g generator, operands []string)
 	if err != nil {
 		return false, nil
 	}
-	real := &shim{program: s.program, dir: s.dir}
-	want, wantCode, err := real.runReal(append(extra, args...)...)
+	theirs := &shim{program: s.program, dir: s.dir}
+	want, wantCode, err := theirs.runReal(append(extra, args...)...)
 	must(t, err)
 	// To give these warnings, a search would have to depend on more than its result.
-	switch warning := real.errors.String(); {
+	switch warning := theirs.errors.String(); {
 	case strings.HasPrefix(warning, "No files were searched"), warning == "" && wantCode == exitTrouble && len(operands) == 0 && slices.Contains(args, "--no-messages"):
-		real.errors.Reset()
+		theirs.errors.Reset()
 		wantCode = exitNone
 	case strings.HasPrefix(warning, "warning: could not open directory"):
-		real.errors.Reset()
+		theirs.errors.Reset()
 	}
 	// With -q, the real programs stop at the first match, and so may not come to an error.
-	sameErrors := slices.Contains(args, "-q") || comparable("grep", nil, s.errors.Bytes()) == comparable("grep", nil, real.errors.Bytes())
-	if got, want := comparable(s.program, args, s.out.Bytes()), comparable(s.program, args, want); got != want || code != wantCode || !sameErrors {
+	sameErrors := slices.Contains(args, "-q") || normalised("grep", nil, s.errors.Bytes()) == normalised("grep", nil, theirs.errors.Bytes())
+	if got, want := normalised(s.program, args, s.out.Bytes()), normalised(s.program, args, want); got != want || code != wantCode || !sameErrors {
 		same := 0
 		for same < min(len(got), len(want)) && got[same] == want[same] {
 			same++
 		}
 		same = max(0, same-60)
-		t.Errorf("seed %d: %s %q in %s\n got %d %.200q %.200q\nwant %d %.200q %.200q", seed, s.program, args, s.dir, code, got[same:], &s.errors, wantCode, want[same:], &real.errors)
+		t.Errorf("seed %d: %s %q in %s\n got %d %.200q %.200q\nwant %d %.200q %.200q", seed, s.program, args, s.dir, code, got[same:], &s.errors, wantCode, want[same:], &theirs.errors)
 	}
 	return true, s.out.Bytes()
 }
