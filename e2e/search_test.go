@@ -158,21 +158,36 @@ func (h *churn) before(version uint64) string {
 	return strings.Join(slices.DeleteFunc(slices.Sorted(maps.Values(byDir)), func(line string) bool { return line == "\n" }), "")
 }
 
-// The searchers commit at once, so that changes fall in every gap: before they seal, while they follow, and in a lull.
 func TestSearchesAreCurrentAtTheCommitPoint(t *testing.T) {
-	c := up(t, "--workers", "2")
+	searchAmidChurn(up(t, "--workers", "2"), func() {})
+}
+
+// searchAmidChurn checks each searcher's result against the workspace just before its commit. They go on at least until
+// meanwhile returns. They commit at once, so that changes fall in every gap: before they seal, while they follow, and in a lull.
+func searchAmidChurn(c *cluster, meanwhile func()) {
+	t := c.t
 	c.put("tree/README", "hay\n", "saw/README", "hay\n")
 	h := startChurn(c, 4, 5)
-	receipts := make([]*api.Receipt, 90)
+	defer h.stop()
+	var done atomic.Bool
 	var searchers sync.WaitGroup
+	var mutex sync.Mutex
+	receipts := map[int]*api.Receipt{}
 	for first := range 3 {
 		searchers.Go(func() {
-			for i := first; i < len(receipts); i += 3 {
-				receipts[i] = c.run(fmt.Sprintf("{ echo saw; rg -l '^needle$' || true; } > /tmp/saw; cp /tmp/saw saw/%d", i))
+			for i := first; i < 90 || !done.Load(); i += 3 {
+				receipt := c.run(fmt.Sprintf("{ echo saw; rg -l '^needle$' || true; } > /tmp/saw; cp /tmp/saw saw/%d", i))
+				mutex.Lock()
+				receipts[i] = receipt
+				mutex.Unlock()
 			}
 		})
 	}
-	searchers.Wait()
+	func() {
+		defer searchers.Wait()
+		defer done.Store(true)
+		meanwhile()
+	}()
 	h.stop()
 	aborts := uint32(0)
 	for i, receipt := range receipts {

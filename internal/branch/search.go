@@ -188,6 +188,9 @@ func (b *Branch) withOwnHits(result *search.Result, hits []agent.Hit) (_ []agent
 }
 
 func (b *Branch) tryOwn(result *search.Result, e *entry) (agent.Hit, error) {
+	if b.ctx.Err() != nil {
+		return agent.Hit{}, errOver
+	}
 	stored := rootDir
 	if e.file != nil {
 		info := e.file.info()

@@ -26,6 +26,8 @@ const (
 	MaxSize = 128 << 10
 	// MaxFileSize is the size above which a file of text is undecided.
 	MaxFileSize = 32 << 20
+	// maxFileSteps lowers that for a large pattern, since a search can be stopped only between files.
+	maxFileSteps = 1 << 31
 	// maxGlobs bounds the tests that each path takes.
 	maxGlobs = 512
 )
@@ -180,7 +182,7 @@ func (s *Search) Try(path string, entry *pb.Entry, largest uint64, read func(len
 	}
 	if hit.Kind == agent.HitFile && s.matcher != nil {
 		length := entry.Size
-		if length > largest {
+		if length > min(largest, maxFileSteps/uint64(s.Slowness())) {
 			length = min(length, sniffed)
 		}
 		content, err := read(length)

@@ -1,0 +1,55 @@
+# Searches as reads
+
+**The problem.** Coding agents start by searching from the root. Through the mount that reads every file, so eight agents that edited different files
+took 22 attempts, and a tree of over 50,000 files passed the read quota. A search has to depend on its result alone, and still be true at the commit point.
+
+## Where a search runs
+
+| option | why not |
+| --- | --- |
+| A copy of the tree on each worker | 400 MB at 200,000 files and 4 GB at 2M, on every worker, with every commit applied to each |
+| A trigram index at the stores | Every commit would pay for it, whether or not anyone searches |
+| Each store scans its own shards | chosen. It costs nothing until it is used |
+
+A directory's ancestors are on other shards, so stores apply no ignore file. They return those that they meet, and the worker filters. It keeps the
+hits from before the filter, so a changed `.gitignore` needs no new scan. Package `regexp` has no DFA, so a pattern's required literals pick
+the lines, and a lazy automaton decides those of ASCII.
+
+## The last gap
+
+The worker can follow a result only to a version that the stores have. At 1,000 commits a second, the head has moved on when its commit arrives.
+Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Every writer tries the live searches on what it writes, as in HyPer | Each commit would run hundreds of other tenants' patterns, and a merged edit's writer does not know the final bytes |
+| Each commit carries a filter of its trigrams, which the leader tests | It taxes all commits, and a common pattern or one with no literal needs a fallback anyway |
+| Reserve the scope for the last step | Two log records, searchers that write in each other's scope deadlock, and a paused worker stops the cluster for its lease |
+| The leader checks that the scope is unchanged, and on request keeps commits back for a moment | chosen |
+
+The check is one key lookup and is all that safety rests on. The lull is only scheduling, so it needs no log, lease or recovery. Its price is that
+other commits to the scope wait out one round trip to the stores, and that searchers in one busy scope land one after another.
+The sixth attempt does reserve its scope, as a real `grep` would have.
+
+`verify` scans again in full instead of replaying the changes. That is slower, 0.15 s a search at 50,000 files, but shares nothing with the code that follows.
+
+## Printing what the real programs print
+
+Having the real program format a sparse copy of the matches would be exact, but a listing would write every name to `/tmp`, and padding changes
+what `-v` and `^$` match. So the shims print, and decline what they do not know. Rust, glibc and Go disagree about `\w`, `\b`, case and bad UTF-8.
+We did not imitate each. A line outside ASCII is tried against a pattern that is wider than any tool's reading, and if that leaves doubt the real program searches that one file.
+
+The shims were compared with rg 13, grep 3.8, git 2.39 and find on generated trees and commands (`go test ./internal/searchshim -trees 100 -seed 20`).
+FUZZ
+That found these, which are now handled or declined: grep tries `--exclude` on every end of a path that it is given; rg 13 refuses a repeated
+option, and maps a lone file into memory, which changes what it says of a zero byte; `git grep '('` is an operator; and `git ls-files` misreads an exclusion beside a common prefix.
+
+## Measured
+
+MEASURED
+
+## What failed
+
+The first version scanned again when more than 8,192 paths had changed, since a scan is then cheaper for one search. With 200 agents at once on a busy
+machine, none landed in ten minutes. We did not trace it. The likely cause is that scans shared the stores page by page, so that each took long enough to leave a gap that called for
+another. Gaps are now followed in strides, from a list of changes that a worker's searches share, and a scan keeps its place for 16 pages. The two were changed together.
