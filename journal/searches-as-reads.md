@@ -39,14 +39,21 @@ Having the real program format a sparse copy of the matches would be exact, but 
 what `-v` and `^$` match. So the shims print, and decline what they do not know. Rust, glibc and Go disagree about `\w`, `\b`, case and bad UTF-8.
 We did not imitate each. A line outside ASCII is tried against a pattern that is wider than any tool's reading, and if that leaves doubt the real program searches that one file.
 
-The shims were compared with rg 13, grep 3.8, git 2.39 and find on generated trees and commands (`go test ./internal/searchshim -trees 100 -seed 20`).
-FUZZ
+The shims were compared with rg 13, grep 3.8, git 2.39 and find on generated trees and commands (`go test ./internal/searchshim -trees 60 -seed 1000`).
 That found these, which are now handled or declined: grep tries `--exclude` on every end of a path that it is given; rg 13 refuses a repeated
 option, and maps a lone file into memory, which changes what it says of a zero byte; `git grep '('` is an operator; and `git ls-files` misreads an exclusion beside a common prefix.
 
 ## Measured
 
-MEASURED
+The figures of today are in [the manual](../docs/search.md#what-it-costs). A scan beats `rg` because it opens no file and walks no directory: each costs one row and one read.
+A whole listing loses, since one thread hashes, sorts and encodes every name. So does a search that matches most files.
+
+On a machine with a load average near 80, and 50,000 files, the same 200 agents took 200 attempts, but the commits beside them had a p99 of 192 ms.
+
+With the leader's check switched off for any commit that asked for a lull, 6 of 90 searchers in `TestSearchesAreCurrentAtTheCommitPoint` landed with a
+stale result. The test named each, and `verify` failed.
+
+**What it costs others.** A `grep` that is not answered, such as one in a pipe, now starts this binary first. On that loaded machine it took 22 ms, against 7 ms.
 
 ## What failed
 
