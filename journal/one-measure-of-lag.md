@@ -1,0 +1,73 @@
+# One measure of lag
+
+**Problem.** Fairness had grown a rule for each case: 2,344 lines and 110 named constants that decided shares, with three meanings of
+"saturated" and four controllers of CPU. It was still unfair without any fault. A tenant that rewrote four hot files left a reader of three times its weight
+42% of its share, and a tenant whose runs waited to reserve landed nothing in 120 s.
+
+**Design** (910101c). The leader runs the promise's ideal server itself, every 0.2 s, once for work and once for commits. A tenant's lag is what that
+server would have given it less what it got. Workers see only weights that lag has corrected. At the leader, lag decides who yields.
+
+| replaced | by |
+| --- | --- |
+| seats, then a second queue for sandboxes with four kinds of headroom | one queue that grants both, and one rule of overdraft for every pool |
+| restraint, and extra seats for lone and unhurried workers | a window steered by latency |
+| the CPU balancer and its head start | weight times 2 to the power of lag over 5% |
+| absent, isolated and stranded tenants, and throttling | nothing. The reading excuses outages, and a paused gateway is for clients to leave |
+| grievances, promotion, debt and the leveller | `makeWay`, and pacing of commits |
+
+That is 1,551 lines and 53 constants. With the parts that were kept, 4,078 lines and 157 constants became 3,290 and 101. The aim of a half and a third is missed.
+
+**Method.** `go run ./internal/admit/model` joins the real admission, placement, throttle, leader and judge, with cores shared by weight and
+one fair queue for the stores. It draws clusters, weights, eleven kinds of flood and five of fault. Lag did not run in shadow on a cluster. Its
+parts were switched off one at a time in the model, and the old rules went in one commit.
+
+## What the model found
+
+*Crowd* is 40 tenants that are all over their shares, with runs that think for 3.3 s. A figure is the median of the worst windows.
+
+| wrong guess | what happened | now |
+| --- | --- | --- |
+| a tenant with no backlog may skip the order of seats | it never got a backlog, and others starved. Crowd: 23% | seats go strictly in order. Alone that gave 9%, for the next reason |
+| work can be reported as it is used | it comes seconds after the start, so weights swung between their bounds | a run is paid for in the leader's accounts as it starts: 61% |
+| lag means the same for any share | one run in seven moved a weight 2.6 times, and the tag keeps that | small shares are damped: 68%, against 66% with no lag at all |
+| a tick in which no run ends is a stall | at 40 runs a second the usual rate came out doubled, and a worker ran away | half a second with none is a stall |
+| sleepers' starts should fall steeply with crowding | with 3 s of delay that loop cycles, and used 80 to 83% of a worker | between 0.9 and 1.2 times the ends: 99% |
+| a tenant may have a second's grace before its holder is aborted | bystanders fell short in 19 of 100 mixes for 22, and later in as many as without | dropped |
+
+**The cliff at 95%.** Where two tenants with backlogs have unlike runs, one must be short of commits, and the promise excuses that only if it has 95% of its
+CPU. At equal work it often had 94%, and was judged at 10 to 30%. So lag in commits adds up to 5% to the lag that sets weights. That did not
+change the count of short mixes by itself.
+
+## Yielding, and long runs
+
+On `tidewater` with no flood, in the ledger's model, the first rule landed only 24 of 105 long runs where no rule landed all. There were four causes.
+
+| cause | now |
+| --- | --- |
+| over 5 s, a clump of lost attempts was a tenth of a light tenant's share | lag spans the promise's 10 s, and lost attempts abort no holder |
+| late runs made an ordinary tenant a flood for a moment | only a backlog at the workers does |
+| two waiting wide runs are a sixth of a light tenant's window | cost counts only while workers have a backlog |
+| as arrivals stop, deliveries fall and old waiters remain | without a backlog, 20 commits must have been parked within 10 s |
+
+All 85 long runs of seed 1 then landed, with none aborted for a share. Reserving from the first abort still fires as the load ends: the longest wait was 272 s, against 132 s
+with no rule. With a backlog forced, 109 runs were killed for wide commits, as the promise demands.
+
+## Levelling or pacing
+
+Both are in a346213, on the same arrears. Levelling holds everyone else for a tenant that is behind. Pacing keeps a few of a tenant's own commits in stock.
+24 crowds of 240 to 1,000 runs a second:
+
+| | short | median | worst | goodput | held | held, p99 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| nothing held | 20 | 75% | 64% | 94.7% | 0 | 0 |
+| levelling | 24 | 72% | 40% | 90.4% | 92% | 5.2 s |
+| pacing, 3 standard deviations | 19 | 78% | 55% | 94.6% | 11% | 0.7 s |
+| pacing, 3.5: kept | 13 | 80% | 59% | 94.7% | 20% | 1.1 s |
+| pacing, 4 | 13 | 79% | 65% | 94.3% | 36% | 1.6 s |
+
+This levelling was tuned far less than [the earlier one](levelling.md). What remains is mostly CPU, which cannot be held, in shares of 30 to 60 runs, and the first 20 s of an overload.
+
+## On real processes
+
+An inline flood of 50 ms runs got 7% of its share. Its runs shared the cores, so none ended, so they were taken to cost 1 ms, and thousands started. A sandbox was already
+seen to compute. An inline script now says so too, and the worst window is 99%. The model missed this, since it plays only sandboxes.
