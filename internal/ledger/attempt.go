@@ -129,12 +129,11 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
-	if l.suspend(r, l.mustWaitToReserve(r)) || !s.reservations.Acquire(r.reserver(), request) {
+	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !s.reservations.Acquire(r.reserver(), request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 	l.hold(r, request, retry.Footprint.GetNames())
-	l.noteReserving(r, retry.Footprint)
 	response := started(r)
 	response.Start.Files = l.handover(request.Exclusive)
 	return response

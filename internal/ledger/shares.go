@@ -38,7 +38,6 @@ type standing struct {
 	stock
 
 	hindered time.Duration // until then, it has lately held up a tenant that is within its share
-	credit   float64       // the cost that it may meanwhile reserve for
 }
 
 // lacks returns the part of its share that a tenant lacks for want of some commits. It may go without one.
@@ -101,7 +100,6 @@ func (l *Leader) balanceShares() {
 	for i, t := range tenants {
 		perSecond := commits[i].Received() / fair.Horizon.Seconds()
 		t.over = t.queued > max(perSecond, fewestWaiting)
-		t.credit = min(t.credit+fair.Step.Seconds()*max(perSecond, 1), max(perSecond, 1))
 		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}
 	// With capacity to spare, only a fresh pile of a tenant's runs makes others yield: not a large commit, nor what

@@ -16,7 +16,7 @@ import (
 // Who yields
 //
 // While the cluster is saturated, a tenant that is behind outranks one that lags less, and a tenant within its share
-// outranks a flood: one that is over its share and not behind. A run goes past any of those that it outranks that are
+// outranks a flood (see floods). A run goes past any of those that it outranks that are
 // only earlier in line, and past a flood's holders. Passing a holder costs it an abort, so any other is passed only once
 // reservations have put a share at stake. A last attempt cannot be aborted, and a run that asked for its reservation must
 // not be, so those are then killed.
@@ -44,7 +44,7 @@ func (l *Leader) makeWay(r *run) {
 	if !t.over && r.wait.parked() {
 		other.tenant.hindered = l.clock + fair.Horizon
 	}
-	flood := !t.over && other.tenant.over && other.tenant.lag() < behindLag
+	flood := !t.over && other.tenant.floods(other.owner.Count())
 	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
 	atStake := outranks && t.lacks(t.blocked) >= stakeLag
 	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
@@ -65,18 +65,13 @@ func (l *Leader) makeWayForAll() {
 	}
 }
 
-// mustWaitToReserve keeps a flood's reservations from slowing others' commits. While it has lately held up one of
-// those, it reserves only to make up its own share, and no faster than it lands commits.
-func (l *Leader) mustWaitToReserve(r *run) bool {
-	t := r.tenant
-	return t.over && l.clock < t.hindered && !r.owner.Waits() && (t.lag() < behindLag/2 || t.credit <= 0)
-}
+// floods reports whether a tenant's reservation of so many keys gives way to tenants within their shares. A wide one does
+// even if the tenant lags: it parks many commits to land one, and did not make up a share when that was tried.
+func (t *tenant) floods(keys int) bool { return t.over && (t.lag() < behindLag || keys > unitWork) }
 
-// noteReserving is told of each attempt that starts with a reservation.
-func (l *Leader) noteReserving(r *run, footprint *pb.Footprint) {
-	if t := r.tenant; l.clock < t.hindered {
-		t.credit -= footprintCost(footprint)
-	}
+// mustWaitToReserve keeps a flood that has lately held up another tenant's commit from doing so again.
+func (l *Leader) mustWaitToReserve(r *run, footprint *pb.Footprint) bool {
+	return l.clock < r.tenant.hindered && !r.owner.Waits() && r.tenant.floods(footprintSize(footprint))
 }
 
 // noteAbort is told of each conflict abort. A run is due to have landed by the end of its second attempt.

@@ -187,3 +187,19 @@ func TestWorkersHearWhoLags(t *testing.T) {
 		t.Errorf("with weights of 3 and 1 and equal work, the lags are %v", lags)
 	}
 }
+
+func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {
+	for count, kept := range map[int]bool{1: true, 200: false} {
+		c := flooded(t)
+		holder := c.startAs("flood", "holder").losing(4)
+		holder.reserve(manyFiles("f")[:count], nil).ok()
+		for i := range 200 {
+			a := c.startAs("flood", fmt.Sprint("loser", i)).losing(1)
+			version := c.start(fmt.Sprint("winner", i)).submit(nil).commits().Version
+			a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: []*api.Conflict{{Path: "p", Version: version}}}}})
+		}
+		c.flow(10, map[string]int{api.DefaultTenant: 100})
+		quiet := c.start("quiet").submit(nil, create("f0"))
+		same(t, quiet.Response == nil, kept)
+	}
+}
