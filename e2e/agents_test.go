@@ -167,8 +167,8 @@ func TestExploreThenApply(t *testing.T) {
 	c.ok("tenant", "set", "red", "--max-reads", "8")
 	c.sh("for i in 1 2 3 4 5 6 7 8 9; do echo $i > doc/$i; done")
 	red := c.as("red")
-	const explore = "grep -rq nothing . || true; echo A > src/a; rm src/gone; ln -s a src/link; echo ours >> NEWS; branchyard counter add n 1"
-	contains(t, ended(t, red.run(explore), api.Aborted, api.ReasonReadQuota), `"grep"`, "--dry-run")
+	const explore = "cat doc/* >/dev/null || true; echo A > src/a; rm src/gone; ln -s a src/link; echo ours >> NEWS; branchyard counter add n 1"
+	contains(t, ended(t, red.run(explore), api.Aborted, api.ReasonReadQuota), `"cat"`, "--dry-run")
 	red.sh(explore, "--dry-run", "--id", "plan")
 	c.prints("a\n", "cat", "src/a")
 
