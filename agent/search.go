@@ -174,9 +174,15 @@ func (h *Hit) AppendFields(fields [][]byte) [][]byte {
 	return fields
 }
 
+// plainFile heads every hit of a listing.
+var plainFile = []byte(HitFile)
+
 func heading(word string, numbers ...int64) []byte {
 	for len(numbers) > 0 && numbers[len(numbers)-1] == 0 {
 		numbers = numbers[:len(numbers)-1]
+	}
+	if len(numbers) == 0 && word == string(HitFile) {
+		return plainFile
 	}
 	text := append(make([]byte, 0, 16), word...)
 	for _, n := range numbers {
@@ -214,5 +220,5 @@ var _ Searcher = (*Client)(nil)
 // Search implements Searcher.
 func (c *Client) Search(query Query) ([]Hit, error) {
 	result, err := c.call(2, "search", query.Fields()...)
-	return AppendHits(nil, result), err
+	return AppendHits(make([]Hit, 0, len(result)/2), result), err
 }

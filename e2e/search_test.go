@@ -208,16 +208,17 @@ func searchAmidChurn(c *cluster, meanwhile func()) {
 func TestASixthAttemptThatSearchesCannotLose(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put("tree/README", "hay\n")
-	// Each of the first five attempts waits until it is stopped. Every commit of the rival's changes the result.
+	// Every commit of the rival's changes the result. Each of the first five attempts waits until a whole one has followed its search.
 	c.ok("run", "--detach", "--id", "searcher", "--", "sh", "-ec",
-		`{ rg --files tree; } > /tmp/saw; [ $BRANCHYARD_ATTEMPT = 6 ] || exec sleep 600; sleep 1; cp /tmp/saw saw`)
+		`{ rg --files tree; } > /tmp/saw; 
+		[ $BRANCHYARD_ATTEMPT = 6 ] || for _ in 1 2; do rm -f /cache/tick; until [ -e /cache/tick ]; do sleep 0.02; done; done; sleep 1; cp /tmp/saw saw`)
 	var stopped atomic.Bool
 	var rival sync.WaitGroup
 	created := map[uint64]string{}
 	rival.Go(func() {
 		for i := 0; !stopped.Load(); i++ {
 			path := fmt.Sprintf("tree/f%05d", i)
-			created[c.run("echo > "+path).Version] = path
+			created[c.run("touch /cache/tick; echo > "+path).Version] = path
 		}
 	})
 	receipt := c.receipt("searcher")

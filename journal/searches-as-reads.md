@@ -39,7 +39,8 @@ Having the real program format a sparse copy of the matches would be exact, but 
 what `-v` and `^$` match. So the shims print, and decline what they do not know. Rust, glibc and Go disagree about `\w`, `\b`, case and bad UTF-8.
 We did not imitate each. A line outside ASCII is tried against a pattern that is wider than any tool's reading, and if that leaves doubt the real program searches that one file.
 
-The shims were compared with rg 13, grep 3.8, git 2.39 and find on generated trees and commands (`go test ./internal/searchshim -trees 60 -seed 1000`).
+The shims were compared with rg 13, grep 3.8, git 2.39 and find on generated trees and commands (`go test ./internal/searchshim -trees 100 -seed 20`): 24,000 commands,
+of which they answered two thirds. On some other seeds git 2.39 itself never ends, in `git grep -i` with two patterns.
 That found these, which are now handled or declined: grep tries `--exclude` on every end of a path that it is given; rg 13 refuses a repeated
 option, and maps a lone file into memory, which changes what it says of a zero byte; `git grep '('` is an operator; and `git ls-files` misreads an exclusion beside a common prefix.
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,6 +97,23 @@ func TestLinesMatchAsInPackageRegexp(t *testing.T) {
 		}
 		if got != want {
 			t.Fatalf("%q in %q gave %q, want %q", pattern, content, got, want)
+		}
+	})
+}
+
+func TestHitsAreSortedAsInAWalk(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		names := rapid.SliceOfN(rapid.SampledFrom([]string{"a", "a-b", "b", "c"}), 0, 3)
+		paths := rapid.SliceOfDistinct(names, func(path []string) string { return strings.Join(path, "/") }).Draw(t, "paths")
+		hits := func() (hits []agent.Hit) {
+			for _, path := range paths {
+				hits = append(hits, agent.Hit{Path: strings.Join(path, "/")})
+			}
+			return hits
+		}
+		got := search.Sorted(hits())
+		if slices.SortFunc(paths, slices.Compare); len(paths) > 0 && !reflect.DeepEqual(got, hits()) {
+			t.Fatalf("got %v, want %v", got, paths)
 		}
 	})
 }

@@ -217,20 +217,50 @@ func (s *Search) Name() string {
 	return text
 }
 
-// Sorted returns hits in the order in which a walk meets them. No path has a zero byte, so that can stand for a slash.
+// Sorted returns hits in the order in which a walk meets them. A store gives each directory's in order, so
+// they are moved in runs: the hits of one directory that have no other hit between them in a walk.
 func Sorted(hits []agent.Hit) []agent.Hit {
-	type keyed struct {
-		key string
-		hit *agent.Hit
-	}
-	order := make([]keyed, len(hits))
+	parents := map[string]bool{} // the directories that have hits under them
 	for i := range hits {
-		order[i] = keyed{strings.ReplaceAll(hits[i].Path, "/", "\x00"), &hits[i]}
+		for dir := keys.Parent(hits[i].Path); dir != "" && !parents[dir]; dir = keys.Parent(dir) {
+			parents[dir] = true
+		}
 	}
-	slices.SortFunc(order, func(a, b keyed) int { return strings.Compare(a.key, b.key) })
-	sorted := make([]agent.Hit, len(hits))
-	for i := range order {
-		sorted[i] = *order[i].hit
+	forks := map[string]bool{} // those whose own hits may have others between them
+	for dir := range parents {
+		forks[keys.Parent(dir)] = true
+	}
+	runs := splitIntoRuns(hits, forks)
+	slices.SortFunc(runs, func(a, b run) int { return strings.Compare(a.key, b.key) })
+	sorted := make([]agent.Hit, 0, len(hits))
+	for _, r := range runs {
+		sorted = append(sorted, r.hits...)
+	}
+	// A directory's hits may have come in several runs that overlap, such as the branch's own and the rest.
+	for start, end := 0, 0; start < len(sorted); start = end {
+		dir := keys.Parent(sorted[start].Path)
+		for end = start + 1; end < len(sorted) && keys.Parent(sorted[end].Path) == dir; {
+			end++
+		}
+		slices.SortFunc(sorted[start:end], func(a, b agent.Hit) int { return strings.Compare(a.Path, b.Path) })
 	}
 	return sorted
+}
+
+type run struct {
+	// key is its first path. No path has a zero byte, so that can stand for a slash.
+	key  string
+	hits []agent.Hit
+}
+
+func splitIntoRuns(hits []agent.Hit, forks map[string]bool) (runs []run) {
+	for length := 0; len(hits) > 0; hits = hits[length:] {
+		dir := keys.Parent(hits[0].Path)
+		whole := !forks[dir]
+		for length = 1; whole && length < len(hits) && keys.Parent(hits[length].Path) == dir; {
+			length++
+		}
+		runs = append(runs, run{strings.ReplaceAll(hits[0].Path, "/", "\x00"), hits[:length]})
+	}
+	return runs
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -139,6 +140,7 @@ func (s *shim) search(query agent.Query, dir, operand string) (hits []agent.Hit,
 		if s.searcher, err = s.connect(); err != nil {
 			return nil, err
 		}
+		debug.SetGCPercent(400) // nearly all of a result is live until it is printed
 	}
 	query.Path = dir
 	hits, err = s.searcher.Search(query)
