@@ -121,7 +121,7 @@ type Branch struct {
 	readCount  int
 	searches   []*recordedSearch
 	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
-	scouted    []scouted
+	dirsAhead  []prefetchedDir
 	vouched    vouched
 	pinned     *Settings // set once the policy has been read
 
@@ -158,7 +158,7 @@ func (b *Branch) clear() {
 }
 
 func (b *Branch) moveTo(version uint64) {
-	b.version, b.snapshot, b.ahead, b.scouted = version, b.world.At(version), nil, nil
+	b.version, b.snapshot, b.ahead, b.dirsAhead = version, b.world.At(version), nil, nil
 }
 
 // Version returns the version at which everything that the branch has served is true.

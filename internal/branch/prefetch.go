@@ -9,8 +9,8 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// These bound what a branch holds unasked: prefetched entries, scouted listings, and those of them that have entries too.
-const maxAhead, maxScouted, maxScoutedEntries = 512, 32, 6
+// These bound what a branch holds unasked: prefetched entries and listings, and those of them that have entries too.
+const maxAhead, maxPrefetchedDirs, maxDirsWithEntries = 512, 32, 6
 
 // Prefetch fetches, in one round trip, paths that are likely to be looked up soon. It serves nothing and
 // records nothing: each is admitted and recorded if it is asked for, like any other. The branch goes on meanwhile.
@@ -48,7 +48,7 @@ func (f FS) ListWouldAsk(dir string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	e := b.paths[dir]
-	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findScouted(dir) < 0
+	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findPrefetchedDir(dir) < 0
 }
 
 func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
@@ -77,16 +77,16 @@ func (b *Branch) atHand(path string) *pb.Entry {
 	return b.snapshot.Listed(path, dir.listing[at])
 }
 
-// scouted is a directory that was fetched at the branch's version, and not yet served.
-type scouted struct {
+// prefetchedDir is a directory that was fetched at the branch's version, and not yet served.
+type prefetchedDir struct {
 	dir     string
 	listing []*pb.Entry
 	paths   []string
 	found   []*pb.Entry
 }
 
-// Scout is Prefetch for a directory's listing, and up to this many of its first entries. It also gives up when ctx ends.
-func (f FS) Scout(ctx context.Context, dir string, entries int) {
+// PrefetchDir is Prefetch for a directory's listing, and up to this many of its first entries. It also gives up when ctx ends.
+func (f FS) PrefetchDir(ctx context.Context, dir string, entries int) {
 	b := f.Branch
 	b.mu.Lock()
 	version, snapshot := b.version, b.snapshot
@@ -95,7 +95,7 @@ func (f FS) Scout(ctx context.Context, dir string, entries int) {
 	defer cancel()
 	defer context.AfterFunc(b.ctx, cancel)()
 	listing, err := snapshot.List(ctx, dir, false)
-	result := scouted{dir: dir, listing: listing}
+	result := prefetchedDir{dir: dir, listing: listing}
 	for _, entry := range listing[:min(len(listing), entries)] {
 		if path := keys.Child(dir, entry.Name); snapshot.Listed(path, entry) == nil {
 			result.paths = append(result.paths, path)
@@ -109,24 +109,24 @@ func (f FS) Scout(ctx context.Context, dir string, entries int) {
 	if err != nil || b.version != version {
 		return
 	}
-	b.scouted = append(slices.Delete(b.scouted, 0, max(0, len(b.scouted)+1-maxScouted)), result)
-	if old := len(b.scouted) - 1 - maxScoutedEntries; old >= 0 {
-		b.scouted[old].paths, b.scouted[old].found = nil, nil
+	b.dirsAhead = append(slices.Delete(b.dirsAhead, 0, max(0, len(b.dirsAhead)+1-maxPrefetchedDirs)), result)
+	if old := len(b.dirsAhead) - 1 - maxDirsWithEntries; old >= 0 {
+		b.dirsAhead[old].paths, b.dirsAhead[old].found = nil, nil
 	}
 }
 
-func (b *Branch) findScouted(dir string) int {
-	return slices.IndexFunc(b.scouted, func(s scouted) bool { return s.dir == dir })
+func (b *Branch) findPrefetchedDir(dir string) int {
+	return slices.IndexFunc(b.dirsAhead, func(s prefetchedDir) bool { return s.dir == dir })
 }
 
-// askNames asks the snapshot for a listing, unless it was scouted.
+// askNames asks the snapshot for a listing, unless it was prefetched.
 func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
-	at := b.findScouted(dir)
+	at := b.findPrefetchedDir(dir)
 	if at < 0 {
 		return b.snapshot.List(b.ctx, dir, false)
 	}
-	result := b.scouted[at]
-	b.scouted = slices.Delete(b.scouted, at, at+1)
+	result := b.dirsAhead[at]
+	b.dirsAhead = slices.Delete(b.dirsAhead, at, at+1)
 	b.keepAhead(result.paths, result.found)
 	return result.listing, nil
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-func TestWhatWasScoutedIsForgottenWhenTheSnapshotMoves(t *testing.T) {
+func TestWhatWasPrefetchedIsForgottenWhenTheSnapshotMoves(t *testing.T) {
 	workspace := branchtest.New(t, map[string]string{"d/a": "old"})
 	walker, rival := workspace.Branch(branch.Options{}), workspace.Branch(branch.Options{})
-	branch.FS{Branch: walker}.Scout(t.Context(), "d", 10)
+	branch.FS{Branch: walker}.PrefetchDir(t.Context(), "d", 10)
 	for _, path := range []string{"d/a", "d/b"} {
 		if err := rival.WriteFile(path, []byte("new")); err != nil {
 			t.Fatal(err)

@@ -41,8 +41,8 @@ type connection struct {
 	// answering is held while requests are answered, and guards the rest.
 	answering sync.Mutex
 	// wanted counts those who wait for that lock, to whom the server gives way.
-	wanted   atomic.Int32
-	lingerer lingerer
+	wanted atomic.Int32
+	poller busyPoller
 	// afterReply, if the request in progress sets it, runs once its reply is on its way.
 	afterReply func()
 	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
@@ -54,7 +54,7 @@ func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.D
 	if err := syscall.SetNonblock(device, true); err != nil {
 		return nil, errors.Join(err, syscall.Close(device))
 	}
-	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, lingerer: newLingerer(charge, startingRequests), done: make(chan struct{})}
+	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, poller: newBusyPoller(charge, startingRequests), done: make(chan struct{})}
 	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
 	return c, nil
 }
@@ -92,10 +92,10 @@ func (c *connection) answerQueued(most int, change func()) {
 	c.answering.Lock()
 	defer c.answering.Unlock()
 	c.wanted.Add(-1)
-	c.lingerer = newLingerer(c.lingerer.charge, math.MaxInt)
+	c.poller = newBusyPoller(c.poller.charge, math.MaxInt)
 	more := func() bool { most--; return most >= 0 }
 	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
-	c.lingerer, c.shortcut = newLingerer(c.lingerer.charge, startingRequests), nil
+	c.poller, c.shortcut = newBusyPoller(c.poller.charge, startingRequests), nil
 	change()
 }
 
@@ -110,14 +110,14 @@ func (c *connection) answerAll(device int, more func() bool) bool {
 			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
 				c.answerPostponed(device, b)
 			}
-			c.lingerer.answered()
+			c.poller.answered()
 		case errno == syscall.EINTR, errno == syscall.ENOENT: // ENOENT is a withdrawn request
 		case errno != syscall.EAGAIN:
 			return true
 		case len(c.batch.requests) > 0:
 			c.answerPostponed(device, b)
-			c.lingerer.startOver()
-		case !c.lingerer.stay():
+			c.poller.startOver()
+		case !c.poller.stay():
 			return false
 		}
 	}

@@ -30,7 +30,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		}
 		if err == nil {
 			n := m.enter(r, name, info, out)
-			m.kernel.afterReply = func() { m.primeAfter(r, n) }
+			m.kernel.afterReply = func() { m.prepareAfter(r, n) }
 		}
 		return err
 	})

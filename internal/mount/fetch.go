@@ -36,7 +36,7 @@ func (m *Mount) awaitEntry(r request, thread uint32, name, path string) error {
 		}
 	}
 	after, window := fetchAfter, fetchWindow
-	if m.appetite.reading() && m.appetite.granted > minPushes {
+	if m.window.reading() && m.window.granted > minPushes {
 		after, window = 0, readingWindow
 	}
 	m.needs.paths = append(m.needs.paths, path)
@@ -68,7 +68,7 @@ func (m *Mount) fetch() {
 	}
 	var all sync.WaitGroup
 	for _, dir := range listings {
-		all.Go(func() { m.fs.Scout(m.scouts.ctx, dir, 0) })
+		all.Go(func() { m.fs.PrefetchDir(m.dirsAhead.ctx, dir, 0) })
 	}
 	for _, d := range descents {
 		all.Go(func() { m.fs.PrefetchDescent(d.dir, d.target) })

@@ -47,7 +47,7 @@ func (m *Mount) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 
 // Read reads part of a file.
 func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	m.appetite.sawRead()
+	m.window.sawRead()
 	var count int
 	status := m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)

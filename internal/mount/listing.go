@@ -27,7 +27,7 @@ func (m *Mount) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEnt
 				return err
 			}
 			m.nodes.setListing(r.node, entries)
-			m.kernel.afterReply = func() { m.scout(r) }
+			m.kernel.afterReply = func() { m.readDirsAhead(r) }
 			rest, _ = m.nodes.listingAfter(r.node, in.Offset)
 		}
 		for _, entry := range rest {

@@ -9,7 +9,7 @@
 // Changes that do not come through the mount are pushed to the kernel as invalidations: see Change.
 //
 // A Device is a sandbox's connection to the kernel, and a Mount is one command's branch on it. The files fetch, batch,
-// descent, scout, push, prime and linger are there only for speed, and none of them changes what is recorded.
+// descent, push, poll and readahead_* are there only for speed, and none of them changes what is recorded.
 package mount
 
 import (
@@ -35,11 +35,11 @@ type Mount struct {
 	kernel *connection
 	nodes  *tree
 
-	needs    needs
-	appetite appetite
+	needs  needs
+	window readaheadWindow
 	// nextInOrder is the placeholder that a listing has after the last name that was looked up.
 	nextInOrder *node
-	scouts      *scouts
+	dirsAhead   *dirReadahead
 	peekStuck   bool
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
@@ -53,7 +53,7 @@ type Mount struct {
 func newMount(d *Device, b *branch.Branch, generation uint64) *Mount {
 	return &Mount{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(), device: d, fs: branch.FS{Branch: b}, kernel: d.kernel,
-		nodes: newTree(generation), scouts: newScouts(), rootNames: rootNames{},
+		nodes: newTree(generation), dirsAhead: newDirReadahead(), rootNames: rootNames{},
 	}
 }
 
@@ -65,7 +65,7 @@ func (m *Mount) Close() {
 	m.fs.Branch.SetMirror(nil)
 	m.Sync("")
 	m.device.vacate()
-	m.scouts.stop()
+	m.dirsAhead.stop()
 	m.nodes.closeHandles()
 }
 

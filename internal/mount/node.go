@@ -31,11 +31,11 @@ type node struct {
 	// that was fetched ahead.
 	lookups int
 	fetched bool
-	// placeholder is set once a listing has made the inode, and primed while that holds content that nobody has checked.
-	placeholder, primed bool
-	pushBytes           int // the size of a push that is planned
-	// A directory is expected once a walk may come to it next, and scouted once it has been fetched for that.
-	expected, scouted bool
+	// placeholder is set once a listing has made the inode, and preloaded while that holds content that nobody has checked.
+	placeholder, preloaded bool
+	pushBytes              int // the size of a push that is planned
+	// A directory is expected once a walk may come to it next, and prefetched once it has been fetched for that.
+	expected, prefetched bool
 
 	// handle keeps a removed file's content for as long as a process may have it open.
 	handle *branch.Handle

@@ -24,7 +24,7 @@ import (
 // Its size is that of the largest push. A push past the end would grow the file, and the kernel would
 // then take the lookup's attributes for stale and ask again.
 func (m *Mount) offerPlaceholder(dir *node, entry fuse.DirEntry, out *fuse.EntryOut) {
-	if entry.Mode != agent.ModeFile || !m.appetite.reading() {
+	if entry.Mode != agent.ModeFile || !m.window.reading() {
 		return
 	}
 	if n := m.nodes.referenceUnseen(dir, entry); n != nil {
@@ -48,13 +48,13 @@ func (t *tree) referenceUnseen(dir *node, entry fuse.DirEntry) *node {
 func (m *Mount) planPush(r request, info agent.Info) {
 	n := r.node
 	n.pushBytes = 0
-	if !n.seen && pushable(info) && (m.appetite.take() || n.primed) {
+	if !n.seen && pushable(info) && (m.window.take() || n.preloaded) {
 		if n.pushBytes = int(info.Size); n.placeholder {
 			m.push(r, padding(n.pushBytes))
 		}
 	}
-	if n.primed {
-		n.primed = false
+	if n.preloaded {
+		n.preloaded = false
 		m.kernel.dropContent(n)
 	}
 }
@@ -80,5 +80,5 @@ func (m *Mount) push(r request, padding []byte) {
 		return
 	}
 	m.kernel.storeContent(r.node, 0, spare.reply[:size], padding)
-	r.node.primed = false
+	r.node.preloaded = false
 }

@@ -161,11 +161,11 @@ func (r *run) ponder(until time.Duration) {
 
 func (r *run) work() {
 	g := &r.worker.groups[r.Tenant]
-	if r.script.cpu > checkPeriod {
+	if r.cpu > checkPeriod {
 		r.after(checkPeriod, func() { r.ticket.Computing(checkPeriod) })
 	}
-	g.jobs = append(g.jobs, job{r, r.script.cpu, r.then(func() {
-		r.ticket.Computed(r.script.cpu)
+	g.jobs = append(g.jobs, job{r, r.cpu, r.then(func() {
+		r.ticket.Computed(r.cpu)
 		switch {
 		case r.hang > 0:
 			r.ticket.Idle()

@@ -10,50 +10,50 @@ import (
 )
 
 const (
-	// maxScouts is how many directories are fetched in the background at once.
-	maxScouts = 2
-	// scoutWindow is how many of a directory's files a scout fetches for a program that is reading.
-	scoutWindow = 128
+	// maxDirPrefetches is how many directories are fetched in the background at once.
+	maxDirPrefetches = 2
+	// filesAhead is how many of a directory's files are fetched ahead for a program that is reading.
+	filesAhead = 128
 )
 
-// scouts hides the stores' latency from a program that walks a tree. Once it lists a directory that a
+// dirReadahead hides the stores' latency from a program that walks a tree. Once it lists a directory that a
 // depth-first walk would have come to next, those that follow are fetched while it works. Nothing is recorded
 // until it asks for them.
-type scouts struct {
+type dirReadahead struct {
 	ctx     context.Context
-	recall  context.CancelFunc
+	cancel  context.CancelFunc
 	places  chan struct{}
 	running sync.WaitGroup
 }
 
-func newScouts() *scouts {
-	s := &scouts{places: make(chan struct{}, maxScouts)}
-	s.ctx, s.recall = context.WithCancel(context.Background())
+func newDirReadahead() *dirReadahead {
+	s := &dirReadahead{places: make(chan struct{}, maxDirPrefetches)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
 
-func (s *scouts) stop() {
-	s.recall()
+func (s *dirReadahead) stop() {
+	s.cancel()
 	s.running.Wait()
 }
 
-// scout is called when a directory has been listed.
-func (m *Mount) scout(r request) {
+// readDirsAhead is called when a directory has been listed.
+func (m *Mount) readDirsAhead(r request) {
 	files := 0
-	if m.appetite.reading() {
-		files = scoutWindow
+	if m.window.reading() {
+		files = filesAhead
 	}
 	for _, next := range m.nodes.expectAfter(r.node) {
-		if !r.node.expected || next.scouted {
+		if !r.node.expected || next.prefetched {
 			continue
 		}
 		select {
-		case m.scouts.places <- struct{}{}:
-			next.scouted = true
+		case m.dirsAhead.places <- struct{}{}:
+			next.prefetched = true
 			path := m.nodes.path(next)
-			m.scouts.running.Go(func() {
-				r.fs.Scout(m.scouts.ctx, path, files)
-				<-m.scouts.places
+			m.dirsAhead.running.Go(func() {
+				r.fs.PrefetchDir(m.dirsAhead.ctx, path, files)
+				<-m.dirsAhead.places
 			})
 		default:
 		}

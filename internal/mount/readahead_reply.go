@@ -2,7 +2,7 @@ package mount
 
 import "syscall"
 
-// Priming takes all the work out of a lookup's round trip. After a reply the server has nothing to do until the
+// Preparing a reply takes all the work out of a lookup's round trip. After a reply the server has nothing to do until the
 // program has woken, read the file and asked for the next. So while lookups follow a listing's order, it uses that
 // time to put the next file's content in its placeholder, and to encode the reply. A reply that comes within a
 // microsecond or so often finds the program's CPU still awake, which saves ten more.
@@ -11,11 +11,11 @@ import "syscall"
 // file's lookup. If that is the very next request, and the branch confirms its forecast, it gets the ready reply.
 // Otherwise it takes the usual way, and replaces or drops the content.
 
-// primeAfter is called once the lookup of a name in a directory has been answered.
-func (m *Mount) primeAfter(dir request, n *node) {
+// prepareAfter is called once the lookup of a name in a directory has been answered.
+func (m *Mount) prepareAfter(dir request, n *node) {
 	inOrder := n == m.nextInOrder
 	next, name := m.nodes.placeholderAfter(dir.node, n)
-	if m.nextInOrder = next; !inOrder || next == nil || m.appetite.left <= 0 {
+	if m.nextInOrder = next; !inOrder || next == nil || m.window.left <= 0 {
 		return
 	}
 	path, err := dir.child(name)
@@ -26,7 +26,7 @@ func (m *Mount) primeAfter(dir request, n *node) {
 	if forecast == nil || !pushable(forecast.Info) {
 		return
 	}
-	next.primed = true
+	next.preloaded = true
 	m.kernel.storeContent(next, 0, forecast.Content, padding(len(forecast.Content)))
 	reply := encodeMessage(0, m.entry(next, forecast.Info), 0)
 	m.kernel.shortcut = func(device int, request []byte) bool {
@@ -37,9 +37,9 @@ func (m *Mount) primeAfter(dir request, n *node) {
 			return false
 		}
 		m.nodes.reference(dir.node, name, next.kind)
-		next.primed, next.seen = false, true
-		m.appetite.take()
-		m.primeAfter(dir, next)
+		next.preloaded, next.seen = false, true
+		m.window.take()
+		m.prepareAfter(dir, next)
 		return true
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/keys"
 )
 
-// Directories are scouted and files primed from the snapshot, which differs from the branch in some of them.
+// Directories are prefetched and files preloaded from the snapshot, which differs from the branch in some of them.
 func TestAWalkSeesAndRecordsOnlyWhatItAsksFor(t *testing.T) {
 	const directories, walked, perDirectory = 12, 8, 30
 	name := func(dir, file int) string { return fmt.Sprintf("d%02d/f%02d", dir, file) }

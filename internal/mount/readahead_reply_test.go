@@ -13,7 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
-// walk leaves d/5 primed.
+// walk leaves d/5 preloaded.
 const walk = `t() { branchyard typed "$@"; }; read x <a; set -- d/*; for f in $1 $2 $3 $4 $5; do read x <$f; done; `
 
 func walkedFiles() map[string]string {
@@ -24,7 +24,7 @@ func walkedFiles() map[string]string {
 	return files
 }
 
-func TestAPrimedFileShowsOnlyTheTruth(t *testing.T) {
+func TestAPreloadedFileShowsOnlyTheTruth(t *testing.T) {
 	for script, want := range map[string]string{
 		`head -c2 d/5; echo; wc -c <d/5`:                         "5x 502",
 		`head -c2 d/7; stat --cached=always -c %s d/5`:           "7x502",
@@ -61,8 +61,8 @@ func (s racedSnapshot) Lookup(ctx context.Context, paths []string, content bool)
 	return s.Snapshot.Lookup(ctx, paths, content)
 }
 
-// The snapshot may advance past a primed file, since it was not read, and no invalidation tells of that.
-func TestAPrimedFileFollowsTheSnapshot(t *testing.T) {
+// The snapshot may advance past a preloaded file, since it was not read, and no invalidation tells of that.
+func TestAPreloadedFileFollowsTheSnapshot(t *testing.T) {
 	for _, size := range []int{0, 3, 502, 200_000} {
 		w := branchtest.New(t, walkedFiles())
 		rival := w.Branch(branch.Options{})

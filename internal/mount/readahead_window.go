@@ -1,0 +1,28 @@
+package mount
+
+// One READ earns minPushes pushes, and twice as many each time that a READ follows the last of them.
+const minPushes, maxPushes = 32, 512
+
+// readaheadWindow guesses whether programs are reading the files that they look up.
+type readaheadWindow struct {
+	// left is how many more files may be pushed. It is negative once one has been passed over.
+	left, granted int
+}
+
+func (w *readaheadWindow) sawRead() {
+	if w.left == -1 {
+		w.granted = min(2*w.granted, maxPushes)
+	} else if w.left < -1 {
+		w.granted = 0
+	}
+	w.granted = max(w.granted, minPushes)
+	w.left = w.granted
+}
+
+func (w *readaheadWindow) reading() bool { return w.granted > 0 && w.left >= -1 }
+
+// take reports whether to push one more file.
+func (w *readaheadWindow) take() bool {
+	w.left--
+	return w.left >= 0
+}
