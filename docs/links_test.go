@@ -71,3 +71,16 @@ func TestBrokenLinksAreFound(t *testing.T) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }
+
+func TestTheIndexesNameEveryPage(t *testing.T) {
+	repository := os.DirFS("..")
+	for index, pattern := range map[string]string{"README.md": "docs/*.md", "journal/README.md": "journal/*.md"} {
+		pages, _ := fs.Glob(repository, pattern)
+		for _, page := range pages {
+			link := strings.TrimPrefix(page, path.Dir(index)+"/")
+			if page != index && !strings.Contains(prose(repository, index), "]("+link+")") {
+				t.Errorf("%s does not link to %s", index, page)
+			}
+		}
+	}
+}

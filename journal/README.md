@@ -16,22 +16,37 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [calls](calls.md) | How do nodes call each other? |
+| [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |
+| [what-outlives-its-time](what-outlives-its-time.md) | What keeps an old proof, copy, call or voter from counting? |
+| [leaving-a-gateway](leaving-a-gateway.md) | How soon can a client leave a gateway that is paused or cut off? |
+| [upgrade-order](upgrade-order.md) | In which order can the roles be upgraded while commits flow? |
 | **Storage** | |
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
 | [store-reads](store-reads.md) | How are lookups kept off the disk? |
 | [store-cpu](store-cpu.md) | What can a store leave undone for each commit, and what if it is too slow? |
+| [rewrites-as-deltas](rewrites-as-deltas.md) | Must a small change to a file stage all of it? |
+| [many-stores](many-stores.md) | Why does a run cost more with more stores? |
+| [freeing-space](freeing-space.md) | Which space was never given back, or taken twice? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
 | [queued-runs](queued-runs.md) | How is a run killed before it is accepted? |
 | [what-grows](what-grows.md) | What grew faster than its job? |
 | **Runs** | |
 | [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
+| [checks-on-what-lands](checks-on-what-lands.md) | On which files does a check run, and what if only its reads go stale? |
+| [undoing-once](undoing-once.md) | How does an `apply` or a `revert` take effect only once? |
+| [restarting-lost-runs](restarting-lost-runs.md) | How does a run outlive its worker, with one receipt? |
+| [open-branches](open-branches.md) | How is a run driven from outside? |
+| [mailboxes](mailboxes.md) | Whose is a mailbox's name, and how does an agent wait without conflicts? |
+| [real-coding-agents](real-coding-agents.md) | What made Claude Code and Codex read the whole tree? |
+| **Shares** | |
 | [admission](admission.md) | Where is a flood held back? |
 | [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
 | [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [large-commits](large-commits.md) | Can a tenant with one 800-file commit get its share in every window? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
+| **Sandboxes** | |
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
@@ -41,20 +56,31 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [a-ready-reply](a-ready-reply.md) | What was left in a lookup's round trip, and in a build's waits for the stores? |
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
+| [git-patterns](git-patterns.md) | How do ignore files and policies match exactly as in git? |
 | **Merging** | |
 | [edits-are-splices](edits-are-splices.md) | How is an edit logged and rebased? |
 | [lockfile-integrity](lockfile-integrity.md) | How much of a lockfile may merge? |
+| [what-a-lockfile-cannot-tell](what-a-lockfile-cannot-tell.md) | Which merges did the real tools refuse, and what now conflicts? |
+| [ambiguous-diffs](ambiguous-diffs.md) | What if a change has more than one diff? |
+| [projects-and-large-reverts](projects-and-large-reverts.md) | How are a manifest and its lockfile judged without a tool's reads, and how does a large revert land? |
+| [git-import-as-a-merge](git-import-as-a-merge.md) | How do pull requests land in any order? |
 | **Checks** | |
 | [witnesses](witnesses.md) | How does the checker know what an agent saw? |
 | [judging-fairness](judging-fairness.md) | How are shares judged from clients' records? |
+| [one-judge](one-judge.md) | How did three readings of the promise of fair shares become one? |
+| [checking-at-scale](checking-at-scale.md) | How are 24 million runs loaded and checked? |
 | [simulation](simulation.md) | What does the simulation run, and what did it find? |
 | [contract-audit](contract-audit.md) | Does the code keep to what Raft, Pebble and the kernel promise? |
 | [full-disks](full-disks.md) | What does a node do when its disk is really full? |
+| **Speed** | |
 | [commit-path-speed](commit-path-speed.md) | What made the commit path faster, and what did not? |
 | [waking-threads](waking-threads.md) | Why do busy nodes give up processors, and how did the commit path reach twice PostgreSQL? |
+| [runtime-tuning](runtime-tuning.md) | Which tuning of Go's runtime still pays? |
 | [a-thousand-workers](a-thousand-workers.md) | What does not scale to 1,000 workers, and why is three times PostgreSQL still out of reach? |
 | [late-reads](late-reads.md) | When must an attempt ask the leader for a newer snapshot? |
 | [small-bodies](small-bodies.md) | Do small bodies travel in the log, or are they staged? |
+| **Trials** | |
 | [fault-trials](fault-trials.md) | How are real processes broken with no privilege? |
 | [independent-check](independent-check.md) | What did a check that was written apart from the system find? |
 | [first-day-trial](first-day-trial.md) | Do 50 slow coding agents land on a real repository? |
+| [dashboard](dashboard.md) | How does the dashboard stay current, advise a rule and know a share? What does a time mean in `--since`? |

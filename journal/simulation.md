@@ -47,3 +47,6 @@ with the random faults around it. Three things kept the first stories from worki
 
 When they were written, each of the twelve planted bugs was caught within 13 tries of its story. A planted bug only imitates a missing fix, so two fixes were
 also taken out of the real code. Without the check in a copy, 4 of that story's first 20 seeds failed; without the rules for removing a voter, 10 of 20.
+
+With the stories, seeds 0 to 9,999 broke no promise at `eb7f7a9`: 95 simulated hours, 579,994 commits and 14,315 sixth attempts. One ended early, on a race in the simulated disk.
+That took 16 minutes on 6 threads of a busy AMD EPYC.

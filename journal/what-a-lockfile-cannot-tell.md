@@ -51,4 +51,31 @@ On the 286 real cases, of the 186 that git refuses and the 100 that it merges:
 An npm override that changes no lockfile clashes with an update that changes no manifest, and no single file shows it.
 Validated reads catch that unless the later run edited both. So an edit of that kind makes its run's reads of every
 edited manifest and lockfile strict. Merging the generated pairs file by file, as `apply` and imports do, gave one wrong
-result of this kind in 116 merges for npm. That remains.
+result of this kind in 116 merges for npm.
+
+## With projects judged whole
+
+That last fault was [mended afterwards](projects-and-large-reverts.md). The figures were then these, from
+`go test ./internal/merge -run GeneratedPairs -v -tools … -projects 2 -sides 12 -first-seed 40`.
+
+| tool | merged, of 264 ordered pairs each | refused or changed by the tool |
+| --- | ---: | ---: |
+| npm, with lockfile versions 3, 2 and 1 | 176, 144, 0 | 0 |
+| pnpm 9, Yarn 1 | 169, 8 | 0 |
+| Cargo, Go | 90, 8 | 0 |
+| uv, its `pip compile`, plain `requirements.txt` | 172, 66, 0 | 0 |
+| Composer | 116 | 0 |
+
+The pairs are merged as `apply` merges them, with no check.
+The registry has only 14 packages, so many pairs do clash.
+
+On 286 real merges of lockfiles, manifests and changelogs from 14 public projects, these are merged in both orders:
+
+| | of the 186 that git cannot merge | of the 100 that it can |
+| --- | ---: | ---: |
+| with no check | 30 | 46 |
+| left to a check to decide | 56 | 75 |
+
+An independent reader finds no lost edit, repeated key, syntax error or dangling reference in any result. These cases
+were used during development. `go test ./internal/merge -run RealMerges -v` prints the reason for each refusal of what
+git merges. The cases are not in the repository, and the test is skipped without them.

@@ -1,0 +1,20 @@
+# The order of a rolling upgrade
+
+**The problem.** The documented order was stores, workers, sequencers, gateways, and no test had mixed two releases. A ten-node cluster
+of eb55a06 was upgraded in that order, one node every 3 s, while shell agents rewrote files. From the first new worker until a new
+leader, every small rewrite on a new worker was aborted: `a body of 1495 bytes came with 0`. A new worker logs such a change as a
+[delta](rewrites-as-deltas.md), and an old leader takes that for an inline body with no bytes. No acknowledged commit was lost.
+
+| order | failed calls | `verify` |
+| --- | ---: | --- |
+| stores, workers, sequencers, gateways | over 50 | passed, 270 commits |
+| **stores, sequencers, workers, gateways** | 0 | passed, 700 commits |
+| stores, sequencers, gateways, workers | 0 | passed, 693 commits |
+
+Each was tried once. The last two had more kinds of work: a contended file, merged edits, large files, and reads through eb55a06's command line.
+
+**What was chosen.** A role is upgraded before those that send it something new. Stores apply what sequencers log, sequencers judge what
+workers submit, and workers execute what gateways place. The third order worked too, but would offer new calls, such as opening a branch, to workers that do not know them.
+Having workers ask the leader what it understands was not built: it would be code for one upgrade only.
+
+**Not tried:** faults during an upgrade, and a cluster large enough for gateways to relay workers' calls.
