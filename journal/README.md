@@ -33,6 +33,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | **Runs** | |
 | [recording-reads](recording-reads.md) | How is every fact that an agent learns backed by a key? |
 | [attempts](attempts.md) | What does an attempt do to avoid losing? |
+| [searches-as-reads](searches-as-reads.md) | How can an agent search the tree without having read all of it? |
 | [checks-on-what-lands](checks-on-what-lands.md) | On which files does a check run, and what if only its reads go stale? |
 | [undoing-once](undoing-once.md) | How does an `apply` or a `revert` take effect only once? |
 | [restarting-lost-runs](restarting-lost-runs.md) | How does a run outlive its worker, with one receipt? |
@@ -40,6 +41,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [mailboxes](mailboxes.md) | Whose is a mailbox's name, and how does an agent wait without conflicts? |
 | [real-coding-agents](real-coding-agents.md) | What made Claude Code and Codex read the whole tree? |
 | **Shares** | |
+| [one-measure-of-lag](one-measure-of-lag.md) | What one mechanism keeps the shares? It replaced most of the rules in the next five entries |
 | [admission](admission.md) | Where is a flood held back? |
 | [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
 | [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
