@@ -48,6 +48,8 @@ option, and maps a lone file into memory, which changes what it says of a zero b
 
 The figures of today are in [the manual](../docs/search.md#what-it-costs). A scan beats `rg` because it opens no file and walks no directory: each costs one row and one read.
 A whole listing loses, since one thread hashes, sorts and encodes every name. So does a search that matches most files.
+The listing took 734 ms against 315 on a quiet machine, and 841 against 369 on a busy one. Sorting by runs, fewer allocations and a lazier collector in the shim,
+measured only together and on the busy one, brought that to 546 against 348. At 2M files the benchmark's time ran out during the listing, before those changes.
 
 On a machine with a load average near 80, and 50,000 files, the same 200 agents took 200 attempts, but the commits beside them had a p99 of 192 ms.
 
