@@ -124,6 +124,9 @@ func check(events []*event) *verdict {
 	if profiles[c.profile].clauses {
 		c.checkClauses()
 	}
+	if profiles[c.profile].full {
+		c.checkFull()
+	}
 	return &c.verdict
 }
 
@@ -254,14 +257,17 @@ func (c *checker) replay() {
 	for version := uint64(1); version <= c.end.Version; version++ {
 		if r := c.commits[version]; r != nil {
 			c.checkExcuses(r, changed)
+			parts := []*run{r}
 			if r.job.Applies != "" {
-				r = c.runs[r.job.Applies] // it may land only where the dry run would do the same again
+				parts = []*run{c.runs[r.job.Applies], r} // it may land only where the dry run would do the same again
 			}
-			x := c.execute(model, r, version-1)
-			for key := range x.changes {
-				changed[key] = version
+			for _, part := range parts {
+				x := c.execute(model, part, version-1)
+				for key := range x.changes {
+					changed[key] = version
+				}
+				x.commit()
 			}
-			x.commit()
 		}
 		for _, r := range exits[version] {
 			c.execute(model, r, version)

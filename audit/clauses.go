@@ -80,6 +80,7 @@ func clauseJob(random *rand.Rand, id string) *job {
 		{5, "extend", []step{{Op: "append", Key: "merged/tolerant", Text: id}}},
 		{2, "restart", []step{{Op: "write", Key: "merged/tolerant", Text: id}}},
 		{6, "hasty", []step{{Op: "add", Key: "hot/hasty", N: 1}, think}},
+		{3, "hasty", []step{{Op: "counter_get", Key: "counter/pulse", Attempt: 1}, {Op: "counter_get", Key: count.Key, Attempt: 2}, think, think, count}},
 	})
 }
 

@@ -15,6 +15,9 @@ var endings = map[string][]string{
 	"receive":  {api.ReasonExit},
 	"dry_run":  {api.ReasonDryRun},
 	"apply":    {api.ReasonConflict},
+	"proposal": {api.ReasonDryRun},
+	"checked":  {api.ReasonConflict, api.ReasonAlreadyDone},
+	"revert":   {api.ReasonAlreadyDone},
 	"import":   {api.ReasonConflict},
 	"kill":     {api.ReasonKill},
 	"hang":     {api.ReasonTimeLimit},
@@ -65,9 +68,15 @@ func (c *checker) checkEnding(r *run) {
 		attempts++
 		c.counts["runs that started again"]++
 		c.checkLoss(r, receipt.LostWorker)
+		if r.job.Label == "open" {
+			c.fail("3 restart", "%s is an open branch, and started again: %v", r.id, receipt)
+		}
 	}
 	if receipt.ConflictAborts > 5 || int(receipt.Attempts) > attempts || receipt.Repairs == 0 && len(r.executions()) > attempts {
 		c.fail("5 five aborts", "%s started %d times: %v", r.id, len(r.executions()), receipt)
+	}
+	if int(receipt.Attempts) > int(receipt.ConflictAborts)+attempts-5 {
+		c.fail("3 restart", "%s has attempts that neither a conflict nor one lost worker explains: %v", r.id, receipt)
 	}
 	if r.job.Label == "hasty" && receipt.Attempts > fewerAttempts {
 		c.fail("5 fewer attempts", "%s asked for %d attempts: %v", r.id, fewerAttempts, receipt)
@@ -77,8 +86,10 @@ func (c *checker) checkEnding(r *run) {
 		c.counts["runs that used up their own number of attempts"]++
 	case r.job.Label == "turn" && receipt.Reason == api.ReasonTimeLimit && c.faultsAt(r.sent, r.answered) != "":
 		// Only waiting for a reservation is promised to spare the time limit.
+	case r.job.Label == "open" && receipt.Reason == api.ReasonClosed && c.faultsAt(r.sent, r.answered) != "":
+		// The audit closes a branch in which a call has failed.
 	case receipt.Outcome == api.Committed:
-		if r.job.Label == "hang" || r.job.Label == "dry_run" || r.job.Tenant == limited.Name || receipt.AppliedFrom != r.job.Applies {
+		if r.job.Label == "hang" || r.job.Label == "dry_run" || r.job.Label == "proposal" || r.job.Tenant == limited.Name || receipt.AppliedFrom != r.job.Applies {
 			c.fail("3 ending", "%s (%s) committed: %v", r.id, r.job.Label, receipt)
 		}
 		for _, path := range receipt.Excused {

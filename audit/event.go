@@ -23,6 +23,7 @@ const (
 	kindLog      = "log"      // a commit, as the history has it at the end
 	kindEnd      = "end"      // the head, once every run has ended; Sent is when the load stopped
 	kindProfile  = "profile"  // ID names the load's profile, unless it is the basic one
+	kindSetting  = "setting"  // an operator's setting, as it was made and as it was read back
 	kindFault    = "fault"    // written by a fault driver
 )
 

@@ -13,8 +13,10 @@ type job struct {
 	Label  string `json:"label"`
 	Tenant string `json:"tenant"`
 	Steps  []step `json:"steps,omitempty"`
-	// Applies is the dry run that an "apply" lands.
+	// Applies is the dry run that an "apply" lands. The job's steps are then its check.
 	Applies string `json:"applies,omitempty"`
+	// Reverts is the run that a "revert" undoes. The job's steps then say what that comes to.
+	Reverts string `json:"reverts,omitempty"`
 	// Piped jobs have no agent, like a pulse, and go through a pipeline.
 	Piped bool `json:"piped,omitempty"`
 	// Resent marks a request that was sent after its run was known to be accepted.
@@ -161,6 +163,10 @@ func (j *job) spec(id string) *api.RunSpec {
 	switch j.Label {
 	case "apply":
 		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies}
+	case "checked":
+		spec.Command, spec.Apply = nil, &api.Apply{Run: j.Applies, Check: spec.Command}
+	case "revert":
+		spec.Command, spec.Revert = nil, &api.Revert{Run: j.Reverts}
 	case "reserve":
 		spec.Reserve = []string{j.Steps[0].Key}
 	case "turn":
@@ -171,7 +177,7 @@ func (j *job) spec(id string) *api.RunSpec {
 		spec.Reserve = []string{"broad/*"}
 	case "repair":
 		spec.RepairCommand = command(j.Steps[:1]) // the other steps commute, so they must be kept, once
-	case "dry_run":
+	case "dry_run", "proposal":
 		spec.DryRun = true
 	case "hang":
 		spec.TimeoutMs = 500

@@ -76,6 +76,12 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 			return err
 		}
 	}
+	if busy.full {
+		if err := l.prepareFull(); err != nil {
+			return err
+		}
+		areas = append(areas, searchedArea)
+	}
 	fmt.Println("recording")
 
 	ctx, cancel := context.WithTimeout(ctx, p.duration)
@@ -99,6 +105,9 @@ func record(ctx context.Context, options client.Options, out *recorder, p plan) 
 	}
 	if busy.clauses {
 		l.offerClauses(ctx, p.seed)
+	}
+	if busy.full {
+		l.offerFull(ctx, p.seed)
 	}
 	for _, gateway := range l.pinned {
 		l.group.Go(func() { l.browse(ctx, gateway) })
@@ -216,6 +225,10 @@ func (l *load) play(id string, j *job) {
 	e := l.run(id, j)
 	beside.Wait()
 	switch {
+	case j.Label == "proposal" && e.Receipt.GetReason() == api.ReasonDryRun:
+		l.twice(&job{Label: "checked", Tenant: j.Tenant, Applies: id, Steps: []step{{Op: "hash", Key: j.Steps[0].Key}, {Op: "sleep", N: 100}}})
+	case j.Label == "regret" && e.Receipt.GetOutcome() == api.Committed:
+		l.twice(&job{Label: "revert", Tenant: j.Tenant, Reverts: id, Steps: []step{{Op: "counter_add", Key: j.Steps[0].Key, N: -j.Steps[0].N}}})
 	case e.Receipt.GetReason() == api.ReasonDryRun:
 		l.run(l.newID(), &job{Label: "apply", Tenant: j.Tenant, Applies: id})
 	case e.Receipt != nil && rand.IntN(8) == 0:
@@ -237,6 +250,9 @@ func (l *load) run(id string, j *job) *event {
 		case j.Label == "import":
 			result = new(api.RunResult)
 			result.Receipt, err = importFiles(ctx, l.anyClient(), id, j)
+		case j.Label == "open":
+			result = new(api.RunResult)
+			result.Receipt, err = drive(ctx, l.anyClient(), e)
 		case j.Piped:
 			result, err = l.pipelines[rand.IntN(len(l.pipelines))].Run(j.spec(id))
 		default:

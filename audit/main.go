@@ -45,7 +45,7 @@ func recordCommand(arguments []string) error {
 	var p plan
 	flags.Uint64Var(&p.seed, "seed", 1, "chooses the runs")
 	flags.DurationVar(&p.duration, "duration", time.Minute, "how long to offer runs; an interrupt ends that sooner")
-	flags.StringVar(&p.profile, "load", basicProfile, "what the busy tenants compete for: basic, sandboxes, cpu, commits, neighbours or clauses")
+	flags.StringVar(&p.profile, "load", basicProfile, "what the busy tenants compete for: basic, sandboxes, cpu, commits, neighbours, clauses or full")
 	flags.IntVar(&p.scale, "scale", 1, "multiplies the busy tenants' load")
 	if flags.Parse(arguments) != nil || flags.NArg() != 1 || profiles[p.profile].offer == nil || p.scale < 1 {
 		return errors.New(usage)

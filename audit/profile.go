@@ -14,8 +14,8 @@ type profile struct {
 	// offer starts a tenant's load, which is so many times a unit that the profile chooses.
 	offer         func(l *load, ctx context.Context, tenant string, units int)
 	steady, flood int
-	// neighbours and clauses add what the files of those names hold.
-	neighbours, clauses bool
+	// neighbours, clauses and full add what the files of those names hold.
+	neighbours, clauses, full bool
 }
 
 // basicProfile is judged for the steady tenant alone, and has no limited tenant.
@@ -28,6 +28,7 @@ var profiles = map[string]profile{
 	"commits":         {steadyWeight: 3, offer: (*load).offerCommits, steady: 3, flood: 9},
 	neighboursProfile: {steadyWeight: 2, offer: (*load).offerResentSleepers, steady: 30, flood: 100, neighbours: true},
 	clausesProfile:    {steadyWeight: 2, offer: (*load).offerResentSleepers, steady: 30, flood: 100, neighbours: true, clauses: true},
+	fullProfile:       {steadyWeight: 2, offer: (*load).offerResentSleepers, steady: 30, flood: 100, neighbours: true, clauses: true, full: true},
 }
 
 // offerSleepers offers so many runs a second that each hold a sandbox for a second and conflict with nothing.

@@ -62,6 +62,10 @@ var operations = map[string]operation{
 	"skim": {`head -n 1 KEY`, func(x *execution, s step) { x.see(strings.SplitAfter(x.get(s.Key), "\n")[0]) }},
 	// swing renames a directory to the other of two names, and adds one to the file in it.
 	"swing": {`a=KEY/left b=KEY/right && { [ -d $a ] || a=KEY/right b=KEY/left; } && mv $a $b && read -r v <$b/file && echo "$v" && echo $((v + 1)) >$b/file`, swing},
+	// The runtime answers these three, and validates only their results.
+	"rg":   {`v=$(rg -l ` + needle + ` KEY) && echo $v`, searching(matchingPath)},
+	"grep": {`v=$(grep -r ` + needle + ` KEY) && echo $v`, searching(matchingLine)},
+	"find": {`v=$(find KEY -type f) && echo $v`, searching(everyPath)},
 	// A run that litters never commits, so the model need not know what it changes.
 	"litter":  {litterShell, func(*execution, step) {}},
 	"inspect": {inspectShell, inspect},

@@ -27,7 +27,7 @@ var (
 	count      = flag.Int("faults", 200, "how many faults to strike")
 	blackouts  = flag.Bool("blackouts", false, "strike nothing but power loss on every host at once")
 	mix        = flag.String("mix", "basic", "which faults to draw: basic, rough (delay, bad syncs, clock jumps) or changes (of membership)")
-	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu, commits, neighbours or clauses")
+	load       = flag.String("load", "basic", "the audit's load: basic, sandboxes, cpu, commits, neighbours, clauses or full")
 	scale      = flag.Int("scale", 1, "multiplies the busy tenants' load")
 	workers    = flag.Int("workers", 3, "how many workers; more than 16 reach the leader through gateways")
 	calm       = flag.Duration("calm", 20*time.Second, "how long the load runs before the first fault; the flood starts after 10s")
