@@ -135,7 +135,23 @@ func (s story) clauses() {
 		receipt.Fork, receipt.Excused = receipt.Fork-1, []string{reader.Key}
 	}
 	s.run("hasty", 37, &job{Label: "hasty"}, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonConflict})
-	s["hasty"].Receipt.Attempts = fewerAttempts
+	s["hasty"].Receipt.Attempts, s["hasty"].Receipt.ConflictAborts = fewerAttempts, fewerAttempts
+}
+
+// full adds one occasion for each check of that load.
+func (s story) full() {
+	s.clauses()
+	s.profile(fullProfile)
+	s.commit("hide", 38, 38.1, &job{Steps: []step{{Op: "write", Key: "haystack/0/0", Text: needle}}})
+	s.commit("search", 39, 39.1, &job{Steps: []step{{Op: "rg", Key: searchedArea}}}, "haystack/0/0").Conflicts = []*api.Conflict{{Path: "search:" + needle}}
+	s.commit("open", 40, 40.1, &job{Label: "open"}).ConflictAborts = 1
+	s.run("proposal", 41, &job{Label: "proposal", Steps: []step{{Op: "write", Key: "hot/proposed", Text: "1"}}},
+		&api.Receipt{Outcome: api.Aborted, Reason: api.ReasonDryRun, Fork: s["end"].Version})
+	checked := &job{Label: "checked", Applies: "proposal", Steps: []step{{Op: "read", Key: "hot/proposed"}}}
+	receipt := s.commit("checked", 42, 42.1, checked, "1")
+	receipt.AppliedFrom, receipt.ConflictAborts = "proposal", 1
+	s.run("second", 43, checked, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonAlreadyDone})
+	s["setting"] = &event{Kind: kindSetting, Got: at(43), Values: map[string]string{"set": "2", "read": "2"}}
 }
 
 // crowd adds so many runs of the capped tenant that are live at once.
@@ -151,17 +167,27 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		rule  string
 		plant func(story)
 	}{
-		"nothing":               {"", func(story) {}},
-		"equal shares":          {"", func(s story) { s.flood(2) }},
-		"weighted CPU":          {"", func(s story) { s.spin(75) }},
-		"read quota met":        {"", func(s story) { s.overread(5, `"sh" read too much`) }},
-		"good neighbours":       {"", func(s story) { s.neighbours(10) }},
-		"clauses kept":          {"", story.clauses},
-		"at the quota":          {"", func(s story) { s.crowd(cappedRuns) }},
-		"past the quota":        {"6 live runs", func(s story) { s.crowd(cappedRuns + 1) }},
-		"unlisted excuse":       {"2 excuses", func(s story) { s.clauses(); s["skim"].Receipt.Excused = nil }},
-		"unreported wait":       {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.WaitedUs = 0 }},
-		"wait counted as abort": {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.ConflictAborts = 1 }},
+		"nothing":                     {"", func(story) {}},
+		"equal shares":                {"", func(s story) { s.flood(2) }},
+		"weighted CPU":                {"", func(s story) { s.spin(75) }},
+		"read quota met":              {"", func(s story) { s.overread(5, `"sh" read too much`) }},
+		"good neighbours":             {"", func(s story) { s.neighbours(10) }},
+		"clauses kept":                {"", story.clauses},
+		"full load kept":              {"", story.full},
+		"stale search":                {"2 reads", func(s story) { s.full(); s["search"].Output = beginLine + "\n\n" }},
+		"no search answered":          {"0 coverage", func(s story) { s.full(); s["search"].Receipt.Conflicts = nil }},
+		"check passed on old files":   {"2 reads", func(s story) { s.full(); s["checked"].Output = beginLine + "\n0\n" }},
+		"applied twice":               {"1 once", func(s story) { s.full(); s.commit("twice", 44, 44.1, s["checked"].Job, "1").AppliedFrom = "proposal" }},
+		"wrongly done already":        {"1 once", func(s story) { s.full(); s["second"].Job = &job{Label: "revert", Reverts: "a"} }},
+		"setting undone":              {"1 setting", func(s story) { s.full(); s["setting"].Values["read"] = "1" }},
+		"open branch restarted":       {"3 restart", func(s story) { s.full(); s["open"].Receipt.LostWorker = "worker-1" }},
+		"unexplained attempt":         {"3 restart", func(s story) { s["b"].Receipt.Attempts = 2 }},
+		"restart from a sound worker": {"3 lost run", func(s story) { s["b"].Receipt.LostWorker = "worker-9" }},
+		"at the quota":                {"", func(s story) { s.crowd(cappedRuns) }},
+		"past the quota":              {"6 live runs", func(s story) { s.crowd(cappedRuns + 1) }},
+		"unlisted excuse":             {"2 excuses", func(s story) { s.clauses(); s["skim"].Receipt.Excused = nil }},
+		"unreported wait":             {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.WaitedUs = 0 }},
+		"wait counted as abort":       {"5 waiting", func(s story) { s.clauses(); s["turn3"].Receipt.ConflictAborts = 1 }},
 		"wait uses up the limit": {"3 ending", func(s story) {
 			s.clauses()
 			s["hasty"].Job.Label, s["hasty"].Receipt.Reason = "turn", api.ReasonTimeLimit

@@ -85,20 +85,15 @@ func (f *Fault) measure(records []*checker.Record) {
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
 		lost := record.Reason == api.ReasonWorkerLost
-		if i := slices.IndexFunc(r.Faults, func(f *Fault) bool { return f.mayLoseRuns() && f.during(record) }); record.Restarts() > 0 && i >= 0 {
-			r.Faults[i].RestartedRuns++
+		if cause := r.faultOn(record.LostWorker, record); record.Restarts() > 0 && cause != nil {
+			cause.RestartedRuns++
 		} else if record.Restarts() > 0 {
 			r.Add(kindLostRun, record.ID, "it started again before %.1f s, which no lost worker explains", float64(record.EndedUs)/1e6)
 		}
 		if record.Outcome != api.Aborted && record.Outcome != api.Killed || record.Doomed && !lost {
 			continue
 		}
-		var cause *Fault
-		for _, f := range r.Faults {
-			if f.mayLoseRuns() && f.during(record) && slices.Contains(f.Nodes, record.Worker) {
-				cause = f
-			}
-		}
+		cause := r.faultOn(record.Worker, record)
 		if cause == nil || !lost && record.Reason != api.ReasonFairness {
 			r.Add(kindLostRun, record.ID, "it was %s (%s) at %.1f s, which no lost worker explains: %s", record.Outcome, record.Reason, float64(record.EndedUs)/1e6, record.Detail)
 			continue
@@ -153,4 +148,14 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, strings.Join(append([]string{fmt.Sprintf("verify compared %d replicas", r.VerifiedReplicas)}, r.VerifyNotes...), "; "))
 	r.PrintFairness(out)
 	r.PrintVerdict(out)
+}
+
+// faultOn returns the last fault that may have cost a run one of its workers, or nil.
+func (r *Report) faultOn(worker string, record *checker.Record) (cause *Fault) {
+	for _, f := range r.Faults {
+		if f.mayLoseRuns() && f.during(record) && slices.Contains(f.Nodes, worker) {
+			cause = f
+		}
+	}
+	return cause
 }

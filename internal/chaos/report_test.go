@@ -20,11 +20,12 @@ func TestOnlyALostWorkerMayLoseRuns(t *testing.T) {
 	report.judge([]*checker.Record{
 		{ID: "in flight", Outcome: api.Committed, SentUs: 0.9e6, EndedUs: 1.1e6},
 		{ID: "restarted by the leader", Outcome: api.Committed, Attempts: 2, SentUs: 0.9e6, EndedUs: 3e6},
-		{ID: "restarted elsewhere", Outcome: api.Committed, Attempts: 2, SentUs: 9e6, EndedUs: 21e6},
+		{ID: "restarted elsewhere", Outcome: api.Committed, LostWorker: "worker-1", Attempts: 2, SentUs: 9e6, EndedUs: 21e6},
+		{ID: "restarted from a sound worker", Outcome: api.Committed, LostWorker: "worker-2", Attempts: 2, SentUs: 9e6, EndedUs: 21e6},
 		{ID: "first after", Outcome: api.Committed, SentUs: 1.2e6, EndedUs: 1.5e6},
 		{ID: "lost with the leader", Outcome: api.Killed, Reason: api.ReasonWorkerLost, SentUs: 2e6, EndedUs: 3e6},
 		{ID: "lost with its worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", SentUs: 9e6, EndedUs: 20e6},
-		{ID: "lost with its second worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", Attempts: 2, SentUs: 9e6, EndedUs: 20e6},
+		{ID: "lost with its second worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", LostWorker: "worker-1", Attempts: 2, SentUs: 9e6, EndedUs: 20e6},
 		{ID: "held on a dead worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-1", SentUs: 9e6, EndedUs: 13e6},
 		{ID: "held on a sound worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-2", SentUs: 9e6, EndedUs: 13e6},
 		{ID: "lost on a sound worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-2", SentUs: 9e6, EndedUs: 20e6},
@@ -33,7 +34,9 @@ func TestOnlyALostWorkerMayLoseRuns(t *testing.T) {
 	for _, violation := range report.Violations {
 		blamed = append(blamed, violation.Run)
 	}
-	if !slices.Equal(blamed, []string{"restarted by the leader", "lost with the leader", "lost with its worker", "held on a sound worker", "lost on a sound worker"}) {
+	if !slices.Equal(blamed, []string{
+		"restarted by the leader", "restarted from a sound worker", "lost with the leader", "lost with its worker", "held on a sound worker", "lost on a sound worker",
+	}) {
 		t.Errorf("got %+v", report.Violations)
 	}
 	if report.LeaderResume.Max != 500 || report.LostWorkerReceipts != 10_000 {

@@ -53,6 +53,8 @@ type Record struct {
 	Reason string `json:"reason,omitempty"`
 	// Worker is set for a run that was killed.
 	Worker string `json:"worker,omitempty"`
+	// LostWorker is set for a run that started again.
+	LostWorker string `json:"lost_worker,omitempty"`
 	// Detail is kept only where something unexpected happened.
 	Detail         string `json:"detail,omitempty"`
 	RetryAfterUs   int64  `json:"retry_after_us,omitempty"`

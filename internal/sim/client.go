@@ -163,6 +163,8 @@ func (s *simulation) fetchOutput(record *checker.Record) (*pb.Output, error) {
 			return nil, fmt.Errorf("it was acknowledged as %s, and now it has no receipt", record.Outcome)
 		case end.Collected && (s.shape.keptVersions == 0 || end.Head+s.shape.keptVersions >= s.auditor.head):
 			return nil, errors.New("it was collected, though it is not under the horizon")
+		case end.Collected && len(s.auditor.outputs[record.ID]) == 0:
+			return nil, errors.New("it was collected, and the log never had it")
 		case end.Collected:
 			output := new(pb.Output)
 			return output, output.UnmarshalVT(s.auditor.outputs[record.ID])

@@ -81,7 +81,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	}
 }
 
-// Each bug must be caught for its own reason, by the same seeds that the real code passes.
+// Each bug must be caught for its own reason, by a seed that the real code passes.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if *seeds < enoughSeeds {
 		t.Skip("too few seeds")
@@ -118,6 +118,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 				tried++
 				if _, err := Run(Options{Seed: seed, Bug: bug}); err != nil && regexp.MustCompile(sought.symptom).MatchString(err.Error()) {
 					t.Logf("seed %d, try %d: %.200s", seed, tried, err)
+					if _, err := Run(Options{Seed: seed}); err != nil {
+						t.Errorf("seed %d fails without the bug too: %v", seed, err)
+					}
 					return
 				}
 			}
