@@ -94,7 +94,7 @@ func (p *plan) openProbed(own *ownDescriptors) {
 //go:norace
 func (n *initProcess) remember(p *probe) {
 	n.carryOut(p.steps)
-	for i, word := range p.now {
+	for i, word := range p.now { //nolint:staticcheck // copy calls the runtime, which reads global variables
 		p.then[i] = word
 	}
 }
