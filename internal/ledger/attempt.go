@@ -72,7 +72,7 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 	case len(request.Shared)+len(request.Exclusive) == 0:
 	case len(request.Exclusive) == 0 && !r.began.GetReserving():
 		l.protect(r, request, call)
-	case s.reservations.Acquire(r.reserver(), request):
+	case l.acquire(r, request):
 		l.hold(r, request, wanted.Names)
 	default:
 		return nil
@@ -83,7 +83,7 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 
 // protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
 func (l *Leader) protect(r *run, request reserve.Request, call *pb.Reserve) {
-	if l.parking.Allows() && !r.tenant.over && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
+	if l.parking.Allows() && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
 		l.hold(r, request, call.Wanted.Names)
 	}
 }
@@ -129,7 +129,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
 	}
-	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !s.reservations.Acquire(r.reserver(), request) {
+	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !l.acquire(r, request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})

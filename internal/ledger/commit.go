@@ -58,8 +58,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy, Searches: submit.Commit.Searches,
 	}
 	contested := l.contested(r, commit)
-	request := reserve.Request{Purpose: reserve.Commit, Exclusive: contested, Firm: !r.owner.Waits() && !l.parking.Allows()}
-	if contested != nil && !s.reservations.Acquire(r.reserver(), request) {
+	if contested != nil && !l.acquire(r, reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
 		return nil
 	}
 	if again := l.searchAgain(r, submit.Searched); again != nil {

@@ -113,6 +113,12 @@ func (l *Leader) stopWaiting(r *run, response *pb.Response) {
 	l.waiting[last], l.waiting, r.wait = nil, l.waiting[:last], nil
 }
 
+// acquire reports whether a run may go ahead. It begins to wait for protected reads only within the budget.
+func (l *Leader) acquire(r *run, request reserve.Request) bool {
+	request.Urgent = !r.owner.Waits() && !l.parking.Allows()
+	return l.state.reservations.Acquire(r.reserver(), request)
+}
+
 // noteLanding tells the budget of a commit.
 func (l *Leader) noteLanding(r *run) {
 	if r.aborts == 0 && r.wait == nil {

@@ -111,13 +111,15 @@ func (t *Table) admit(o *Owner) {
 }
 
 func (t *Table) due(b *batch) bool {
+	holdingUpAWriter := func(l *lock) *Owner {
+		return first(l.readers, func(o *Owner) bool {
+			return len(l.intents) > 0 && !o.Yields && o.granted < max(b.openedAt, b.drainedAt)
+		})
+	}
+	if t.now < regroup || t.waits(b, holdingUpAWriter) {
+		return false
+	}
 	if b.drainedAt == 0 {
-		holdingUpAWriter := func(l *lock) *Owner {
-			return first(l.readers, func(o *Owner) bool { return len(l.intents) > 0 && !o.Yields && o.granted < b.openedAt })
-		}
-		if t.now < regroup || t.waits(b, holdingUpAWriter) {
-			return false
-		}
 		b.drained, b.drainedAt = t.now, t.nextTicket()
 		for _, key := range b.keys {
 			for _, yielding := range t.locks[key].readers {
@@ -125,10 +127,14 @@ func (t *Table) due(b *batch) bool {
 			}
 		}
 	}
-	writer := func(l *lock) *Owner {
-		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
+	owed := b.drainedAt
+	switch took, gap := float64(b.drained-b.opened), float64(t.now-b.drained); {
+	case gap >= t.policy.OldGap*took:
+		return true
+	case gap >= t.policy.Gap*took:
+		owed = b.openedAt
 	}
-	return float64(t.now-b.drained) >= t.policy.Gap*float64(b.drained-b.opened) || !t.waits(b, writer)
+	return !t.waits(b, func(l *lock) *Owner { return first(l.intents, func(o *Owner) bool { return o.ticket < owed }) })
 }
 
 // waits reports whether a batch has anyone in its way at any of its keys.

@@ -32,6 +32,7 @@ type Policy struct {
 	// Protect lets an attempt that has run for long hold its reads. See Budget.
 	Protect    bool
 	LargeAfter uint32
+	OldGap     float64
 	Gap        float64
 }
 
@@ -40,7 +41,7 @@ const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5}
+	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5, OldGap: 1}
 }
 
 // Decide returns the level of a run's next attempt.

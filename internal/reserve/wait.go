@@ -40,8 +40,10 @@ type Request struct {
 	Shared, Exclusive []keys.Key
 	// Later has the keys that a starting attempt will ask for, exclusively, after it has thought.
 	Later []keys.Key
-	// Firm marks a start at the level All or above, and a commit that waits for no reader that yields.
+	// Firm marks a start at the level All or above.
 	Firm bool
+	// Urgent passes every reader that yields.
+	Urgent bool
 }
 
 type wait struct {
@@ -234,10 +236,11 @@ func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obsta
 
 func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 	reader := func(key keys.Key, l *lock) obstacle {
-		urgent := request.Purpose != Commit || request.Firm || o.Count() > 0 || l.batch != nil && l.batch.drainedAt != 0
+		urgent := request.Urgent || l.batch != nil && l.batch.drainedAt != 0
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
 			cameLater := o.ticket != 0 && other.granted >= o.ticket
-			return !other.Yields || !urgent && !cameLater && !other.yielding()
+			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
+			return !other.Yields || !urgent && !cameLater && !smaller && !other.yielding()
 		})
 	}
 	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
