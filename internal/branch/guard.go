@@ -174,7 +174,7 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 	if !g.StopEarly || b.readCount >= manyKeys && b.readCount > g.settled && !g.Reserving {
 		return nil
 	}
-	if slices.ContainsFunc(stale, func(s *pb.Stale) bool { return slices.Contains(g.Unexplained, s.Key) }) && !g.Reserving {
+	if slices.ContainsFunc(stale, b.mayRival) && !g.Reserving {
 		g.StopEarly = false
 		return nil
 	}
@@ -188,6 +188,11 @@ func (b *Branch) react(head uint64, stale []*pb.Stale) error {
 		return b.fail(&Conflict{stale})
 	}
 	return nil
+}
+
+// mayRival reports whether the attempt might go on to change a key that its run keeps losing. Nobody changes a search.
+func (b *Branch) mayRival(lost *pb.Stale) bool {
+	return slices.Contains(b.guard.Unexplained, lost.Key) && !slices.ContainsFunc(b.searches, func(s *recordedSearch) bool { return s.key == lost.Key })
 }
 
 // mayBeExcused reports whether a rule might yet spare a file's read from validation.
