@@ -99,12 +99,12 @@ func TestReadersWaitForAWritersRerunForALimitedTime(t *testing.T) {
 	turn.is(pb.Response_WAITING)
 	c.pass(5 * time.Second)
 	other.retry("", files("y"), nil).waits()
-	c.pass(10 * time.Second)
+	c.pass(20 * time.Second)
 	other.holding(files("y"), nil)
-	both.retry("", files("x", "y"), nil).waits()
-	writer.reserve(nil, files("x")).ok()
-	writer.submit(nil, create("x")).commits()
 	both.holding(files("x", "y"), nil)
+	late := writer.reserve(nil, files("x")).waits()
+	both.submit(nil).commits()
+	late.ok()
 }
 
 func TestProtectedReadsParkCommitsOnlyWithinTheBudget(t *testing.T) {

@@ -106,7 +106,7 @@ func (t *Table) Tick(now time.Duration) {
 func (t *Table) admit(o *Owner) {
 	w, b := o.wait, o.wait.batch
 	w.goesFirst = slices.ContainsFunc(w.changes, func(key keys.Key) bool { return t.locks[key] != nil && t.locks[key].batch == b })
-	o.ticket, w.batch, w.changes, w.batchOpened = t.nextTicket(), nil, nil, b.openedAt
+	o.ticket, w.batch, w.changes, w.admitted = t.nextTicket(), nil, nil, true
 	t.wake(o)
 }
 
@@ -134,7 +134,9 @@ func (t *Table) due(b *batch) bool {
 	case gap >= t.policy.Gap*took:
 		owed = b.openedAt
 	}
-	return !t.waits(b, func(l *lock) *Owner { return first(l.intents, func(o *Owner) bool { return o.ticket < owed }) })
+	return !t.waits(b, func(l *lock) *Owner {
+		return first(l.intents, func(o *Owner) bool { return o.ticket < owed || o.parked() })
+	})
 }
 
 // waits reports whether a batch has anyone in its way at any of its keys.

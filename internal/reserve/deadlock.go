@@ -11,7 +11,7 @@ import (
 // that the chains do not show yet shows once the owners outside it have gone.
 //
 // Nobody is aborted here. One waiter is let past the owner that it sleeps on, choosing the link that does
-// least harm: an intent or a place in line, which protects nothing; else a request for keys, after which two owners hold the same
+// least harm: a place in line, which protects nothing; else a request for keys, after which two owners hold the same
 // key and may both still land; and only among parked commits, a commit, which overrides the holder that has
 // the most aborts to spare. The token's holder never sleeps, so it is on no cycle and is never overridden.
 func (t *Table) breakCycle(o *Owner) {

@@ -145,21 +145,6 @@ func TestLeaveToPassAHolderEndsWhenThatTakesTheToken(t *testing.T) {
 	}
 }
 
-func TestAWaiterThatIsLetPastTheIntentOfTheTokensHolderGoesOn(t *testing.T) {
-	table, last, reader := NewTable(), &Owner{Serial: 1}, &Owner{Serial: 2}
-	table.Acquire(last, Request{Exclusive: []keys.Key{TokenKey}, Later: []keys.Key{7}})
-	table.Hold(last, nil, []keys.Key{TokenKey})
-	table.Leave(last)
-	read := Request{Firm: true, Shared: []keys.Key{7}}
-	for range 2 { // its batch, and the intent
-		table.Acquire(reader, read)
-		table.LetPass(reader)
-	}
-	if !table.Acquire(reader, read) {
-		t.Fatal("it would be let past for ever")
-	}
-}
-
 func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
 	var b Budget
 	if b.Allows() || b.ProtectAfter(3, 4) != 0 {

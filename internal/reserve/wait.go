@@ -17,10 +17,12 @@ import (
 // as will still let it through in the end:
 //
 //   - A commit waits only for holders.
-//   - A writer that waits declares an intent on its keys. That keeps later readers from holding them, and nobody else.
+//   - A writer that waits declares an intent on its keys. That sends later readers of them to a batch, and stops nobody else.
 //   - One that waits for an exclusive holder gets in line at that key, and keeps the places that it has in other lines.
-//     It gives them all up while it waits for a reader or an intent, which may take much longer than a turn.
+//     It gives them all up while it waits for a reader, which may take much longer than a turn.
 //   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
+//   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
+//     came before them, that would change more keys, that a batch waits for, or that is Urgent.
 
 // A Purpose says what a request is for.
 type Purpose uint8
@@ -49,15 +51,15 @@ type Request struct {
 type wait struct {
 	purpose Purpose
 	obstacle
-	place       int // among its blocker's dependents
-	ready       bool
-	declared    bool       // its intents
-	lines       []keys.Key // those that it is in
-	batch       *batch     // that it waits with
-	batchOpened uint64     // the ticket of the batch that it started with
-	changes     []keys.Key // what it will change, while it waits with a batch
-	goesFirst   bool       // it changes what its batch reads
-	passed      []*Owner
+	place     int // among its blocker's dependents
+	ready     bool
+	declared  bool       // its intents
+	lines     []keys.Key // those that it is in
+	batch     *batch     // that it waits with
+	admitted  bool       // its batch has started
+	changes   []keys.Key // what it will change, while it waits with a batch
+	goesFirst bool       // it changes what its batch reads
+	passed    []*Owner
 }
 
 type obstacle struct {
@@ -71,7 +73,6 @@ type obstacleKind uint8
 const (
 	aReader obstacleKind = iota
 	aWriter
-	anIntent
 	aPlaceInLine
 )
 
@@ -97,9 +98,10 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	previous := w.obstacle
 	t.detach(o)
 	found := t.readerInTheWay(o, request)
-	if found.blocker == nil && request.Purpose == Start && request.Firm && w.batchOpened == 0 && t.joinBatch(o, request) {
+	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && t.joinBatch(o, request) {
 		return false
 	}
+	w.admitted = w.admitted && found.blocker == nil
 	if o.ticket == 0 {
 		o.ticket = t.nextTicket()
 	}
@@ -137,9 +139,6 @@ func (t *Table) Leave(o *Owner) {
 	t.detach(o)
 	t.leaveLines(o)
 	o.wait = nil
-	if w.declared {
-		t.wakeDependents(o)
-	}
 }
 
 // Withdraw ends the owner's wait and its intents, so that only what it holds is in anyone's way.
@@ -152,7 +151,6 @@ func (t *Table) Withdraw(o *Owner) {
 		})
 	}
 	o.intents, o.ticket = nil, 0
-	t.wakeDependents(o)
 }
 
 // Ready returns an owner whose obstacle has gone, or nil. Commits come first, and then the oldest.
@@ -215,7 +213,7 @@ func (o *Owner) yielding() bool {
 // last returns the last of the owners that the waiter must wait for, of those that count.
 func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts func(*Owner) bool) obstacle {
 	for _, other := range slices.Backward(owners) {
-		if other != o && counts(other) && (other.token && kind <= aWriter || !slices.Contains(o.wait.passed, other)) {
+		if other != o && counts(other) && (other.token || !slices.Contains(o.wait.passed, other)) {
 			return obstacle{other, key, kind}
 		}
 	}
@@ -247,24 +245,14 @@ func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 }
 
 func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
-	intent := func(key keys.Key, l *lock) obstacle {
-		return o.last(l.intents[:l.intentsBefore(o.ticket)], key, anIntent, func(other *Owner) bool {
-			return other.parked() || other.ticket < o.wait.batchOpened
-		})
-	}
 	holder := func(key keys.Key, l *lock) obstacle {
 		return o.last(l.writers, key, aWriter, func(other *Owner) bool { return !other.yielding() })
 	}
 	turn := func(key keys.Key, l *lock) obstacle {
 		return cmp.Or(o.last(l.line[:l.olderInLine(o)], key, aPlaceInLine, (*Owner).Waits), holder(key, l))
 	}
-	switch request.Purpose {
-	case Commit:
+	if request.Purpose == Commit {
 		return t.find(request.Exclusive, holder)
-	case Start:
-		if found := t.find(request.Shared, intent); found.blocker != nil {
-			return found
-		}
 	}
 	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
 }
@@ -297,7 +285,7 @@ func (t *Table) sleep(o *Owner, found obstacle) {
 	w, blocker := o.wait, found.blocker
 	w.obstacle, w.place = found, len(blocker.dependents)
 	blocker.dependents = append(blocker.dependents, o)
-	if found.kind == aReader || found.kind == anIntent || w.purpose == Commit {
+	if found.kind == aReader || w.purpose == Commit {
 		t.leaveLines(o)
 		return
 	}
