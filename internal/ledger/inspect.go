@@ -88,7 +88,7 @@ func (l *Leader) describeReservation(r *run) *api.Reservation {
 		return reservation
 	}
 	reservation.SinceUnixNs = l.now.Add(r.wait.since - l.clock).UnixNano()
-	if blocker, _ := r.owner.Blocker(); blocker != nil {
+	if blocker := r.owner.WaitsFor(); blocker != nil {
 		reservation.WaitsFor = []string{l.state.runs.logged(blocker.Serial).Run}
 	}
 	request := r.wait.call.request

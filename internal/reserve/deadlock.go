@@ -32,13 +32,8 @@ func (t *Table) breakCycle(o *Owner) {
 	t.LetPass(passer)
 }
 
-// LetPass lets a waiter past the owner that it sleeps on, which must not have the token, or out of its batch.
+// LetPass lets a waiter past the owner that it sleeps on, which must not have the token.
 func (t *Table) LetPass(o *Owner) {
-	if b := o.wait.batch; b != nil {
-		b.members = without(b.members, o)
-		t.admit(o)
-		return
-	}
 	o.wait.passed = append(o.wait.passed, o.wait.blocker)
 	t.wake(o)
 }

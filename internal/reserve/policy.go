@@ -41,7 +41,7 @@ const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5, OldGap: 1}
+	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5, OldGap: 0.5}
 }
 
 // Decide returns the level of a run's next attempt.

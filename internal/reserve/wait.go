@@ -184,24 +184,30 @@ func (w *wait) precedence() int {
 // Waits reports whether the owner is in line. A nil owner is not.
 func (o *Owner) Waits() bool { return o != nil && o.wait != nil }
 
-// Blocker returns whom the owner waits for, if it knows, and on which key.
+// Blocker returns whom the owner sleeps on, and on which key. It returns nil for one that waits with a batch, which nobody
+// may be let out of: it would hold popular keys alone, and make every writer of them wait for a second turn.
 func (o *Owner) Blocker() (*Owner, keys.Key) {
-	switch {
-	case !o.Waits():
+	if !o.Waits() {
 		return nil, 0
-	case o.wait.batch == nil:
-		return o.wait.blocker, o.wait.key
 	}
-	if b := o.wait.batch; b.blocker != nil && (b.blocker.Count() > 0 || b.blocker.ticket != 0) { // or it has ended since
-		return b.blocker, b.keys[b.scanned]
-	}
-	return nil, 0
+	return o.wait.blocker, o.wait.key
 }
 
-// Obstacle returns whom a waiter waits for, if anyone, and whether that one only came first and holds nothing that it needs.
-func (o *Owner) Obstacle() (blocker *Owner, cameFirst bool) {
+// Obstacle returns whom a waiter sleeps on, if anyone, and whether that one is only earlier in line.
+func (o *Owner) Obstacle() (blocker *Owner, earlierInLine bool) {
 	blocker, _ = o.Blocker()
-	return blocker, blocker != nil && (o.wait.batch != nil || !o.wait.holds())
+	return blocker, blocker != nil && !o.wait.holds()
+}
+
+// WaitsFor returns whom the owner or its batch waits for, if it knows.
+func (o *Owner) WaitsFor() *Owner {
+	if blocker, _ := o.Blocker(); !o.Waits() || o.wait.batch == nil {
+		return blocker
+	}
+	if last := o.wait.batch.blocker; last != nil && (last.Count() > 0 || last.ticket != 0) { // or it has ended since
+		return last
+	}
+	return nil
 }
 
 func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
