@@ -107,7 +107,7 @@ func prove(ctx context.Context, out io.Writer, api *client.Client, report *bench
 			return err
 		}
 	}
-	fmt.Fprintf(out, "\n%d of %d runs committed. The unluckiest lost %d conflicts first; five is the bound.\n", report.Committed, report.Offered, report.MaxConflictAborts)
+	fmt.Fprintf(out, "\n%d of %d runs committed. Conflicts lost by the unluckiest: %d, of five at most.\n", report.Committed, report.Offered, report.MaxConflictAborts)
 	fmt.Fprintf(out, "CHANGELOG has %d lines, deps.lock has %d new keys, and VERSION is %s\n",
 		bytes.Count(content["CHANGELOG"], []byte("\n")), bytes.Count(content["deps.lock"], []byte("dep-")), content["VERSION"])
 	report.PrintVerdict(out)
