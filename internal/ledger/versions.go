@@ -129,12 +129,13 @@ func (t *versionTable) rebuild(b *bucket) {
 		}
 	}
 	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4)))}
-	for _, slots := range [][]slot{b.slots, b.aside} {
-		for _, s := range slots {
-			if s.version > t.forgotten {
-				next.put(spread(s.key), s)
-			}
+	for _, s := range b.slots {
+		if s.version > t.forgotten {
+			next.put(spread(s.key), s)
 		}
+	}
+	for _, s := range b.aside { // even one that is forgotten, since it may replace a greater position
+		next.put(spread(s.key), s)
 	}
 	*b = next
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 )
@@ -41,4 +42,20 @@ func TestACopyOfATableIsUnchangedAndItsBucketsAreRebuiltGradually(t *testing.T) 
 		}
 		same(t, maps.Equal(copied, then), true)
 	}
+}
+
+// A run that ends is at the greatest position until its batch is sealed.
+func TestAForgottenPositionDoesNotUncoverAnEarlierOne(t *testing.T) {
+	const count = 50_000
+	table := &versionTable{}
+	for key := range uint64(count) {
+		table.set(key, 1)
+	}
+	table.frozen()
+	for key := range uint64(count / 50) {
+		table.set(key, math.MaxUint64)
+		table.set(key, 2)
+	}
+	table.forgotten = 2
+	same(t, len(table.sorted()), 0)
 }
