@@ -15,12 +15,6 @@ func (c *cluster) queue(tenant string, runs int) {
 	c.beats[0].Demands = []*pb.Demand{{Tenant: tenant, WaitingUs: int64(1000 * runs), WaitingRuns: uint32(runs)}}
 }
 
-// backlog saturates the cluster with a tenant's runs.
-func (c *cluster) backlog(tenant string) {
-	c.queue(tenant, 10_000)
-	c.pass(3 * fair.Step)
-}
-
 // flow lands some commits of each tenant in each second.
 func (c *cluster) flow(seconds int, perSecond map[string]int) {
 	for range 5 * seconds {
