@@ -19,7 +19,7 @@ const (
 	fewestSeats, seatsPerCore, fewestCores = 12, 48, 4
 	// A full window holds windowWork for each core, and no more than computingPerCore runs stay busy for long on one.
 	windowWork, computingPerCore = 72 * time.Millisecond, 8
-	// Busy runs, in the window or not, may come to this many of the largest windows.
+	// Busy runs, in the window or not, may come to this many windows, or to the largest one.
 	overrun = 4
 	// A run that stays busy for longTicks leaves the window to others. One that is idle for as long is a sleeper.
 	longTicks = 10
@@ -97,7 +97,7 @@ func (w *window) resize(backlog bool) {
 	}
 	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
 	if w.answered || room > 0 {
-		w.size = min(max(w.size*(1+gain*max(room, -1)), fewestSeats), w.most)
+		w.size = min(max(w.size*(1+gain*max(room, -overrun)), fewestSeats), w.most)
 	}
 	w.answered = false
 }
