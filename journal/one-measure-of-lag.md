@@ -15,7 +15,7 @@ server would have given it less what it got. Workers see only weights that lag h
 | absent, isolated and stranded tenants, and throttling | nothing. The reading excuses outages, and a paused gateway is for clients to leave |
 | grievances, promotion, debt and the leveller | `makeWay`, and pacing of commits |
 
-That is 1,551 lines and 53 constants. With the parts that were kept, 4,078 lines and 157 constants became 3,290 and 101. The aim of a half and a third is missed.
+That is about 1,550 lines and 53 constants. With the parts that were kept, 4,078 lines and 157 constants became about 3,300 and 101. The aim of a half and a third is missed.
 
 **Method.** `go run ./internal/admit/model` joins the real admission, placement, throttle, leader and judge, with cores shared by weight and
 one fair queue for the stores. It draws clusters, weights, eleven kinds of flood and five of fault. Lag did not run in shadow on a cluster. Its
@@ -71,3 +71,30 @@ This levelling was tuned far less than [the earlier one](levelling.md). What rem
 
 An inline flood of 50 ms runs got 7% of its share. Its runs shared the cores, so none ended, so they were taken to cost 1 ms, and thousands started. A sandbox was already
 seen to compute. An inline script now says so too, and the worst window is 99%. The model missed this, since it plays only sandboxes.
+
+**A flood of wide readers.** In `noisy-tenant --variant reservations`, the flood cannot have its share without holding most of the files that the others write. One run each:
+
+| while it lags, its wide holders | its CPU | its commits | quiet commit p99 | commits held |
+| --- | ---: | ---: | ---: | ---: |
+| are respected | 37% | 80% | 3,344 ms | 13.6% |
+| give way: kept | 34% | 58% | 56 ms | 1.0% |
+
+It is short either way, so the others are spared. Narrow holders of a lagging tenant are still respected. One later run passed at 82%, with a p99 of 618 ms, on an overloaded machine.
+
+**Slow stores.** `commit-path --scale 0.3 --duration 12s`, with the three stores in one cgroup of 0.6 cores, on a machine so busy that runs differ by half.
+
+| commits a second | 256 agents | 1,024 | 4,096 |
+| --- | ---: | ---: | ---: |
+| eb55a06 | 1,429 | 1,371 and 1,218 | 1,973 |
+| the window alone | 1,365 | 1,212 and 863 | 433 and 578 |
+| busy runs bounded by four windows, and a window that shrinks four times as fast | 2,140 | 1,216 | 1,511 and 1,194 |
+| the bound alone: kept | | | 1,278 |
+
+The window shrank to 20 seats, but runs outlasted their seats and 1,200 piled up on each worker. Shrinking faster took a tenant from 79% to 74% after an outage in the model.
+This rig did not reproduce eb55a06's fall to 55%, and is too noisy to show 90%.
+
+## What remains
+
+Of 200 fresh mixes (`-from 2001`, before the bound on busy runs followed the window), 126 had a short window for some tenant, and 59 for one that never floods. None of those was refused within its share.
+Where a flood reserves or rewrites others' files, those counts are 77 and 39 of 100. Elsewhere they are 49 and 20 of 100.
+The old mechanism was never put in this model, so nothing here says that it did better or worse.

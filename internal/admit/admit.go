@@ -223,7 +223,7 @@ func (c *Controller) Tick() {
 		}
 		return !l.active
 	})
-	c.window.tick(c.ticks, slices.ContainsFunc(c.active, c.backlogged))
+	c.window.tick(c.ticks, slices.ContainsFunc(c.active, c.backlogged), len(c.active) > 1)
 	c.capacity[busySeats] = int(max(overrun*c.window.size, c.window.most))
 	c.dispatch()
 	// While nothing starts, a backlog is the cluster's doing, and the time counts against nobody.

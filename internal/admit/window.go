@@ -16,7 +16,7 @@ import "time"
 const (
 	// The window has between fewestSeats and seatsPerCore. A busy run mostly waits for other nodes, and that
 	// takes no less time on a small worker, so each counts as having fewestCores.
-	fewestSeats, seatsPerCore, fewestCores = 12, 48, 4
+	fewestSeats, seatsPerCore, fewestCores = 12, 24, 8
 	// A full window holds windowWork for each core, and no more than computingPerCore runs stay busy for long on one.
 	windowWork, computingPerCore = 72 * time.Millisecond, 8
 	// Busy runs, in the window or not, may come to this many windows, or to the largest one.
@@ -78,16 +78,16 @@ func (w *window) observe(latency time.Duration, within bool) {
 	}
 }
 
-func (w *window) tick(now int, backlog bool) {
+func (w *window) tick(now int, backlog, shared bool) {
 	w.seated -= w.seatedAt[now%longTicks]
 	w.seatedAt[now%longTicks] = 0
-	w.resize(backlog)
+	w.resize(backlog && shared)
 	w.pace(backlog)
 }
 
-func (w *window) resize(backlog bool) {
+func (w *window) resize(contested bool) {
 	target := slowCall
-	if w.hurried = max(w.hurried-1, 0); w.hurried > 0 && backlog {
+	if w.hurried = max(w.hurried-1, 0); w.hurried > 0 && contested {
 		target = quickCall
 	}
 	if !w.answered { // as time passes, the last calls say less
@@ -97,7 +97,7 @@ func (w *window) resize(backlog bool) {
 	}
 	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
 	if w.answered || room > 0 {
-		w.size = min(max(w.size*(1+gain*max(room, -overrun)), fewestSeats), w.most)
+		w.size = min(max(w.size*(1+gain*max(room, -1)), fewestSeats), w.most)
 	}
 	w.answered = false
 }
