@@ -116,3 +116,34 @@ func TestARunThatWaitedForASlotNeverForksBeforeItsAcceptance(t *testing.T) {
 		t.Errorf("a run that was accepted at version 1 ended with %v", receipt)
 	}
 }
+
+// replaced has a run find that it has ended, with a stored receipt that may be of its restart on another worker.
+type replaced struct {
+	refusing
+	serial uint64
+}
+
+func (r *replaced) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if request.GetAccept() != nil {
+		return r.refusing.Call(ctx, request)
+	}
+	return &pb.Response{Status: pb.Response_ENDED}, nil
+}
+
+func (r *replaced) Receipt(context.Context, string, string, uint64) (*pb.End, uint64, error) {
+	return &pb.End{Serial: r.serial, Receipt: &api.Receipt{Outcome: api.Committed}}, 0, nil
+}
+
+func TestALostWorkerNeverGivesItsOutputWithTheRestartsReceipt(t *testing.T) {
+	for serial, status := range map[uint64]pb.Response_Status{1: pb.Response_ENDED, 2: pb.Response_FENCED} {
+		ports := &replaced{refusing{workspace: branchtest.New(t, nil)}, serial}
+		host := &lifecycle.Host{Sequencer: ports, Stores: ports, Clock: ports, InlineBytes: 1 << 20}
+		run, err := lifecycle.New(t.Context(), 1, host, ports, &pb.Execute{Spec: &api.RunSpec{Id: "run", Command: []string{"agent"}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if executed := run.Execute(1, func() {}); executed.Status != status {
+			t.Errorf("the receipt is of serial %d, and serial 1 answered %v with %d frames", serial, executed.Status, len(executed.Output.GetFrames()))
+		}
+	}
+}

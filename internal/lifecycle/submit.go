@@ -177,13 +177,13 @@ func (r *Run) finish(why error) error {
 }
 
 // fetchReceipt reads the receipt from the stores, if the sequencer only said that there is one.
-// They have none if the run has started again on another worker.
+// If the run has started again on another worker, they have none or that one's, which this output does not belong to.
 func (r *Run) fetchReceipt() error {
 	if r.end.receipt != nil {
 		return nil
 	}
 	stored, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, r.end.index)
-	if stored == nil {
+	if stored.GetSerial() != r.serial {
 		return errors.Join(errFenced, err)
 	}
 	r.end = &over{stored.Receipt, r.end.index}
