@@ -127,16 +127,11 @@ func (t *Table) due(b *batch) bool {
 			}
 		}
 	}
-	owed := b.drainedAt
-	switch took, gap := float64(b.drained-b.opened), float64(t.now-b.drained); {
-	case gap >= t.policy.OldGap*took:
-		return true
-	case gap >= t.policy.Gap*took:
-		owed = b.openedAt
+	writer := func(l *lock) *Owner {
+		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
 	}
-	return !t.waits(b, func(l *lock) *Owner {
-		return first(l.intents, func(o *Owner) bool { return o.ticket < owed || o.parked() })
-	})
+	// Some writer always thinks for long, so they get half as long as the readers took.
+	return t.now-b.drained >= (b.drained-b.opened)/2 || !t.waits(b, writer)
 }
 
 // waits reports whether a batch has anyone in its way at any of its keys.

@@ -30,10 +30,7 @@ type Policy struct {
 	Turns bool
 
 	// Protect lets an attempt that has run for long hold its reads. See Budget.
-	Protect    bool
-	LargeAfter uint32
-	OldGap     float64
-	Gap        float64
+	Protect bool
 }
 
 // A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
@@ -41,7 +38,7 @@ const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
-	return Policy{ReserveAfter: 4, Turns: true, Protect: true, LargeAfter: 1, Gap: 0.5, OldGap: 0.5}
+	return Policy{ReserveAfter: 4, Turns: true, Protect: true}
 }
 
 // Decide returns the level of a run's next attempt.
@@ -49,7 +46,7 @@ func (p Policy) Decide(aborts uint32, footprint *pb.Footprint) Level {
 	switch {
 	case aborts >= limits.Attempts-1:
 		return Token
-	case aborts >= p.ReserveAfter, aborts >= p.LargeAfter && len(footprint.GetReads()) >= max(manyReads, readsPerWrite*len(footprint.GetWrites())):
+	case aborts >= p.ReserveAfter, len(footprint.GetReads()) >= max(manyReads, readsPerWrite*len(footprint.GetWrites())):
 		return All
 	case p.Turns && lostAWrite(footprint):
 		return Writes

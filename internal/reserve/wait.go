@@ -22,7 +22,7 @@ import (
 //     It gives them all up while it waits for a reader, which may take much longer than a turn.
 //   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
 //   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
-//     came before them, that would change more keys, that a batch waits for, or that is Urgent.
+//     came before them, that would change more keys, that holds the key, that a batch waits for, or that is Urgent.
 
 // A Purpose says what a request is for.
 type Purpose uint8
@@ -240,7 +240,7 @@ func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obsta
 
 func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 	reader := func(key keys.Key, l *lock) obstacle {
-		urgent := request.Urgent || l.batch != nil && l.batch.drainedAt != 0
+		urgent := request.Urgent || slices.Contains(l.writers, o) || l.batch != nil && l.batch.drainedAt != 0
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
 			cameLater := o.ticket != 0 && other.granted >= o.ticket
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)

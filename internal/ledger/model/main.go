@@ -91,11 +91,7 @@ func run() error {
 	reserveAfter := flag.Uint("reserve-after", uint(s.policy.ReserveAfter), "aborts after which a run holds all that it touches")
 	flag.BoolVar(&s.policy.Turns, "turns", s.policy.Turns, "a run that lost a key that it changes holds what it changes")
 	flag.BoolVar(&s.policy.Protect, "protect", s.policy.Protect, "slow attempts hold their reads")
-	flag.Float64Var(&s.policy.Gap, "gap", s.policy.Gap, "the longest turn of writers, as a part of the readers' last")
-	flag.Float64Var(&s.policy.OldGap, "old-gap", s.policy.OldGap, "the same for writers that have missed a turn")
-	large := flag.Uint("large-after", uint(s.policy.LargeAfter), "aborts after which a run that reads much holds all that it touches")
 	flag.Parse()
-	s.policy.LargeAfter = uint32(*large)
 	s.policy.ReserveAfter = uint32(*reserveAfter)
 	if *mixes > 0 {
 		return survey(s, *mixes, os.Stdout)
