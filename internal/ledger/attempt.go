@@ -144,7 +144,7 @@ func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reserve.Level {
 	if r.PlainRetry {
 		return reserve.Optimistic
 	}
-	if r.began.GetReserving() || l.behind(r.tenant) {
+	if r.began.GetReserving() || l.outrun(r) {
 		r.level = max(r.level, reserve.All)
 	}
 	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))

@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/branchyard/branchyard/internal/pb"
+import (
+	"cmp"
+
+	"github.com/branchyard/branchyard/internal/pb"
+)
 
 // winners remembers the runs that made a term's latest versions. Most conflicts are with one of those, and a
 // loser that is told the name need not wait for the stores to have it.
@@ -15,11 +19,16 @@ func (w *winners) add(version uint64, r *run) {
 	slot.version, slot.run, slot.tenant = version, r.Run, r.tenant
 }
 
-// other reports whether a version is remembered to be another tenant's.
-func (w *winners) other(version uint64, t *tenant) bool {
-	slot := &w[version%uint64(len(w))]
-	return version != 0 && slot.version == version && slot.tenant != t
+// tenant returns whose a version is, if that is remembered.
+func (w *winners) tenant(version uint64) *tenant {
+	if slot := &w[version%uint64(len(w))]; slot.version == version {
+		return slot.tenant
+	}
+	return nil
 }
+
+// other reports whether a version is remembered to be another tenant's.
+func (w *winners) other(version uint64, t *tenant) bool { return cmp.Or(w.tenant(version), t) != t }
 
 // name fills in the winners that are remembered.
 func (w *winners) name(stale []*pb.Stale) {

@@ -31,6 +31,15 @@ const (
 // behind reports whether a tenant's runs should stop risking conflicts.
 func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
 
+// outrun reports whether a run that has just lost should reserve for its tenant's sake. Where all tenants lose alike,
+// some are behind by chance, and their runs would only wait longer. So the winner must be ahead, or a share at stake.
+func (l *Leader) outrun(r *run) bool {
+	return l.behind(r.tenant) && (r.tenant.lag() >= stakeLag || slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
+		winner := l.winners.tenant(c.GetVersion())
+		return c.Attempt == r.attempt() && (winner == nil || winner.over || winner.landed.Lag(0) <= -behindLag/2)
+	}))
+}
+
 // makeWay removes what a run waits for, if its tenant outranks that run's.
 func (l *Leader) makeWay(r *run) {
 	blocker, isFence := r.owner.Obstacle()
