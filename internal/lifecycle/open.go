@@ -90,24 +90,3 @@ func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 func (o *Open) Masking(to io.Writer) io.WriteCloser {
 	return &masking{secrets: o.session.Output.secrets, to: to}
 }
-
-type masking struct {
-	secrets secrets
-	to      io.Writer
-	held    []byte
-}
-
-func (m *masking) Write(p []byte) (int, error) {
-	safe := p
-	if len(m.secrets) > 0 {
-		safe, m.held = m.secrets.maskStream(append(m.held, p...))
-	}
-	_, err := m.to.Write(safe)
-	return len(p), err
-}
-
-func (m *masking) Close() error {
-	_, err := io.WriteString(m.to, m.secrets.mask(string(m.held)))
-	m.held = nil
-	return err
-}

@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"bytes"
 	"cmp"
+	"io"
 	"slices"
 	"strings"
 
@@ -59,4 +60,25 @@ func (s secrets) scan(text []byte, more bool) (safe, held []byte) {
 		}
 	}
 	return safe, nil
+}
+
+type masking struct {
+	secrets secrets
+	to      io.Writer
+	held    []byte
+}
+
+func (m *masking) Write(p []byte) (int, error) {
+	safe := p
+	if len(m.secrets) > 0 {
+		safe, m.held = m.secrets.maskStream(append(m.held, p...))
+	}
+	_, err := m.to.Write(safe)
+	return len(p), err
+}
+
+func (m *masking) Close() error {
+	_, err := io.WriteString(m.to, m.secrets.mask(string(m.held)))
+	m.held = nil
+	return err
 }
