@@ -41,7 +41,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [mailboxes](mailboxes.md) | Whose is a mailbox's name, and how does an agent wait without conflicts? |
 | [real-coding-agents](real-coding-agents.md) | What made Claude Code and Codex read the whole tree? |
 | **Shares** | |
-| [one-measure-of-lag](one-measure-of-lag.md) | What one mechanism keeps the shares? It replaced most of the rules in the next five entries |
+| [one-measure-of-lag](one-measure-of-lag.md) | Can one mechanism keep the shares? It replaced most of the rules in the next five entries |
 | [admission](admission.md) | Where is a flood held back? |
 | [shares-under-faults](shares-under-faults.md) | Why did shares fall short under faults, and which windows cannot be saved? |
 | [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
@@ -53,6 +53,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [pooled-sandboxes](pooled-sandboxes.md) | Does each run get a fresh sandbox? |
 | [one-thread-init](one-thread-init.md) | Why did a run cost three times as much with thousands of live sandboxes? |
 | [one-mount-a-sandbox](one-mount-a-sandbox.md) | How can a FUSE mount be used again with empty caches, and where does a run's CPU go? |
+| [sandboxes-that-redo-nothing](sandboxes-that-redo-nothing.md) | What can a sandbox keep from one command to the next? |
 | [serving-the-mount](serving-the-mount.md) | How is the mount made fast enough for `grep -r`? |
 | [pausing-a-sandbox](pausing-a-sandbox.md) | How does a typed call change a file that a program is reading or has mapped? |
 | [a-ready-reply](a-ready-reply.md) | What was left in a lookup's round trip, and in a build's waits for the stores? |
