@@ -11,6 +11,7 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -46,6 +47,8 @@ const (
 // Options describes a worker.
 type Options struct {
 	Cores, Sandboxes int
+	// MostSandboxes is what no overdraft may pass, since runs would fail beyond it. Zero means no such limit.
+	MostSandboxes int
 	// FIFO has all tenants wait in one line, as a yardstick for benchmarks.
 	FIFO bool
 }
@@ -67,6 +70,7 @@ type Offer struct {
 type Controller struct {
 	fifo     bool
 	capacity [pools]int
+	limit    [pools]int // of any overdraft
 	// A run takes a seat for each seatCost that its tenant's runs usually cost, up to mostSeats.
 	seatCost  time.Duration
 	mostSeats int
@@ -89,7 +93,8 @@ type Controller struct {
 // New returns a controller with nothing going.
 func New(options Options) *Controller {
 	c := &Controller{fifo: options.FIFO, lines: map[string]*line{}, window: newWindow(options.Cores)}
-	c.capacity = [pools]int{inline: inlinePlaces, sandboxes: options.Sandboxes, busySeats: overrun * int(c.window.most)}
+	c.limit = [pools]int{inline: 3 * inlinePlaces, sandboxes: min(3*options.Sandboxes, cmp.Or(options.MostSandboxes, math.MaxInt)), busySeats: math.MaxInt}
+	c.capacity = [pools]int{inline: inlinePlaces, sandboxes: min(options.Sandboxes, c.unreserved(sandboxes)), busySeats: overrun * int(c.window.most)}
 	c.seatCost = windowWork * time.Duration(options.Cores) / time.Duration(c.window.most)
 	c.mostSeats = c.capacity[busySeats] / (computingPerCore * options.Cores)
 	return c
@@ -175,8 +180,11 @@ func (c *Controller) mayStart(q *queue) bool {
 func (c *Controller) hasRoom(l *line, p pool) bool {
 	used, capacity, held := c.used[p], c.capacity[p], float64(l.held[p])
 	part := c.part(l, p)
-	return used < capacity || held < part && (p == busySeats || used < 3*capacity) || held < part*l.boost && used < 2*capacity
+	return used < capacity || held < part && used < c.limit[p] || held < part*l.boost && used < min(2*capacity, c.unreserved(p))
 }
+
+// unreserved leaves the last tenth of a pool's limit to tenants that hold less than their parts.
+func (c *Controller) unreserved(p pool) int { return c.limit[p] - c.limit[p]/10 }
 
 func (c *Controller) part(l *line, p pool) float64 {
 	return float64(c.capacity[p]) * l.weight / c.weight

@@ -264,6 +264,29 @@ func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
 	}
 }
 
+// Each tenant outweighs all before it and lags, and urgent attempts follow, so they take every overdraft that there is.
+func TestNoOverdraftPassesTheMostSandboxes(t *testing.T) {
+	for _, most := range []int{40, 41, 50, 79, 100, 120} {
+		m := newModel(false)
+		m.Controller = New(Options{Cores: modelCores, Sandboxes: 40, MostSandboxes: most})
+		asleep := 0
+		for i, tenant := range []string{"flood", "quiet", "third", "fourth", "fifth"} {
+			m.SetShare(tenant, 1<<(3*i), 1)
+			m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 60, 0)
+			for ; asleep < len(m.queue); asleep++ {
+				m.queue[asleep].ticket.Idle()
+			}
+		}
+		for _, run := range m.queue[:5] {
+			run.ticket.Leave()
+			run.ticket.Enter(true, func() {})
+		}
+		if running := m.Load().Sandboxes.Running; running != most || m.started("quiet") == 0 {
+			t.Errorf("with room for %d sandboxes, %d run, and %d beside the flood's", most, running, m.started("quiet"))
+		}
+	}
+}
+
 func TestAnAttemptWaitsForASandboxBeforeNewRunsAndAnUrgentOneNotAtAll(t *testing.T) {
 	m := newModel(false)
 	m.offerAs(Offer{Tenant: "red", Sandbox: true}, 20, 0)

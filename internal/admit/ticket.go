@@ -65,7 +65,7 @@ func (t *Ticket) Enter(urgent bool, placed func()) bool {
 	defer c.mutex.Unlock()
 	switch {
 	case t.hasPlace:
-	case urgent && c.used[q.pool] < 3*c.capacity[q.pool], len(q.attempts) == 0 && c.hasRoom(q.line, q.pool):
+	case urgent && c.used[q.pool] < c.limit[q.pool], len(q.attempts) == 0 && c.hasRoom(q.line, q.pool):
 		t.place()
 	case urgent:
 		q.attempts = slices.Insert(q.attempts, 0, t)

@@ -73,7 +73,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		n.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", w.sandboxes, "slots", most)
 		w.sandboxes = most
 	}
-	w.admission = admit.New(admit.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, FIFO: n.Settings.FIFO})
+	w.admission = admit.New(admit.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))
 	w.metrics = newMetrics(w)
