@@ -6,7 +6,7 @@
 //
 // What is held follows from the log and is the same on every sequencer (Hold, Release). Who waits is known
 // only to the leader (Acquire, Ready), and is rebuilt after a failover as callers ask again.
-// The package has no clock, goroutine or random order. journal/reservation-policy.md has the reasons for its rules.
+// The package has no clock, goroutine or random order. journal/landing-any-mix.md has the reasons for its rules.
 package reserve
 
 import (

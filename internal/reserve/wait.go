@@ -101,7 +101,6 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && t.joinBatch(o, request) {
 		return false
 	}
-	w.admitted = w.admitted && found.blocker == nil
 	if o.ticket == 0 {
 		o.ticket = t.nextTicket()
 	}
