@@ -65,7 +65,7 @@ In seeds 1 and 2 of 150 s, the lightest tenants' wide runs waited 575 s in all:
 | the tenant still counted as backlogged, or waited for the next look at the queue | 8 |
 
 The leader now keeps each tenant's mean wait by itself, and overrules the workers for a tenant whose runs start promptly beside another's flood.
-The command in [the manual](../docs/reservations.md#measured), seeds 1 to 10:
+The command in [the manual](reservation-policy.md), seeds 1 to 10:
 
 | | wide runs' lateness, p90 by seed | worst | tenants short, of 400 | worst window | killed |
 | --- | ---: | ---: | ---: | ---: | ---: |
