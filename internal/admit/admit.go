@@ -59,9 +59,11 @@ type Offer struct {
 	Sandbox bool
 	// Detach says that the caller waits only until the run is accepted. A few such runs start before they have a place.
 	Detach bool
-	Bytes  int
-	Start  func(*Ticket)
-	Refuse func(*pb.Refusal)
+	// Restart says that the run was accepted before, and lost its worker. It has had its turn, so it goes before its tenant's new runs.
+	Restart bool
+	Bytes   int
+	Start   func(*Ticket)
+	Refuse  func(*pb.Refusal)
 
 	arrived int // on the controller's progress
 }
@@ -132,7 +134,11 @@ func (c *Controller) Offer(offer *Offer) {
 		return
 	}
 	offer.arrived = c.progress
-	q.offers, q.size, l.bytes, l.runs, c.queued = append(q.offers, offer), q.size+offer.size(), l.bytes+offer.Bytes, l.runs+1, c.queued+1
+	at := len(q.offers)
+	if offer.Restart {
+		at = 0
+	}
+	q.offers, q.size, l.bytes, l.runs, c.queued = slices.Insert(q.offers, at, offer), q.size+offer.size(), l.bytes+offer.Bytes, l.runs+1, c.queued+1
 	c.dispatch()
 	c.startDetached(q)
 	c.shed(q)

@@ -123,7 +123,7 @@ func (c *Controller) refusal(q *queue, offer *Offer) *pb.Refusal {
 	if !c.hasRoom(l, q.pool) {
 		least = c.placesAhead(q)
 	}
-	if q.size+q.unplaced-q.excused < max(least, int(q.usualRate(c.progress)*float64(patience+c.stalled))) {
+	if offer.Restart || q.size+q.unplaced-q.excused < max(least, int(q.usualRate(c.progress)*float64(patience+c.stalled))) {
 		return nil
 	}
 	return c.overShare(q)
