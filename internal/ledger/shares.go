@@ -58,6 +58,7 @@ func (s *standing) startLag() float64 {
 type shares struct {
 	balanced      time.Duration
 	work, commits fair.Book
+	tally         tally
 }
 
 // countWork takes a worker's report.

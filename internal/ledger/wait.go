@@ -22,6 +22,8 @@ const (
 )
 
 type wait struct {
+	tallied int  // the tally that last judged it
+	counts  bool // in that tally
 	call    *call
 	since   time.Duration
 	held    time.Duration  // how long its commit was in its tenant's stock

@@ -113,7 +113,8 @@ func (c claim) inTurn() float64 { return min(c.racers, c.turns) }
 
 // countHeld returns what each tenant is owed for its runs that wait.
 func (l *Leader) countHeld() map[*tenant]claim {
-	claims, counted := map[*tenant]claim{}, races{}
+	claims, counted := map[*tenant]claim{}, &l.shares.tally
+	counted.age(len(l.waiting))
 	for _, r := range l.waiting {
 		c, w := claims[r.tenant], r.wait
 		blocker, key := r.owner.Blocker()
@@ -128,7 +129,7 @@ func (l *Leader) countHeld() map[*tenant]claim {
 		case r.state == suspended:
 			c.suspended += w.cost
 		case blocker == nil:
-		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.add(r, key):
+		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.counts(r, key):
 			if c.heldUp += w.cost; l.clock-w.since < fair.Horizon {
 				c.runs++
 			}
@@ -140,6 +141,29 @@ func (l *Leader) countHeld() map[*tenant]claim {
 		claims[r.tenant] = c
 	}
 	return claims
+}
+
+// A tally says which waiting runs count, and which only race those. Judging all at every step would take a quarter
+// of the thread when thousands wait, so the more there are, the longer a verdict stands.
+type tally struct {
+	races
+	number, steps int
+}
+
+// judgedEachStep is how many runs are judged again in the mean step.
+const judgedEachStep = 256
+
+func (t *tally) age(waiting int) {
+	if t.steps++; t.races == nil || t.steps*judgedEachStep >= waiting {
+		*t = tally{races: races{}, number: t.number + 1}
+	}
+}
+
+func (t *tally) counts(r *run, contested keys.Key) bool {
+	if w := r.wait; w.tallied != t.number {
+		w.tallied, w.counts = t.number, t.add(r, contested)
+	}
+	return r.wait.counts
 }
 
 // races holds keys that would be changed by the waiting runs counted so far.
