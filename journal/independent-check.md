@@ -398,6 +398,26 @@ Another model, which did not write it, judged the change that followed that chec
 | --- | --- |
 | The audit holds each attempt's reads to the read quota, in place of their sum | **Right, and as strict for the files that a run reads.** Every attempt of that job reads the same files in the same order, so the longest has read all that the run did. Only files read again no longer count. One new case fails with the change undone, and the other with a check of only the last attempt. Both checks count files, where the product counts keys and stops this job after 8 files. So an attempt that read 9 to 20 passes, which the sum could catch only by the chance of a retry. None in the saved record read more than 8 |
 
+A model that wrote none of them judged the fault tests and checkers that changed after `eb55a06`.
+
+| change | verdict |
+| --- | --- |
+| Two tests of removing a voter, in place of the case that first showed the lost commits | **As strict.** The first case waits for a removal that is now rightly refused, and fails there. With both halves of the fix undone, all three fail. With either half undone, one of the new two does |
+| The simulation takes a run's output from the log once the stores have freed it | **Was looser; tightened.** It fails if output is freed above the horizon. But output that the log lacked too left the run's reads unchecked, and is now a failure |
+| A planted bug gets 100 seeds of its own story, in place of the first 300 of any | **Was looser; tightened.** Those seeds reach past the ones that the real code is tried on, so the symptom could have been a real bug's. The seed that catches a bug must now pass without it |
+| `TestALostWorkersRunsAreKilled` starts a new id after the fenced one | As strict. A fenced acceptance is now final, and no assertion changed |
+| `chaos` allows a restart during a worker's fault | **Was looser; tightened.** Any worker's fault excused it, where a lost run had needed one on its own. It now needs that too |
+| The audit allows a seventh attempt after a lost worker | As strict: that worker must have had a fault, and five aborts remain the limit. Now also each attempt must be explained by an abort or that one loss |
+| The 800-file commit that dies at each step writes 1 KB a file, and asks for one attempt | As strict. It is staged as before, and no restart can hide what a lost attempt left. It does not try small rewrites, which the audit's wide runs do |
+| The simulation's sixth attempt is one after five aborts | Stricter. A restart no longer counts toward it |
+| The audit's `damage` inverts a sector, in place of filling it | As strict, with the same odds of each harm. It no longer spends a turn on files that were set aside |
+| One judge of shares, in place of the audit's two checks | **It follows the promise's text, which changed.** It excuses outages and late shares, which the old checks did not. It judges every tenant on both resources, where they judged three on one each, and it fails far more windows. The old planted faults are all still found. The audit takes an outage to bar every tenant, which is looser than the text when only some shards lack a majority |
+| It counts an attempt that lost within its tenant as a commit received | Within the text, which counts such attempts as received. It is not only a leniency, since it raises what others are owed. With it or without, 4,741 windows were short in the trial of `11f3163` |
+| It takes CPU as the fuller resource when capacities are unknown | **A guess, and looser where commits are the fuller:** it may then excuse a queued tenant's commits. The audit gives no capacities. The opposite guess failed 4,559 of those windows, in place of 4,741 |
+| It lets a tenant lack one run's CPU, up to 0.1 s | The text speaks of a unit only beside commits. Without this, 4,749 windows were short |
+| The tests of levelling, pacing, absent tenants, slots and stranded runs went with their mechanisms | Most asserted only those mechanisms, such as throttling in an outage. The tests of a sixth attempt, of plain retry and of the client's start have successors. **One promise lost its test,** that a large commit kills no last attempt of its own tenant. That is back, and fails with the rule undone |
+| The model's test of shares beside floods and faults takes their place | **Looser.** It asks 75% of one mix, which gets 79%, and leaves out wide runs and floods that conflict with others. No unit test now keeps a tenant's CPU while a fault keeps it away |
+
 ## A lost commit that the harness caused
 
 `faults -seed 7 -faults 60 -load cpu` on `63ae69d` lost version 5769. Four sequencers lost power in turn, and then the leader's disk was emptied.
