@@ -328,3 +328,20 @@ with cluster.open() as branch:
     pass
 assert branch.wait().reason == "closed"`)
 }
+
+// A cluster that has landed enough commits lets slow attempts hold their reads, from about a second on.
+func TestAnIdleOpenBranchParksNobody(t *testing.T) {
+	c := up(t)
+	for range 150 {
+		c.ok("counter", "add", "warm", "1")
+	}
+	b := c.open()
+	b.exec("test ! -e read; echo work > mine; sleep 3")
+	if holding := c.ok("reservations"); strings.Contains(holding, b.id) {
+		t.Fatalf("the branch holds its reads:\n%s", holding)
+	}
+	c.ok("run", "--", "touch", "read")
+	b.loses("read")
+	b.exec("cat read mine")
+	b.commit(0)
+}

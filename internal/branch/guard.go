@@ -2,6 +2,7 @@ package branch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"syscall"
 	"time"
@@ -138,7 +139,7 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 	g := &b.guard
 	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
 	if err != nil {
-		return b.fail(err)
+		return b.judgeFailed(err)
 	}
 	if g.checked = b.world.Now(); len(stale) == 0 && g.Reserving {
 		return nil
@@ -153,13 +154,23 @@ func (b *Branch) hold(footprint *pb.Footprint) error {
 func (b *Branch) check() error {
 	head, stale, err := b.guard.Judge.Check(b.ctx, b.version, b.servedKeys())
 	if err != nil {
-		return b.fail(err)
+		return b.judgeFailed(err)
 	}
 	if stale, err = b.judgeSearches(head, stale); err != nil {
 		return err
 	}
 	b.guard.checked = b.world.Now()
 	return b.react(head, stale)
+}
+
+// judgeFailed takes a Judge's error. A conflict says that a commit overrode what the attempt held, and nothing about its
+// other keys. Work that is worth finishing then goes on at its snapshot, and meets the conflict when it is submitted.
+func (b *Branch) judgeFailed(err error) error {
+	if _, overridden := errors.AsType[*Conflict](err); !overridden || b.guard.StopEarly {
+		return b.fail(err)
+	}
+	b.guard.pinned = true
+	return nil
 }
 
 // react acts on the news that, of all that was served, only the stale keys changed up to head.

@@ -63,9 +63,10 @@ func (w *watch) arm() {
 }
 
 // protectAt returns the age at which the attempt is to hold what it has read.
+// An open branch never is: its caller may be away for as long as the time limit, and writers would wait.
 func (w *watch) protectAt() time.Duration {
 	attempt := w.session.attempt.Load()
-	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || !w.session.optimized() {
+	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || !w.session.optimized() || w.session.spec.Open {
 		return math.MaxInt64
 	}
 	return time.Duration(attempt.ProtectAfterMs) * time.Millisecond
