@@ -416,7 +416,7 @@ A model that wrote none of them judged the fault tests and checkers that changed
 | It takes CPU as the fuller resource when capacities are unknown | **A guess, and looser where commits are the fuller:** it may then excuse a queued tenant's commits. The audit gives no capacities. The opposite guess failed 4,559 of those windows, in place of 4,741 |
 | It lets a tenant lack one run's CPU, up to 0.1 s | The text speaks of a unit only beside commits. Without this, 4,749 windows were short |
 | The tests of levelling, pacing, absent tenants, slots and stranded runs went with their mechanisms | Most asserted only those mechanisms, such as throttling in an outage. The tests of a sixth attempt, of plain retry and of the client's start have successors. **One promise lost its test,** that a large commit kills no last attempt of its own tenant. That is back, and fails with the rule undone |
-| The model's test of shares beside floods and faults takes their place | **Looser.** It asks 75% of one mix, which gets 79%, and leaves out wide runs and floods that conflict with others. No unit test now keeps a tenant's CPU while a fault keeps it away |
+| The model's test of shares beside floods and faults takes their place | **Looser.** It asks 75% of one mix, which gets 77%, and leaves out wide runs and floods that conflict with others. No unit test now keeps a tenant's CPU while a fault keeps it away |
 
 ## A lost commit that the harness caused
 
