@@ -17,7 +17,6 @@ import (
 	"github.com/branchyard/branchyard/internal/limits"
 	"github.com/branchyard/branchyard/internal/pb"
 	"github.com/branchyard/branchyard/internal/pki"
-	"github.com/branchyard/branchyard/internal/proxy"
 )
 
 const (
@@ -132,7 +131,7 @@ func checkTenant(tenant *api.Tenant) error {
 	if slices.ContainsFunc(tenant.Secrets, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 || hasNUL(pair) }) {
 		return invalid("each secret must be NAME=VALUE")
 	}
-	if _, err := proxy.New(tenant.AllowHosts); err != nil {
+	if _, err := access.ParseHosts(tenant.AllowHosts); err != nil {
 		return invalid("%v", err)
 	}
 	if tenant.Rootfs != "" && !path.IsAbs(tenant.Rootfs) {

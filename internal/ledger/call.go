@@ -4,6 +4,8 @@ import (
 	"time"
 	"unique"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/internal/keys"
@@ -44,7 +46,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	case *pb.Request_Check:
 		c.touches = kind.Check.GetKeys()
 	case *pb.Request_Submit:
-		if c.malformed = checkSubmit(request.Attempt.GetSerial(), kind.Submit); c.malformed == nil && c.work < 4*unitWork {
+		if c.malformed = checkSubmit(request.Attempt.GetSerial(), kind.Submit); c.malformed == nil && c.work < 4*cost.Unit {
 			commit := kind.Submit.Commit
 			c.mutations = commit.Mutations
 			c.touches = appendChanged(append(make([]keys.Key, 0, prefetchedKeys), commit.Reads...), commit.Mutations)

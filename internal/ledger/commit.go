@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/edit"
 	"github.com/branchyard/branchyard/internal/keys"
@@ -190,7 +192,7 @@ func (l *Leader) contested(r *run, commit *pb.Commit) []keys.Key {
 func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Receipt {
 	s := l.state
 	receipt := cmp.Or(submit.Receipt, &api.Receipt{})
-	receipt.Outcome, receipt.Fork, receipt.Version, receipt.Cost = api.Committed, commit.Fork, commit.Version, Cost(submit.Commit)
+	receipt.Outcome, receipt.Fork, receipt.Version, receipt.Cost = api.Committed, commit.Fork, commit.Version, cost.Of(submit.Commit)
 	for _, chunk := range r.chunks {
 		receipt.Cost += chunkCost(chunk)
 	}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/branchyard/branchyard/internal/keys"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -125,7 +127,7 @@ func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
 	summary.Changes = slices.Clone(distinct(appendChanged(nil, chunk.Mutations)))
 	gains := map[string]int64{}
 	for _, m := range chunk.Mutations {
-		summary.Bytes += storedBytes(m)
+		summary.Bytes += cost.StoredBytes(m)
 		switch m.Op {
 		case pb.Mutation_PUT_FILE:
 			summary.Puts = append(summary.Puts, keys.File(m.Key))

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
@@ -176,7 +178,7 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	}
 	s.markChanged(appendChanged(s.buffer[:0], commit.Mutations))
 	for _, m := range commit.Mutations {
-		r.tenant.bytes += storedBytes(m)
+		r.tenant.bytes += cost.StoredBytes(m)
 		if gain := childGain(m); gain != 0 {
 			s.countChildren(keys.Parent(m.Key), gain)
 		}

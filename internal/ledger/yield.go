@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/fair"
 	"github.com/branchyard/branchyard/internal/keys"
@@ -76,7 +78,7 @@ func (l *Leader) makeWayForAll() {
 
 // floods reports whether a tenant's reservation of so many keys gives way to tenants within their shares. A wide one does
 // even if the tenant lags: it parks many commits to land one, and did not make up a share when that was tried.
-func (t *tenant) floods(keys int) bool { return t.over && (t.lag() < behindLag || keys > unitWork) }
+func (t *tenant) floods(keys int) bool { return t.over && (t.lag() < behindLag || keys > cost.Unit) }
 
 // mustWaitToReserve keeps a flood that has lately held up another tenant's commit from doing so again.
 func (l *Leader) mustWaitToReserve(r *run, footprint *pb.Footprint) bool {
@@ -178,7 +180,7 @@ type race struct {
 func (counted races) add(r *run, contested keys.Key) bool {
 	request := r.wait.call.request
 	commit, wanted := request.GetSubmit().GetCommit(), wantedBy(request)
-	first := func(list []keys.Key) []keys.Key { return list[:min(len(list), unitWork)] }
+	first := func(list []keys.Key) []keys.Key { return list[:min(len(list), cost.Unit)] }
 	raced := func(key keys.Key) bool { return counted[race{r.tenant, key}] }
 	if slices.ContainsFunc(first(commit.GetReads()), raced) || slices.ContainsFunc(first(wanted.GetWrites()), raced) {
 		return false
@@ -186,7 +188,7 @@ func (counted races) add(r *run, contested keys.Key) bool {
 	for _, key := range first(wanted.GetWrites()) {
 		counted[race{r.tenant, key}] = true
 	}
-	for _, m := range commit.GetMutations()[:min(len(commit.GetMutations()), unitWork)] {
+	for _, m := range commit.GetMutations()[:min(len(commit.GetMutations()), cost.Unit)] {
 		if counted[race{r.tenant, contested}] = true; m.Op == pb.Mutation_PUT_FILE {
 			counted[race{r.tenant, keys.File(m.Key)}] = true
 		}
@@ -204,11 +206,11 @@ func wantedBy(request *pb.Request) *pb.Footprint {
 // waitingCost returns about what the commit of a run that waits would cost.
 func waitingCost(request *pb.Request) float64 {
 	if submit := request.GetSubmit(); submit != nil {
-		return float64(Cost(submit.Commit))
+		return float64(cost.Of(submit.Commit))
 	}
 	return footprintCost(wantedBy(request))
 }
 
 func footprintCost(f *pb.Footprint) float64 {
-	return float64((unitWork + len(f.GetReads()) + mutationWork*len(f.GetWrites())) / unitWork)
+	return float64((cost.Unit + len(f.GetReads()) + cost.MutationWork*len(f.GetWrites())) / cost.Unit)
 }

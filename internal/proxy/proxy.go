@@ -13,9 +13,12 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/access"
 )
 
 const (
@@ -29,7 +32,7 @@ var errForbidden = errors.New("the tenant may not reach")
 
 // Proxy serves HTTP CONNECT for one allowlist.
 type Proxy struct {
-	allowed allowlist
+	allowed access.Hosts
 	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
 	dial    func(ctx context.Context, network, address string) (net.Conn, error)
 	// ownAddresses lists this machine's, where the cluster's own ports are.
@@ -39,7 +42,7 @@ type Proxy struct {
 // New parses an allowlist. An entry is a name, a pattern such as *.example.com, or an IP address,
 // with an optional :port. The default port is 443.
 func New(hosts []string) (*Proxy, error) {
-	allowed, err := parseAllowlist(hosts)
+	allowed, err := access.ParseHosts(hosts)
 	if err != nil {
 		return nil, err
 	}
@@ -89,16 +92,16 @@ func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
 
 // connect dials a host:port, if the allowlist permits it.
 func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, error) {
-	wanted, err := parseDestination(target)
-	if err != nil || !p.allowed.permits(wanted) {
+	wanted, err := access.ParseDestination(target)
+	if err != nil || !p.allowed.Permits(wanted) {
 		return nil, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, target)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTime)
 	defer cancel()
-	addresses := []netip.Addr{wanted.address}
-	if wanted.name != "" {
-		if addresses, err = p.resolve(ctx, "ip", wanted.name); err != nil || len(addresses) == 0 {
-			return nil, fmt.Errorf("cannot resolve %s", wanted.name)
+	addresses := []netip.Addr{wanted.Address}
+	if wanted.Name != "" {
+		if addresses, err = p.resolve(ctx, "ip", wanted.Name); err != nil || len(addresses) == 0 {
+			return nil, fmt.Errorf("cannot resolve %s", wanted.Name)
 		}
 	}
 	own, err := p.ownAddresses()
@@ -108,11 +111,11 @@ func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, error) {
 	var dialErr error
 	for _, address := range addresses {
 		address = address.Unmap()
-		if private(address, own) && !p.allowed.permits(destination{address: address, port: wanted.port}) {
+		if private(address, own) && !p.allowed.Permits(access.Destination{Address: address, Port: wanted.Port}) {
 			continue
 		}
 		var server net.Conn
-		if server, dialErr = p.dial(ctx, "tcp", netip.AddrPortFrom(address, wanted.port).String()); dialErr == nil {
+		if server, dialErr = p.dial(ctx, "tcp", netip.AddrPortFrom(address, wanted.Port).String()); dialErr == nil {
 			return server, nil
 		}
 	}
@@ -136,4 +139,24 @@ func relay(to net.Conn, from io.Reader) {
 	if half, ok := to.(interface{ CloseWrite() error }); !ok || err != nil || half.CloseWrite() != nil {
 		to.Close()
 	}
+}
+
+// private reports whether an address is off the public internet, or is one of this machine's own.
+func private(address netip.Addr, own []net.Addr) bool {
+	if !address.IsGlobalUnicast() || address.IsPrivate() || address.Zone() != "" {
+		return true
+	}
+	inRange := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(address) }
+	isOwn := func(candidate net.Addr) bool {
+		network, ok := candidate.(*net.IPNet)
+		return ok && network.IP.Equal(address.AsSlice())
+	}
+	return slices.ContainsFunc(reserved, inRange) || slices.ContainsFunc(own, isOwn)
+}
+
+// reserved are the ranges that are not on the public internet, or that wrap an IPv4 address,
+// beyond those that netip knows.
+var reserved = []string{
+	"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4",
+	"::/96", "64:ff9b::/32", "2001::/32", "2002::/16", "fec0::/10",
 }

@@ -4,9 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/lifecycle"
 	"github.com/branchyard/branchyard/internal/pb"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	callCost    = 60 * time.Microsecond
 	nameCost    = 8 * time.Microsecond
-	commitCost  = 400 * time.Microsecond // for each unit of ledger.Cost
+	commitCost  = 400 * time.Microsecond // for each unit of a commit's cost
 	sandboxCost = 3 * time.Millisecond
 	bytesPerUs  = 500
 )
@@ -39,7 +40,7 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 	s.admission.Charge(callCost)
 	switch call := request.Call.(type) {
 	case *pb.Request_Submit:
-		s.admission.Charge(commitCost * time.Duration(ledger.Cost(call.Submit.Commit)))
+		s.admission.Charge(commitCost * time.Duration(cost.Of(call.Submit.Commit)))
 	case *pb.Request_Retry:
 		s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
 		s.admission.Idle()

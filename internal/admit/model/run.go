@@ -6,11 +6,12 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/cost"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/admit"
 	"github.com/branchyard/branchyard/internal/fairness"
 	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/ledger"
 	"github.com/branchyard/branchyard/internal/pb"
 )
 
@@ -188,7 +189,7 @@ func (r *run) submit() {
 	for _, path := range slices.Compact(slices.Sorted(slices.Values(r.writes))) {
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Key: path, Body: emptyBody})
 	}
-	r.Size, r.commitLatency = float64(ledger.Cost(commit)), -r.now
+	r.Size, r.commitLatency = float64(cost.Of(commit)), -r.now
 	r.charge(time.Duration(r.Size) * commitCost)
 	r.ticket.Leave()
 	r.useStores(r.tenant, r.Size, r.then(func() {
