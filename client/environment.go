@@ -5,7 +5,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 )
 
 // FromEnvironment returns the options for the cluster that the command line would use: the gateways in

@@ -13,8 +13,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/codec"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/codec"
 )
 
 // Leaving a gateway

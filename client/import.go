@@ -8,7 +8,7 @@ import (
 	"iter"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // A File is one put or deletion in an import.

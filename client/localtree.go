@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 const (

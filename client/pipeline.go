@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pace"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/pace"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 // A Pipeline carries many concurrent runs over one stream to each gateway, for a few microseconds each.

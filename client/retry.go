@@ -12,7 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 // A call that lasted this long was being served: gateways give up on the rest of the cluster sooner.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // Run executes a run and returns once it has a receipt, whatever the outcome. It sets spec.Id if that is empty.

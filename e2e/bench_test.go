@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-const everyStep = "../internal/trace/testdata/every-step.jsonl"
+const everyStep = "../internal/bench/trace/testdata/every-step.jsonl"
 
 type benchReport struct {
 	Offered, Committed int

@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 )
 
 // Nobody elects another leader here, since this one keeps its majority.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // longNames is how many of longName's paths pass the limit on one commit's size.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
 

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cgroup"
-	"github.com/branchyard/branchyard/internal/hosttest"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
 // needCgroups skips a test on a machine without them. Under version 2 it leaves this process, and so its clusters,

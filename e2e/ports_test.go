@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
 

@@ -16,8 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pki"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
 // python runs a program outside any sandbox, with the package and the binary under test, and returns its output.

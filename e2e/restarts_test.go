@@ -9,7 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 )
 
 // restartingAgent leaves its attempt's number in a file that is too large for the log, and stalls in its first attempt.

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // landsOnce makes one request several times at once, and once more afterwards. It returns the run that committed.

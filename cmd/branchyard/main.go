@@ -7,8 +7,8 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/operate"
-	"github.com/branchyard/branchyard/internal/gitshim"
 	_ "github.com/branchyard/branchyard/internal/reexec/shims" // does the small jobs before other packages start
+	"github.com/branchyard/branchyard/internal/worker/sandbox/gitshim"
 )
 
 func main() {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/checker"
-	"github.com/branchyard/branchyard/internal/fairness"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
+	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
 // Settings say how runs are made.

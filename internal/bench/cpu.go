@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/tune"
+	"github.com/branchyard/branchyard/internal/base/tune"
 )
 
 // toolRole is the name under which the benchmark's own CPU time is reported.

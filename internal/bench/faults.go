@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/fairness"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
 var faultKinds = []fairness.FaultKind{fairness.LeaderLost, fairness.NoMajority, fairness.Slowed, fairness.WorkersLost}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 // filesPerMessage bounds a list of hashes.

@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 // Milliseconds is a wait. That of a run which never landed is infinite, and is null in JSON.

@@ -12,10 +12,10 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/merge"
-	"github.com/branchyard/branchyard/internal/policy"
-	"github.com/branchyard/branchyard/internal/script"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/checker"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 const (

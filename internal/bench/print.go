@@ -11,7 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/branchyard/branchyard/internal/fairness"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
 // printedPortions is how many of the tenants' worst windows are printed.

@@ -12,10 +12,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/checker"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/script"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 var (

@@ -12,7 +12,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 const recordingFormat = "bench-history/1"

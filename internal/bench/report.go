@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 // agentsRole is the name under which the CPU time in receipts is reported.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 func TestSummaryCountsABacklogAgainstTheRate(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/checker"
-	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/lazy"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/base/lazy"
+	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
 // How the tool knows its own data.

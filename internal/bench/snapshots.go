@@ -14,8 +14,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/checker"
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
 // parallelCalls is how many look-ups are in flight at once.

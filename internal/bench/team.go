@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 const (

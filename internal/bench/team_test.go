@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/trace"
+	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
 func TestAPartWithAnotherTokenIsTurnedAwayAndTheRestMeet(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/branchyard/branchyard/internal/checker"
+	"github.com/branchyard/branchyard/internal/bench/checker"
 )
 
 // recordsPerMessage bounds what a part encodes at once.

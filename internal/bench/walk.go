@@ -7,7 +7,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/tune"
+	"github.com/branchyard/branchyard/internal/base/tune"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/patch"
+	"github.com/branchyard/branchyard/internal/workspace/patch"
 )
 
 func newDiff() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/gitbridge"
+	"github.com/branchyard/branchyard/internal/cli/gitbridge"
 )
 
 func newExport() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 // target is what a typed effect acts on: a run's branch, or the head.

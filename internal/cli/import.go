@@ -8,7 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/gitbridge"
+	"github.com/branchyard/branchyard/internal/cli/gitbridge"
 )
 
 func newImport() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/policy"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
 
 func newPolicy() *cobra.Command {

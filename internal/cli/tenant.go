@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 func newTenant() *cobra.Command {

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestActivityCoversTheLastMinuteAndTheWholeCluster(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Bundles

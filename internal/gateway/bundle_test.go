@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {

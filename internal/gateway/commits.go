@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // maxChanges is how many changes are listed with one commit, and maxChangeValue how much of a value.

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A place orders ended runs: by the head at their end, which no clock can disturb, and then by time and serial.

@@ -7,12 +7,12 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/dispatch"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/wire"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream *connect.ServerStream[api.FileBatch]) error {

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // fence returns the fence for a call about a subject. A position that the log has not reached is none of this cluster's.

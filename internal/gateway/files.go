@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

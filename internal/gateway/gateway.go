@@ -12,13 +12,13 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/codec"
-	"github.com/branchyard/branchyard/internal/dashboard"
-	"github.com/branchyard/branchyard/internal/dispatch"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/codec"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/gateway/dashboard"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

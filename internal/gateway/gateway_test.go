@@ -15,13 +15,13 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/merge"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/policy"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // importEditBytes is how much of one commit an import's edits may take, with editOverhead for each. Later files are replaced.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/invalidation"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/invalidation"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // serveInvalidations follows the leader's changes for as long as any worker subscribes here.

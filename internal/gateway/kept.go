@@ -8,11 +8,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/edit"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/rope"
-	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // tenantOf returns the tenant that a run is for, or "" for the caller's own. Changes that the operator applies keep theirs.

@@ -8,8 +8,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // stopPatience is how long a kill waits for the run's worker, which can keep the output, before it goes to the leader.

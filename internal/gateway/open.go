@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"context"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/policy"
-	"github.com/branchyard/branchyard/internal/verify"
+	"github.com/branchyard/branchyard/internal/gateway/verify"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func (g *gateway) GetPolicy(ctx context.Context, _ *api.Empty) (*api.Policy, error) {

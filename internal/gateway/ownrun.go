@@ -9,11 +9,11 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/accept"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/accept"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // ownRunLimit ends an import whose client has stalled. Each chunk starts it anew.

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // ports is the gateway as a dispatch.Cluster.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
 )
 
 // What one tenant may have under way at one gateway.

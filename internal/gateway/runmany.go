@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pace"
+	"github.com/branchyard/branchyard/internal/base/pace"
 )
 
 // maxUnsent is how many results may wait for a client that does not read, before its requests wait too.

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/limits"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // checkRunID accepts an id that is short, and safe to print and to pass as an argument.

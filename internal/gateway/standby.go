@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // standByDelay paces a gateway that cannot reach the leader, or find a worker, for a run that may need a restart.

@@ -8,8 +8,8 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // The log of a directory

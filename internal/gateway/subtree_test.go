@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/storetest"
+	"github.com/branchyard/branchyard/internal/check/storetest"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // A race can be won by either way of finding a directory's log, so they must agree, also when most names are left out.

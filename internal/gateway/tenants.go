@@ -12,11 +12,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/lazy"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/pki"
+	"github.com/branchyard/branchyard/internal/base/lazy"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 )
 
 // NewHost returns a loopback address for one cluster alone. Nothing holds a port before its node starts, or while

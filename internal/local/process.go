@@ -14,9 +14,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cgroup"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/node"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/node"
 )
 
 const (

@@ -9,8 +9,8 @@ package reexec
 import (
 	"os"
 
-	"github.com/branchyard/branchyard/internal/sandbox/confine"
-	"github.com/branchyard/branchyard/internal/script"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 func init() {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/consensus"
-	"github.com/branchyard/branchyard/internal/ledger"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/slice"
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/sequencer/consensus"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Host is a core's way to the world.

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"slices"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // An encoder encodes a batch's first records on other threads, while the ledger decides the rest.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestABatchEncodedInPartsIsTheSameBytes(t *testing.T) {

@@ -3,10 +3,10 @@ package sequencer
 import (
 	"errors"
 
-	"github.com/branchyard/branchyard/internal/consensus"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/slice"
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/sequencer/consensus"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // maxFeedBytes bounds how much of the log one request reads.

@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/branchyard/branchyard/internal/ledger"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/consensus"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/sequencer/consensus"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Group asks one sequencer about the Raft group, or for a change. It does not wait for the change: AddVoter and RemoveVoter do.

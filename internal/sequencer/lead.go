@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/ledger"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 )
 
 // A leader decides ahead of replication, so each flush of the ledger is a flight: its replies are held

@@ -8,13 +8,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/consensus"
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/ledger"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 	"github.com/branchyard/branchyard/internal/sequencer"
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/sequencer/consensus"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // lone is a sequencer with no peers, whose disk works only when the test lets it.

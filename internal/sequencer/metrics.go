@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
 )
 
 type metrics struct {

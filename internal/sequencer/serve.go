@@ -11,16 +11,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/consensus"
-	"github.com/branchyard/branchyard/internal/crew"
-	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/ledger"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pace"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/slice"
-	"github.com/branchyard/branchyard/internal/wal"
+	"github.com/branchyard/branchyard/internal/base/crew"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/base/pace"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/sequencer/consensus"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
+	"github.com/branchyard/branchyard/internal/sequencer/wal"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"io"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A snapshot is captured, written once its index is applied, and then kept aside until the stores no longer

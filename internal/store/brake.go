@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

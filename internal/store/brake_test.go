@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestTheBrakeLetsRunsInAsTheLogIsApplied(t *testing.T) {

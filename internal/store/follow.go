@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

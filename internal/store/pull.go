@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/slice"
+	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // feedPatience is how long a sequencer may be silent, or leave readers waiting, before the next is asked too.

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/folder"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/pki"
-	"github.com/branchyard/branchyard/internal/slice"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func must[T any](value T, err error) T {

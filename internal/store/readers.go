@@ -7,10 +7,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/branchyard/branchyard/internal/crew"
-	"github.com/branchyard/branchyard/internal/fair"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/tune"
+	"github.com/branchyard/branchyard/internal/base/crew"
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/store/replica"
 )
 
 const (

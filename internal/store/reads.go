@@ -5,11 +5,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/fair"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/storeapi"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // briefNames is the most names in a lookup that counts as brief.

@@ -9,12 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/storeapi"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Catching up

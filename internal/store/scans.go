@@ -3,10 +3,10 @@ package store
 import (
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/storeapi"
-	"github.com/branchyard/branchyard/internal/tune"
+	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // newScanners returns readers for scans alone. They take half of the cores at most, so no other read waits behind one.

@@ -15,13 +15,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/cgroup"
-	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/storeapi"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Folders inside the node's.

@@ -14,12 +14,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/keys"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
-	"github.com/branchyard/branchyard/internal/storeapi"
-	"github.com/branchyard/branchyard/internal/storetest"
-	"github.com/branchyard/branchyard/internal/verify"
+	"github.com/branchyard/branchyard/internal/check/storetest"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/gateway/verify"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func ok(t *testing.T, err error) {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/replica"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (

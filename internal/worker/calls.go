@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/access"
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/openbranch"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/openbranch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // leasePatience is how long a new run waits for the worker to register, before it is sent elsewhere.

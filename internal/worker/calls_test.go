@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func TestWhoeverStopsARunGetsAResultOfItsOwn(t *testing.T) {

@@ -1,10 +1,10 @@
 package worker
 
 import (
-	"github.com/branchyard/branchyard/internal/invalidation"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/wire"
+	"github.com/branchyard/branchyard/internal/cluster/invalidation"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // newSubscriber subscribes at whichever gateway is the worker's at the time.

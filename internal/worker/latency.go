@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const latencySlots = 30

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/proxy"
-	"github.com/branchyard/branchyard/internal/sandbox"
-	"github.com/branchyard/branchyard/internal/script"
-	"github.com/branchyard/branchyard/internal/socket"
-	"github.com/branchyard/branchyard/internal/tune"
+	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/proxy"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/socket"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 // machine implements lifecycle.Machine for one run.

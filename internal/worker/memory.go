@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cgroup"
-	"github.com/branchyard/branchyard/internal/limits"
-	"github.com/branchyard/branchyard/internal/sleep"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // The worker sizes these by its memory: the machine's, or less in a container.

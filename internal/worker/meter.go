@@ -4,12 +4,12 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cost"
+	"github.com/branchyard/branchyard/internal/workspace/cost"
 
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Rough costs of the work done on a run's behalf, in CPU time of all nodes. Only their ratios matter.

@@ -6,8 +6,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 type metrics struct {

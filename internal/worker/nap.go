@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
 )
 
 // A sandbox is first looked at after firstLook, and then ever less often. One that stays runnable for rarestLook computes.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/branchyard/branchyard/internal/openbranch"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/worker/openbranch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 func (w *worker) drive(ctx context.Context, request *pb.Drive) (*pb.Driven, error) {

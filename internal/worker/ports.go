@@ -7,10 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // sequencer implements lifecycle.Sequencer. It parses each configuration once.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/pb"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Queued runs

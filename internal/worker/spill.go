@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/branch"
-	"github.com/branchyard/branchyard/internal/disk"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
 const (

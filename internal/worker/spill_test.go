@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/branch"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
 type smallDisk struct {

@@ -15,18 +15,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/admit"
-	"github.com/branchyard/branchyard/internal/crew"
-	"github.com/branchyard/branchyard/internal/disk"
-	"github.com/branchyard/branchyard/internal/lifecycle"
-	"github.com/branchyard/branchyard/internal/link"
-	"github.com/branchyard/branchyard/internal/memory"
-	"github.com/branchyard/branchyard/internal/node"
-	"github.com/branchyard/branchyard/internal/pb"
-	"github.com/branchyard/branchyard/internal/sandbox"
-	"github.com/branchyard/branchyard/internal/searchclient"
-	"github.com/branchyard/branchyard/internal/snapshot"
-	"github.com/branchyard/branchyard/internal/workerapi"
+	"github.com/branchyard/branchyard/internal/base/crew"
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/searchclient"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 type worker struct {

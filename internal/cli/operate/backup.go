@@ -8,9 +8,9 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/branchyard/branchyard/internal/backup"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cli/backup"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 )
 
 func newBackup() *cobra.Command {

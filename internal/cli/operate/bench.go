@@ -13,10 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/base/tune"
 	"github.com/branchyard/branchyard/internal/bench"
+	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/trace"
-	"github.com/branchyard/branchyard/internal/tune"
 )
 
 const (

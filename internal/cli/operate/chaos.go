@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/bench"
-	"github.com/branchyard/branchyard/internal/chaos"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cli/chaos"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/demo"
+	"github.com/branchyard/branchyard/internal/cli/demo"
 )
 
 func newDemo() *cobra.Command {

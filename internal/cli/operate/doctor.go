@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
 )
 
 func newDoctor() *cobra.Command {

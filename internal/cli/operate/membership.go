@@ -10,11 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
 	"github.com/branchyard/branchyard/internal/sequencer"
-	"github.com/branchyard/branchyard/internal/sleep"
-	"github.com/branchyard/branchyard/internal/wire"
 )
 
 func openFolder() (*folder.Cluster, error) {

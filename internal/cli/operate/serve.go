@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/base/tune"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/gateway"
-	"github.com/branchyard/branchyard/internal/node"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/store"
-	"github.com/branchyard/branchyard/internal/tune"
 	"github.com/branchyard/branchyard/internal/worker"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/folder"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
 	"github.com/branchyard/branchyard/internal/local"
 )
 

@@ -8,8 +8,8 @@ import (
 	"path"
 
 	_ "github.com/branchyard/branchyard/internal/reexec" // runs first
-	"github.com/branchyard/branchyard/internal/searchshim"
-	"github.com/branchyard/branchyard/internal/supervisor"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
 )
 
 func init() {

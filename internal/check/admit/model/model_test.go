@@ -1,0 +1,55 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/bench/fairness"
+)
+
+// short cuts a generated mix down to its first fault and one flood, of twice the capacity, beside small commits.
+func short(seed uint64, flood kind) *mix {
+	m := generate(seed)
+	m.narrow(flood, true)
+	m.duration, m.faults = 35*time.Second, m.faults[:min(len(m.faults), 1)]
+	m.tenants[0].floods[0].rate = 2 * m.capacity()
+	for i := range m.tenants {
+		if m.tenants[i].usual == withWideRuns {
+			m.tenants[i].usual = ordinary
+		}
+	}
+	return m
+}
+
+// Wide runs, and floods that conflict with other tenants' runs, are left out: docs/guarantees.md says how those fall short.
+func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
+	for i, flood := range []kind{ordinary, computing, scanning, failing, contending} {
+		t.Run(string(flood), func(t *testing.T) {
+			t.Parallel()
+			r := play(short(uint64(1+i), flood), false)
+			least := fairness.Promised
+			if flood == contending { // a known shortfall: 79%, in the window that ends 2 s after this mix's outage
+				least = 0.75
+			}
+			if r.SaturatedWindows == 0 || r.worst() < least || r.refused > 0 || r.commitP99 > 100*time.Millisecond {
+				t.Errorf("%d windows were saturated; %v", r.SaturatedWindows, r)
+			}
+		})
+	}
+}
+
+func TestSharesDoNotHoldInOrderOfArrival(t *testing.T) {
+	t.Parallel()
+	if r := play(short(2, computing), true); r.worst() >= fairness.Promised {
+		t.Error(r)
+	}
+}
+
+func TestALoneTenantGetsTheCapacity(t *testing.T) {
+	t.Parallel()
+	m := lone(1)
+	m.duration = 30 * time.Second
+	if r := play(m, false); r.goodput() < 0.9 {
+		t.Error(r)
+	}
+}

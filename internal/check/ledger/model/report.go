@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/script"
+)
+
+const (
+	quarters = 4
+	// slowCommit is the commit latency that the benchmark allows at p99.
+	slowCommit = 100 * time.Millisecond
+)
+
+// A tally covers runs that ought to commit.
+type tally struct {
+	landed, attempts, parked int
+	waits                    []float32 // added wait in seconds, infinite for a run that did not land
+	// late sums, over each quarter's samples, the runs that are live a second after their own time.
+	late [quarters]int
+}
+
+type report struct {
+	began, duration, drained time.Duration
+	all                      tally
+	labels                   map[string]*tally
+	samples                  [quarters]int
+
+	killed, breaches           int
+	holdWrites, holdAll, token int // attempts
+	maxAborts                  uint32
+	longestThink, longestPark  time.Duration
+}
+
+func (r *report) tallies(a *agent) [2]*tally {
+	name := label(a.Run)
+	if r.labels[name] == nil {
+		r.labels[name] = &tally{}
+	}
+	return [2]*tally{&r.all, r.labels[name]}
+}
+
+func (a *agent) oughtToCommit() bool {
+	return !slices.ContainsFunc(a.Steps, func(step script.Step) bool { return step.Op == script.Crash || step.Op == script.Hang })
+}
+
+func (r *report) note(record *pb.Record) {
+	switch began := record.GetBegan(); {
+	case began.GetToken():
+		r.token++
+	case began.GetReserving():
+		r.holdAll++
+	case began.GetHoldsWrites():
+		r.holdWrites++
+	case record.GetBreached() != nil:
+		r.breaches++
+	}
+}
+
+// count notes a run's receipt, or that it has none.
+func (r *report) count(a *agent, receipt *api.Receipt) {
+	r.maxAborts, r.longestThink = max(r.maxAborts, receipt.GetConflictAborts()), max(r.longestThink, a.own)
+	if receipt.GetOutcome() == api.Killed {
+		r.killed++
+	}
+	if !a.oughtToCommit() {
+		return
+	}
+	parked := time.Duration(receipt.GetParkedUs()) * time.Microsecond
+	r.longestPark = max(r.longestPark, parked)
+	for _, t := range r.tallies(a) {
+		wait := math.Inf(1)
+		if receipt.GetOutcome() == api.Committed {
+			wait = (a.now - a.born - a.own).Seconds()
+			t.landed++
+		}
+		t.waits, t.attempts = append(t.waits, float32(wait)), t.attempts+int(receipt.GetAttempts())
+		if parked > slowCommit {
+			t.parked++
+		}
+	}
+}
+
+func (r *report) sample(w *world) {
+	quarter := quarters * (w.now - r.began) / r.duration
+	if quarter >= quarters {
+		return
+	}
+	r.samples[quarter]++
+	for _, a := range w.live {
+		if w.now-a.born > a.own+time.Second && a.oughtToCommit() {
+			for _, t := range r.tallies(a) {
+				t.late[quarter]++
+			}
+		}
+	}
+}
+
+func (t *tally) wait(quantile float64) float32 {
+	if len(t.waits) == 0 {
+		return 0
+	}
+	slices.Sort(t.waits)
+	return t.waits[int(math.Ceil(quantile*float64(len(t.waits))))-1]
+}
+
+func (t *tally) parkedPercent() float64 { return 100 * float64(t.parked) / float64(max(t.landed, 1)) }
+
+// backlog returns the mean number of late runs in each quarter.
+func (r *report) backlog(t *tally) (means [quarters]int) {
+	for i, sum := range t.late {
+		means[i] = (sum + r.samples[i]/2) / max(r.samples[i], 1)
+	}
+	return means
+}
+
+func (r *report) print(out io.Writer) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\truns\tlanded\tattempts\tparked\tadded wait p50\tp99\tmax\tlate runs by quarter")
+	row := func(name string, t *tally) {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.3f\t%.2f%%\t%.2f s\t%.1f s\t%.0f s\t%v\n", name, len(t.waits), t.landed,
+			float64(t.attempts)/float64(len(t.waits)), t.parkedPercent(), t.wait(0.5), t.wait(0.99), t.wait(1), r.backlog(t))
+	}
+	row("all", &r.all)
+	for _, name := range slices.Sorted(maps.Keys(r.labels)) {
+		row(name, r.labels[name])
+	}
+	_ = table.Flush() // as with Fprintf, there is nowhere to say that printing failed
+	fmt.Fprintf(out, "worst aborts %d, killed %d, overridden %d; attempts that held their writes %d, everything %d, the token %d\n",
+		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.holdAll, r.token)
+	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run ended %.0f s after arrivals stopped\n",
+		r.longestThink.Seconds(), r.longestPark.Seconds(), r.drained.Seconds())
+}

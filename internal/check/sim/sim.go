@@ -1,0 +1,258 @@
+// Package sim runs a whole cluster in one thread, on a make-believe network, disks and clocks, and breaks it.
+//
+// The sequencer, log, ledger, store replica, gateway's dispatch, run lifecycle, branch and scripted agent are the real code. This package
+// supplies what their processes would: timers, calls and retries. One seed decides the cluster's shape, the work and
+// the faults. After the faults everything is healed; every run must then end, and package checker judges the history.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/bench/checker"
+	"github.com/branchyard/branchyard/internal/check/sim/world"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// Options choose one simulation.
+type Options struct {
+	Seed uint64
+	// Bug is planted, to show that the checks would catch it.
+	Bug Bug
+	// Story, if not nil, is told what happens.
+	Story io.Writer
+}
+
+// Event is something that a simulation counts, to show that the code for it was reached.
+type Event string
+
+// The events, besides each fault by its name.
+const (
+	Committed     Event = "run committed"
+	Refused       Event = "run refused"
+	Merged        Event = "edit merged"
+	Rewritten     Event = "rewrite sent as a delta"
+	Conflicted    Event = "attempt conflicted"
+	Reserved      Event = "new path reserved"
+	Parked        Event = "commit parked"
+	Repaired      Event = "run repaired"
+	SixthAttempt  Event = "sixth attempt"
+	Imported      Event = "import published"
+	Collected     Event = "read below the horizon refused"
+	WorkerLost    Event = "run lost with its worker"
+	RestartBegan  Event = "attempt began after a lost one"
+	Restarted     Event = "run started again on another worker"
+	WideCommitted Event = "800 files committed"
+	SnapshotSent  Event = "sequencer sent a snapshot"
+	GroupChanged  Event = "sequencer added or removed"
+	BodyFetched   Event = "body fetched from a peer"
+	BodyRepaired  Event = "damaged body repaired"
+	ShardRebuilt  Event = "shard rebuilt from a peer"
+	ShardMoved    Event = "shard moved"
+	StoreSetAside Event = "damaged store set aside"
+	LateCopy      Event = "call delivered late"
+	StagedAgain   Event = "stale proof refused"
+	LostInTurn    Event = "second store lost its disk once the first had healed"
+	ShardReturned Event = "shard moved away and back"
+	CopyOutlived  Event = "copy ended by a drop of its shard"
+	GroupShrank   Event = "leader lost its disk after a removal"
+)
+
+// Events returns all that a simulation can count.
+func Events() []Event {
+	events := []Event{
+		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
+		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
+		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
+	}
+	for _, kind := range faultKinds {
+		events = append(events, kind.name)
+	}
+	for _, step := range commitSteps {
+		events = append(events, step.crash())
+	}
+	return events
+}
+
+// Result describes a simulation that has ended.
+type Result struct {
+	// Digest is the same whenever the seed is.
+	Digest  uint64
+	Elapsed time.Duration
+	Events  map[Event]int
+}
+
+// shape is what a seed decides at the start.
+type shape struct {
+	sequencers, stores, workers, shards int
+	inlineBytes, snapshotBytes          int
+	keptLogBytes                        int64
+	keptVersions                        uint64
+	copyBytes                           int
+	lateCopies                          float64
+	lateReservations                    bool
+	runs                                int
+	faultyFor                           time.Duration
+}
+
+// policy sometimes puts reserving off to the last attempt, which the default policy almost never needs.
+func (s shape) policy() *reserve.Policy {
+	policy := reserve.DefaultPolicy()
+	if s.lateReservations {
+		policy.ReserveAfter, policy.Turns = limits.Attempts, false
+	}
+	return &policy
+}
+
+type simulation struct {
+	*world.World
+	Options
+	Events map[Event]int
+	shape  shape
+
+	machines   []*world.Machine // all but the client's
+	sequencers []*sequencerNode
+	stores     []*storeNode
+	workers    []*workerNode
+	gateways   []*gatewayNode
+	client     *world.Machine
+	link       *link // the client's
+
+	workload workload
+	faults   faults
+	auditor  auditor
+	operator operator
+	history  checker.History
+	pending  int // runs without a receipt
+	failure  error
+}
+
+// Run simulates one seed. An error is a broken promise, a panic or a stall.
+func Run(options Options) (result Result, err error) {
+	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+		result = Result{s.Digest(), s.Elapsed(), s.Events}
+		s.Close()
+	}()
+	s.build()
+	for _, phase := range []func(){s.setUp, s.offerRunsAndFaults, s.heal, s.judge} {
+		if phase(); s.failure != nil {
+			break
+		}
+	}
+	return result, s.failure
+}
+
+func (s *simulation) build() {
+	w := s.World
+	s.shape = shape{
+		sequencers: world.Pick(w, 3, 3, 5), stores: world.Pick(w, 3, 3, 4, 5), workers: world.Pick(w, 2, 3), shards: world.Pick(w, 1, 4, 12, 12),
+		inlineBytes: world.Pick(w, 0, 0, 100, 4096), snapshotBytes: world.Pick(w, 8<<10, 64<<10, 1<<20), keptLogBytes: world.Pick[int64](w, 0, 0, 64<<10),
+		keptVersions: world.Pick[uint64](w, 0, 0, 5), lateReservations: w.Chance(0.25), runs: 20 + w.IntN(80), faultyFor: w.Between(3*time.Second, world.Pick(w, 15*time.Second, 15*time.Second, 60*time.Second)),
+	}
+	s.shape.copyBytes, s.shape.lateCopies = world.Pick(w, 256, 4096, 0), world.Pick(w, 0, 0, 0.005, 0.05)
+	s.Note("%+v", s.shape)
+	for range s.shape.sequencers {
+		s.addSequencer(true)
+	}
+	for range s.shape.stores {
+		s.addStore()
+	}
+	for range s.shape.workers {
+		s.addWorker()
+	}
+	s.addGateway()
+	s.addGateway()
+	s.client = w.NewMachine("client", s.bootClient)
+	s.workload.header = newHeader(s.Seed)
+	for _, machine := range s.machines {
+		machine.Start()
+	}
+	s.client.Start()
+}
+
+func (s *simulation) addMachine(role string, number int, boot func() error) *world.Machine {
+	machine := s.NewMachine(fmt.Sprintf("%s-%d", role, number+1), boot)
+	s.machines = append(s.machines, machine)
+	return machine
+}
+
+func (s *simulation) failf(format string, values ...any) {
+	if s.failure == nil {
+		s.failure = fmt.Errorf(format, values...)
+		s.Note("FAILED: %v", s.failure)
+	}
+}
+
+// await lets time pass until a condition holds, and fails the simulation if it does not in time.
+func (s *simulation) await(what string, limit time.Duration, condition func() bool) {
+	if !s.RunUntil(limit, func() bool { return s.failure != nil || condition() }) {
+		s.failf("stalled: waited %v for %s\n%s", limit, what, s.describe())
+	}
+}
+
+// do runs a task on the client to its end.
+func (s *simulation) do(what string, task func() error) {
+	done := false
+	s.client.Spawn(func() {
+		if err := task(); err != nil {
+			s.failf("%s: %w", what, err)
+		}
+		done = true
+	})
+	s.await(what, 2*time.Minute, func() bool { return done })
+}
+
+func (s *simulation) offerRunsAndFaults() {
+	mix := s.randomMix()
+	for range s.shape.runs {
+		s.After(s.Between(0, s.shape.faultyFor), world.Pick(s.World, mix...))
+	}
+	s.startFaults()
+	s.RunUntil(s.shape.faultyFor, func() bool { return s.failure != nil })
+	// A story takes longer, and has a little work beside it.
+	for end := s.Elapsed() + longestStory; s.faults.inStory && s.failure == nil && s.Elapsed() < end; {
+		world.Pick(s.World, mix...)()
+		s.RunUntil(s.Between(0, 5*time.Second), func() bool { return s.failure != nil })
+	}
+}
+
+// heal ends the faults, and checks progress: every run ends, a new one commits, and every replica catches up.
+func (s *simulation) heal() {
+	s.endFaults()
+	s.await("every run to end", 5*time.Minute, func() bool { return s.pending == 0 && s.faults.meddling == 0 })
+	s.await("the workers to register", time.Minute, s.workersServe)
+	last := s.offer(s.hotRun())
+	s.await("a new run to end", time.Minute, func() bool { return s.pending == 0 })
+	if s.failure == nil && last.Version == 0 {
+		s.failf("stalled: a run on the healed cluster was %s: %s", last.Outcome, last.Detail)
+	}
+	s.history.Head = s.auditor.head
+	index := s.auditor.index
+	s.await("every node to catch up", 3*time.Minute, func() bool { return s.caughtUp(index) })
+}
+
+// judge has the checker replay the history, and compare the result with each replica in turn.
+func (s *simulation) judge() {
+	s.judgeOrders()
+	for rank := range 3 {
+		s.do("checking the history", func() error {
+			verdict, err := checker.Check(&s.workload, &s.history, finalState{s, rank})
+			if err != nil {
+				return err
+			}
+			var violations []error
+			for _, v := range verdict.Violations {
+				violations = append(violations, fmt.Errorf("%s %s: %s", v.Kind, v.Run, v.Detail))
+			}
+			return errors.Join(violations...)
+		})
+	}
+}

@@ -1,0 +1,238 @@
+package sim
+
+import (
+	"context"
+	"math/big"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// reader stands in for package snapshot, without its caches and hedging: it reads one version from the stores.
+type reader struct {
+	link    *link
+	version uint64
+	// rank, if not negative, picks the one replica of each shard to ask.
+	rank        int
+	onlyCurrent bool
+}
+
+func (l *link) at(version uint64) reader { return reader{link: l, version: version, rank: -1} }
+
+func (r reader) shards() int { return r.link.sim.shape.shards }
+
+// ask tries the stores that hold a shard until one answers or ctx ends.
+func ask[Request message[Request], Reply message[Reply]](ctx context.Context, r reader, shard int, read func(*replica.Replica, Request) (Reply, error), request Request) (reply Reply, err error) {
+	for ; ctx.Err() == nil; r.link.sim.Sleep(2 * retryDelay) {
+		for _, store := range r.link.sim.holders(r.link.config, shard) {
+			if replicas := r.link.config.Shards[shard].Replicas; r.rank >= 0 && store.Name != replicas[r.rank] && !r.link.sim.lostForGood(replicas[r.rank]) {
+				continue
+			}
+			if reply, err = call(r.link, store.Machine, request, serve(store, read)); err == nil || storeapi.Final(err) != nil {
+				return reply, storeapi.Final(err)
+			}
+		}
+	}
+	return reply, ctx.Err()
+}
+
+func (r reader) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
+	entries := make([]*pb.Entry, len(names))
+	for first := 0; first >= 0 && len(names) > 0; first = slices.Index(entries, nil) {
+		shard := storeapi.ShardOf(space, names[first], r.shards())
+		request := &pb.LookupRequest{Version: r.version, Space: space, Content: content, OnlyCurrent: r.onlyCurrent}
+		var places []int
+		for place, name := range names {
+			if entries[place] == nil && storeapi.ShardOf(space, name, r.shards()) == shard {
+				request.Names, places = append(request.Names, name), append(places, place)
+			}
+		}
+		reply, err := ask(ctx, r, shard, (*replica.Replica).Lookup, request)
+		if err != nil {
+			return nil, err
+		}
+		for i, encoded := range reply.Entries {
+			entries[places[i]] = new(pb.Entry)
+			if err := entries[places[i]].UnmarshalVT(encoded); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return entries, nil
+}
+
+func (r reader) list(ctx context.Context, shard int, space pb.Space, prefix string, content bool) (entries []*pb.Entry, err error) {
+	request := &pb.ListRequest{Version: r.version, Shard: uint32(shard), Space: space, Prefix: prefix, Content: content}
+	for more := true; more; more = len(request.Page) > 0 {
+		reply, err := ask(ctx, r, shard, (*replica.Replica).List, request)
+		if err != nil {
+			return nil, err
+		}
+		entries, request.Page = append(entries, reply.Entries...), reply.NextPage
+	}
+	return entries, nil
+}
+
+func (r reader) keys(ctx context.Context, space pb.Space, prefix string, values bool) (entries []*pb.Entry, err error) {
+	for shard := range r.shards() {
+		some, err := r.list(ctx, shard, space, prefix, values)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, some...)
+	}
+	slices.SortFunc(entries, func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, nil
+}
+
+func (r reader) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
+	return r.lookup(ctx, pb.Space_PATHS, paths, content)
+}
+
+func (r reader) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
+	r.onlyCurrent = true
+	return storeapi.UnlessSuperseded(r.lookup(ctx, space, names, true))
+}
+
+func (r reader) List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error) {
+	return r.list(ctx, storeapi.ShardOf(pb.Space_CONTEXT, dir, r.shards()), pb.Space_PATHS, dir, content)
+}
+
+func (reader) Listed(_ string, listed *pb.Entry) *pb.Entry {
+	if listed.Kind == pb.Entry_DIRECTORY {
+		return listed
+	}
+	return nil
+}
+
+// ReadRange relies on the workload's files being smaller than a page.
+func (r reader) ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error) {
+	start := min(uint64(offset), file.Size)
+	end := min(start+uint64(length), file.Size)
+	switch {
+	case start == end:
+		return nil, nil
+	case file.HasContent:
+		return file.Content[start:end], nil
+	}
+	shard := storeapi.ShardOf(pb.Space_PATHS, path, r.shards())
+	request := &pb.ReadRequest{Shard: uint32(shard), Path: path, Version: file.Version, Offset: start, Length: uint32(end - start)}
+	reply, err := ask(ctx, r, shard, (*replica.Replica).Read, request)
+	return reply.GetData(), err
+}
+
+func (r reader) Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error) {
+	content, err := r.ReadRange(ctx, path, file, 0, int(file.Size))
+	return rope.New(content), err
+}
+
+func (r reader) ContextGet(ctx context.Context, key string) ([]byte, bool, error) {
+	entries, err := r.lookup(ctx, pb.Space_CONTEXT, []string{key}, true)
+	if err != nil {
+		return nil, false, err
+	}
+	return entries[0].Content, entries[0].Kind == pb.Entry_VALUE, nil
+}
+
+func (r reader) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
+	return r.keys(ctx, pb.Space_CONTEXT, prefix, values)
+}
+
+func (r reader) Counter(ctx context.Context, key string) (*big.Int, error) {
+	value := new(big.Int)
+	entries, err := r.lookup(ctx, pb.Space_COUNTERS, []string{key}, true)
+	if err != nil || entries[0].Kind == pb.Entry_MISSING {
+		return value, err
+	}
+	return value, value.UnmarshalText(entries[0].Content)
+}
+
+// Messages relies on the workload's mailboxes fitting in one reply.
+func (r reader) Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error) {
+	entries, err := r.lookup(ctx, pb.Space_MAILBOXES, []string{mailbox}, false)
+	if err != nil {
+		return nil, 0, err
+	}
+	box := entries[0]
+	first := min(box.Oldest+uint64(skip), box.Next)
+	request := &pb.MessagesRequest{Version: r.version, Mailbox: mailbox, First: first, End: min(first+uint64(limit), box.Next)}
+	reply, err := ask(ctx, r, storeapi.ShardOf(pb.Space_MAILBOXES, mailbox, r.shards()), (*replica.Replica).Messages, request)
+	return reply.GetMessages(), int(box.Next - box.Oldest), err
+}
+
+// receipt returns how a run ended, as of a log index or later.
+func (r reader) receipt(ctx context.Context, run string, index uint64) (*pb.ReceiptReply, error) {
+	return ask(ctx, r, storeapi.ShardOf(pb.Space_CONTEXT, run, r.shards()), (*replica.Replica).Receipt, &pb.ReceiptRequest{Run: run, Index: index})
+}
+
+// output returns an ended run's output, which is smaller than a page.
+func (r reader) output(ctx context.Context, end *pb.End) (*pb.Output, error) {
+	data := end.Output.GetInline()
+	if end.Output.GetSerial() != 0 {
+		shard := storeapi.ShardOf(pb.Space_CONTEXT, end.Receipt.Id, r.shards())
+		reply, err := ask(ctx, r, shard, (*replica.Replica).Read, &pb.ReadRequest{Shard: uint32(shard), Body: end.Output, Length: storeapi.PageSize})
+		if err != nil {
+			return nil, err
+		}
+		data = reply.Data
+	}
+	output := new(pb.Output)
+	return output, output.UnmarshalVT(data)
+}
+
+// stage sends pieces to every holder of their shards, until a majority of each shard's replicas has synced them.
+func (l *link) stage(ctx context.Context, pieces []*pb.Piece) (proofs []*pb.StageProof, err error) {
+	for _, piece := range pieces {
+		l.sim.auditor.staged[[2]uint64{piece.Serial, uint64(piece.Ordinal)}] = slices.Clone(piece.Data)
+	}
+	for ; ctx.Err() == nil; l.sim.Sleep(retryDelay) {
+		config, synced := l.config, map[string]uint64{}
+		enough := false
+		l.sim.Await(callTimeout, func(wake func()) {
+			for _, store := range l.sim.stores {
+				request := &pb.StageRequest{Pieces: slices.DeleteFunc(slices.Clone(pieces), func(piece *pb.Piece) bool {
+					return !slices.Contains(storeapi.Holders(config.Shards[piece.Shard]), store.Name)
+				})}
+				if len(request.Pieces) == 0 {
+					continue
+				}
+				copyLate(l, store.Machine, request, store.stage)
+				send(l.machine, store.Machine, request, store.stage, func(reply *pb.StageReply, err error) {
+					if err == nil && !enough {
+						synced[store.Name] = reply.Incarnation
+						if _, enough = prove(config, pieces, synced); enough {
+							wake()
+						}
+					}
+				})
+			}
+		})
+		if proofs, ok := prove(config, pieces, synced); ok {
+			return proofs, nil
+		}
+	}
+	return nil, ctx.Err()
+}
+
+func prove(config *pb.Config, pieces []*pb.Piece, synced map[string]uint64) (proofs []*pb.StageProof, enough bool) {
+	for number, shard := range config.Shards {
+		if !slices.ContainsFunc(pieces, func(piece *pb.Piece) bool { return int(piece.Shard) == number }) {
+			continue
+		}
+		proof := &pb.StageProof{Shard: uint32(number)}
+		for _, name := range shard.Replicas {
+			if incarnation, ok := synced[name]; ok {
+				proof.Incarnations = append(proof.Incarnations, incarnation)
+			}
+		}
+		if len(proof.Incarnations) <= len(shard.Replicas)/2 {
+			return nil, false
+		}
+		proofs = append(proofs, proof)
+	}
+	return proofs, true
+}

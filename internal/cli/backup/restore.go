@@ -1,0 +1,214 @@
+package backup
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/big"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// The size of one run's worth of values.
+const (
+	batchEffects = 10_000
+	batchBytes   = 4 << 20
+)
+
+// A Backup is a file that has been read through and found whole.
+type Backup struct {
+	Summary
+	path     string
+	manifest manifest
+	// submodules are the context keys that belong to the tree, and so are restored with the files.
+	submodules []*api.ContextEntry
+}
+
+// Open checks a backup from end to end, so that a damaged one is refused before anything is restored.
+func Open(path string) (*Backup, error) {
+	b := &Backup{path: path}
+	err := b.each(func(header *tar.Header, content io.Reader) error {
+		switch {
+		case header.Name == manifestName:
+			return json.NewDecoder(content).Decode(&b.manifest)
+		case b.manifest.Format != format:
+			return io.EOF
+		case strings.HasPrefix(header.Name, filePrefix):
+			b.Files++
+		default:
+			b.Values++
+		}
+		if isSubmodule(header) {
+			value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))
+			b.submodules = append(b.submodules, &api.ContextEntry{Key: header.PAXRecords[keyRecord], Value: value})
+			return err
+		}
+		return nil
+	})
+	if b.manifest.Format != format && b.manifest.Format != 0 {
+		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", path, b.manifest.Format, format)
+	}
+	if err == nil && b.manifest.Format == 0 {
+		err = errors.New("it has no " + manifestName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole backup: %w", path, err)
+	}
+	b.Version = b.manifest.Version
+	return b, nil
+}
+
+func isSubmodule(header *tar.Header) bool {
+	return header.Name == contextName && header.Size > 0 && strings.HasPrefix(header.PAXRecords[keyRecord], access.GitSubmodules)
+}
+
+func (b *Backup) each(visit func(*tar.Header, io.Reader) error) error {
+	file, err := os.Open(b.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	plain, err := zstd.NewReader(file)
+	if err != nil {
+		return err
+	}
+	defer plain.Close()
+	for archive := tar.NewReader(plain); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			_, err = io.Copy(io.Discard, plain) // reaches the checksum
+			return err
+		}
+		if err == nil {
+			err = visit(header, archive)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// Restore loads the backup into a cluster that has no commits.
+func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
+	if head, err := cluster.Head(ctx); err != nil {
+		return err
+	} else if head > 0 {
+		return fmt.Errorf("this cluster is at version %d: restore only into a new one, for instance with another BRANCHYARD_DIR", head)
+	}
+	// Tenants must exist for their mailboxes, but their quotas must not get in the way until the end.
+	for _, tenant := range b.manifest.Tenants {
+		if _, err := cluster.SetTenant(ctx, &api.Tenant{Name: tenant.Name, Weight: tenant.Weight}); err != nil {
+			return err
+		}
+	}
+	if err := b.restoreFiles(ctx, cluster); err != nil {
+		return err
+	}
+	if err := b.restoreValues(ctx, cluster); err != nil {
+		return err
+	}
+	if b.manifest.Policy != "" {
+		if err := committed(cluster.SetPolicy(ctx, b.manifest.Policy)); err != nil {
+			return err
+		}
+	}
+	var failures []error
+	for _, tenant := range b.manifest.Tenants {
+		if _, err := cluster.SetTenant(ctx, tenant); err != nil {
+			failures = append(failures, fmt.Errorf("the data is restored, but give tenant %s its settings again: %w", tenant.Name, err))
+		}
+	}
+	return errors.Join(failures...)
+}
+
+func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error {
+	stopped := errors.New("the import stopped")
+	result, err := cluster.Import(ctx, &api.ImportHeader{Message: b.message(), Context: b.submodules}, func(yield func(client.File, error) bool) {
+		err := b.each(func(header *tar.Header, content io.Reader) error {
+			path, isFile := strings.CutPrefix(header.Name, filePrefix)
+			file := client.File{Path: path, Mode: syscall.S_IFLNK | uint32(header.Mode), Data: []byte(header.Linkname)}
+			if header.Typeflag != tar.TypeSymlink {
+				file.Mode, file.Size = syscall.S_IFREG|uint32(header.Mode), header.Size
+				file.Open = func() (io.ReadCloser, error) { return io.NopCloser(content), nil }
+			}
+			if isFile && !yield(file, nil) {
+				return stopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, stopped) {
+			yield(client.File{}, err)
+		}
+	})
+	return committed(result.GetReceipt(), err)
+}
+
+func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) error {
+	var batch []*api.Effect
+	var size int
+	flush := func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		result, err := cluster.Run(ctx, &api.RunSpec{Message: b.message(), Effects: batch})
+		batch, size = nil, 0
+		return committed(result.GetReceipt(), err)
+	}
+	if err := b.each(func(header *tar.Header, content io.Reader) error {
+		key, isValue := header.PAXRecords[keyRecord]
+		if !isValue || isSubmodule(header) {
+			return nil
+		}
+		value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))
+		if err != nil {
+			return err
+		}
+		if batch, err = appendEffects(batch, header.Name, key, value); err != nil {
+			return err
+		}
+		if size += len(key) + len(value); size < batchBytes && len(batch) < batchEffects {
+			return nil
+		}
+		return flush()
+	}); err != nil {
+		return err
+	}
+	return flush()
+}
+
+func appendEffects(effects []*api.Effect, kind, key string, value []byte) ([]*api.Effect, error) {
+	switch kind {
+	case contextName:
+		return append(effects, &api.Effect{Kind: api.Effect_KIND_CONTEXT_PUT, Key: key, Value: value}), nil
+	case messageName:
+		return append(effects, &api.Effect{Kind: api.Effect_KIND_MESSAGE_SEND, Key: key, Value: value}), nil
+	}
+	left, valid := new(big.Int).SetString(string(value), 10)
+	if kind != counterName || !valid {
+		return nil, fmt.Errorf("the backup holds a %q for key %q that makes no sense", kind, key)
+	}
+	// A counter can be larger than one increment.
+	for step := big.NewInt(int64(left.Sign()) * math.MaxInt64); !left.IsInt64(); left.Sub(left, step) {
+		effects = append(effects, &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: key, Amount: step.Int64()})
+	}
+	return append(effects, &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: key, Amount: left.Int64()}), nil
+}
+
+func committed(receipt *api.Receipt, err error) error {
+	if err == nil && receipt.Outcome != api.Committed {
+		return fmt.Errorf("restoring was %s: %s", receipt.Outcome, receipt.Detail)
+	}
+	return err
+}

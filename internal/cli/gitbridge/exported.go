@@ -1,0 +1,218 @@
+package gitbridge
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli/backup"
+)
+
+// The trailers that tie the two histories together. They say what a commit claims to be, and amending or rebasing keeps them.
+const (
+	clusterTrailer = "Branchyard-Cluster: " // on an exported commit
+	versionTrailer = "Branchyard-Version: " // with it
+	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
+)
+
+// committerDomain ends the address of an exported commit's committer, whom git replaces when it amends, rebases or picks one.
+const committerDomain = "@branchyard.invalid"
+
+// errForeign says that a git commit is not an export of this cluster.
+var errForeign = errors.New("was not exported from this cluster")
+
+// trailer returns the value of the last line of message that starts with name.
+func trailer(message, name string) string {
+	start := strings.LastIndex("\n"+message, "\n"+name)
+	if start < 0 {
+		return ""
+	}
+	value, _, _ := strings.Cut(message[start+len(name):], "\n")
+	return value
+}
+
+// An export is a git commit with an export's trailers.
+type export struct {
+	id, parent, cluster, hash string
+	version                   uint64
+	// rewritten says that somebody has amended, rebased or cherry-picked it.
+	rewritten bool
+	// inherited says that it came from a cluster whose backup this one was restored from.
+	inherited bool
+	// collected says that its version is no longer kept.
+	collected bool
+}
+
+// A verifier tells exports from commits that only look like them.
+type verifier struct {
+	*workspace
+	objects *objects
+	origins func() ([]backup.Origin, error)
+}
+
+func newVerifier(w *workspace, o *objects) *verifier {
+	return &verifier{w, o, sync.OnceValues(func() ([]backup.Origin, error) { return backup.Origins(w.ctx, w.Client) })}
+}
+
+// claim returns what a commit says of itself. Its version is 0 if it says nothing.
+func (v *verifier) claim(id string) (*export, error) {
+	raw, err := v.objects.read(id)
+	return parseClaim(id, raw), err
+}
+
+func parseClaim(id string, raw []byte) *export {
+	header, message, _ := strings.Cut(string(raw), "\n\n")
+	e := &export{id: id, cluster: trailer(message, clusterTrailer), hash: trailer(message, hashTrailer)}
+	e.version, _ = strconv.ParseUint(trailer(message, versionTrailer), 10, 63)
+	_, parents, _ := strings.Cut(header, "\nparent ")
+	e.parent, _, _ = strings.Cut(parents, "\n")
+	e.rewritten = !strings.Contains(trailer(header, "committer "), committerDomain+"> ")
+	return e
+}
+
+// verify returns errForeign unless the commit's tree is one that this workspace has had.
+func (v *verifier) verify(e *export) error {
+	foreign := fmt.Errorf("commit %.12s %w", e.id, errForeign)
+	if e.version == 0 {
+		return foreign
+	}
+	// A copy on top of other commits may have the right tree, but the workspace does not have those commits.
+	if e.rewritten && e.parent != "" {
+		raw, _, err := v.objects.find(e.parent)
+		if parent := parseClaim(e.parent, raw); err != nil || parent.version == 0 || parent.rewritten {
+			return cmp.Or(err, foreign)
+		}
+	}
+	if e.version <= v.head && (e.cluster == "" || e.cluster == v.caller.Cluster) {
+		commit, err := v.commit(e.version)
+		switch {
+		case err != nil:
+			return err
+		case commit == nil && e.cluster != "" && !e.rewritten:
+			e.collected = true
+			return nil
+		case commit == nil:
+			foreign = fmt.Errorf("%w, or its version %d is no longer kept", foreign, e.version)
+		case strings.EqualFold(hex.EncodeToString(commit.Hash), e.hash):
+			same, err := v.sameTree(e)
+			if err == nil && !same {
+				err = fmt.Errorf("%w: it has the trailers of version %d, but other files", foreign, e.version)
+			}
+			return err
+		}
+	}
+	// A backup holds no history to compare with, so only a commit that nobody has rewritten will do.
+	origins, err := v.origins()
+	if err != nil || e.rewritten {
+		return cmp.Or(err, foreign)
+	}
+	for _, origin := range origins {
+		if (e.cluster == "" || origin.Cluster == "" || e.cluster == origin.Cluster) && e.cluster != v.caller.Cluster {
+			if e.inherited = e.version <= origin.Version; e.inherited {
+				return nil
+			}
+			foreign = fmt.Errorf("commit %.12s %w: it is newer than the backup that was restored, so import it first", e.id, errForeign)
+		}
+	}
+	return foreign
+}
+
+// sameTree compares a commit's tree with its version's files, as far as the caller may read them.
+func (v *verifier) sameTree(e *export) (bool, error) {
+	repo := v.objects.repo
+	if written, err := repo.writtenTips(); err != nil || slices.Contains(written, e.id) {
+		return err == nil, err
+	}
+	entries, treeErr := repo.readTree(e.id)
+	files, listErr := v.list(e.version, "")
+	noted, notesErr := readSubmodules(v.ctx, v.Client, e.version, "")
+	if err := errors.Join(treeErr, listErr, notesErr); err != nil {
+		return false, err
+	}
+	held := newSubmodules(entries.submodules())
+	if e.rewritten && !maps.Equal(held.commits, noted) {
+		return false, nil
+	}
+	maps.DeleteFunc(entries, func(path string, e entry) bool { return !e.isBlob() || !v.rules.CanRead(path) })
+	maps.DeleteFunc(files, func(path string, file *api.Entry) bool {
+		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path)
+	})
+	if !maps.EqualFunc(entries, files, func(e entry, file *api.Entry) bool { return e.mode == gitMode(file.Mode) }) {
+		return false, nil
+	}
+	paths := slices.Collect(maps.Keys(entries))
+	ids := make([]string, len(paths))
+	for n, path := range paths {
+		ids[n] = entries[path].id
+	}
+	err := v.objects.readAll(ids, func(n int, blob []byte, err error) error {
+		if err == nil {
+			err = v.compare(e, paths[n], files[paths[n]], blob)
+		}
+		return err
+	})
+	if errors.Is(err, errForeign) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// compare returns errForeign unless blob is the file, or what an export makes of it under some attributes.
+func (v *verifier) compare(e *export, path string, file *api.Entry, blob []byte) error {
+	switch sum := sha256.Sum256(blob); {
+	case bytes.Equal(sum[:], file.Sha256), !e.rewritten && bytes.Equal(blob, pointer(file.Sha256, file.Size)):
+		return nil
+	case e.rewritten:
+		return errForeign
+	}
+	content, err := v.ReadFile(v.ctx, path, &e.version)
+	if err == nil && !bytes.Equal(withLF(content), blob) {
+		err = errForeign
+	}
+	return err
+}
+
+// newestExport returns the newest state of the workspace that a revision descends from, or nil.
+func (v *verifier) newestExport(revision string) (newest *export, err error) {
+	for found := []string(nil); ; {
+		e, err := v.firstExport(revision, found)
+		if err != nil || e == nil {
+			return newest, err
+		}
+		// Several branches may have been exported to.
+		if found = append(found, e.id); newest == nil || !e.inherited && (newest.inherited || e.version > newest.version) {
+			newest = e
+		}
+	}
+}
+
+// firstExport looks through a revision's history, children first.
+func (v *verifier) firstExport(revision string, excluded []string) (*export, error) {
+	for skip, count := 0, 16; ; skip, count = skip+count, count*8 {
+		ids, err := v.objects.repo.revList(revision, excluded, "--topo-order", "--basic-regexp", "--grep=^"+hashTrailer, fmt.Sprint("--skip=", skip), fmt.Sprint("--max-count=", count))
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			e, err := v.claim(id)
+			if err == nil {
+				err = v.verify(e)
+			}
+			if !errors.Is(err, errForeign) {
+				return e, err
+			}
+		}
+		if len(ids) < count {
+			return nil, nil
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package gitbridge
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// writeHistory writes a git commit for each version in (after, last] that changed a file or a submodule, or imported a revision.
+func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
+	if err := s.recallUnnoted(after); err != nil {
+		return err
+	}
+	return s.ReplayWith(s.ctx, &api.ReplayRequest{After: after, Last: last, ForGit: true}, func(change *api.FileChange) error {
+		if err := s.apply(change); err != nil || change.Commit == nil {
+			return err
+		}
+		if progress != nil {
+			progress(change.Version, last)
+		}
+		commit := change.Commit
+		message := fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run), commit.Tenant, commit.Run)
+		if s.stale {
+			return s.writeSnapshot(commit, message)
+		}
+		if revision := trailer(commit.Message, access.GitTrailer); revision != "" && s.imported == nil {
+			if err := s.joinUnnoted(commit.Tenant, revision); err != nil {
+				return err
+			}
+		}
+		return s.writeCommit(commit, message, false)
+	})
+}
+
+// apply adds a change to the commit under way.
+func (s *stream) apply(change *api.FileChange) error {
+	path, err := api.UnquotePath(change.Path)
+	if err != nil || s.stale {
+		return err
+	}
+	switch change.Kind {
+	case api.FileChange_KIND_CONTEXT:
+		return s.applyNote(path, change.Data)
+	case api.FileChange_KIND_SPLICED:
+		file, err := s.splice(path, change)
+		if err != nil {
+			return err
+		}
+		return s.putSpliced(path, file)
+	case api.FileChange_KIND_OMITTED:
+		if change.Mode, change.Data, err = s.read(path, change.Version); err != nil {
+			return err
+		}
+	}
+	if delete(s.merged.newest, path); change.Kind != api.FileChange_KIND_DELETED {
+		if isAttributes(path) && !s.submodules.inTheWayOf(path) {
+			s.attributes.set(path, gitMode(change.Mode), change.Data)
+		}
+		return s.putWhole(path, change.Mode, change.Data, s.isImported(path))
+	}
+	if !s.submodules.inTheWayOf(path) {
+		s.attributes.set(path, 0, nil)
+		s.remember(path, nil)
+		s.changes = append(s.changes, treeChange{path: path})
+	}
+	return nil
+}
+
+func (s *stream) applyNote(key string, value []byte) error {
+	if path, isSubmodule := strings.CutPrefix(key, access.GitSubmodules); isSubmodule {
+		// The files that a submodule hid come back when it goes.
+		s.stale = !s.putSubmodule(path, string(value)) && s.submodules.commits[path] != ""
+		return nil
+	}
+	revision, dir, n, isNote := parseNote(strings.TrimPrefix(key, access.GitImports), value)
+	if !isNote {
+		return nil
+	}
+	if s.imported = &n; dir != "" {
+		return nil
+	}
+	return s.join(revision)
+}
+
+// isImported reports whether a path's content in the commit under way came from git.
+func (s *stream) isImported(path string) bool {
+	return s.imported != nil && !slices.Contains(s.imported.Local, api.QuotePath(path))
+}
+
+// join makes a revision a parent of the commit under way, if the repository has it and the branch does not.
+func (s *stream) join(revision string) error {
+	found, err := s.repo.present(revision)
+	if err != nil || len(found) == 0 {
+		return err
+	}
+	if s.parent != "" {
+		if has, err := s.repo.isAncestor(revision, s.parent); err != nil || has {
+			return err
+		}
+	}
+	s.joined = append(s.joined, revision)
+	return nil
+}
+
+func (s *stream) putSubmodules(commits map[string]string) {
+	s.submodules = newSubmodules(nil)
+	for _, path := range slices.Sorted(maps.Keys(commits)) {
+		s.putSubmodule(path, commits[path])
+	}
+}
+
+// putSubmodule reports false if git cannot hold it.
+func (s *stream) putSubmodule(path, commit string) bool {
+	if !s.repo.isID(commit) || limits.CheckPath(path) != nil || forbidden(path, true) || s.submodules.cover(keys.Parent(path)) {
+		if commit != "" {
+			s.report.Skipped = append(s.report.Skipped, api.QuotePath(path))
+		}
+		return false
+	}
+	s.submodules.add(path, commit)
+	s.changes = append(s.changes, treeChange{path: path, mode: submoduleMode, id: commit})
+	return true
+}
+
+func (s *stream) read(path string, version uint64) (mode uint32, data []byte, err error) {
+	_, err = s.Walk(s.ctx, &api.ExportRequest{Path: api.QuotePath(path), At: &version, OneFile: true}, func(_ string, file *api.File) error {
+		mode, data = file.Entry.Mode, file.Data
+		return nil
+	})
+	return mode, data, err
+}
+
+// writeSquashed writes the versions in (after, last] as one git commit.
+func (s *stream) writeSquashed(after uint64, last *api.Commit) error {
+	squashed := &api.Commit{Version: last.Version, Hash: last.Hash, UnixNs: last.UnixNs, Tenant: "branchyard"}
+	return s.writeSnapshot(squashed, fmt.Sprintf("Versions %d to %d\n\n", after+1, last.Version))
+}
+
+// writeSnapshot writes the whole workspace at a version, in place of the commit under way.
+func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
+	s.pending = pending{}
+	clear(s.merged.newest)
+	files, err := s.list(commit.Version, "")
+	if err != nil {
+		return err
+	}
+	attributes, err := s.loadAttributes(commit.Version, "", files)
+	if err != nil {
+		return err
+	}
+	s.attributes.close()
+	s.attributes = attributes
+	if err := s.applyAllNotes(commit.Version); err != nil {
+		return err
+	}
+	if _, err := s.Walk(s.ctx, &api.ExportRequest{At: &commit.Version}, func(path string, file *api.File) error {
+		return s.putWhole(path, file.Entry.Mode, file.Data, false)
+	}); err != nil {
+		return err
+	}
+	return s.writeCommit(commit, message, true)
+}
+
+// applyAllNotes gives the commit under way a version's submodules, and as parents the newest revisions that it has imported.
+func (s *stream) applyAllNotes(version uint64) error {
+	imported, notesErr := readNotes(s.ctx, s.Client, version, "")
+	last, _, lastErr := readLastImported(s.repo, s.Client, version, s.caller.Tenant, "")
+	commits, err := readSubmodules(s.ctx, s.Client, version, "")
+	if err := errors.Join(notesErr, lastErr, err); err != nil {
+		return err
+	}
+	if len(imported[""]) == 0 {
+		unnoted, err := s.repo.readTree(last)
+		if err != nil {
+			return err
+		}
+		maps.Copy(commits, unnoted.submodules())
+	}
+	s.putSubmodules(commits)
+	revisions, err := s.repo.present(slices.Sorted(maps.Keys(imported[""].whole(last)))...)
+	if err != nil || len(revisions) == 0 {
+		return err
+	}
+	newest, err := s.repo.run(append([]string{"merge-base", "--independent"}, revisions...)...)
+	for _, revision := range strings.Fields(newest) {
+		_, sourceErr := s.addSource(revision)
+		err = cmp.Or(err, sourceErr, s.join(revision))
+	}
+	return err
+}
+
+func (s *stream) putWhole(path string, mode uint32, data []byte, cameFromGit bool) (err error) {
+	mark := s.put(path, mode)
+	if mark == 0 {
+		return nil
+	}
+	if gitMode(mode) != linkMode {
+		data, err = s.blobOf(path, data, cameFromGit)
+	}
+	s.writeBlob(mark, int64(len(data)), bytes.NewReader(data))
+	return err
+}
+
+// put adds a file to the commit under way, and returns the mark that its blob must have, or zero if git cannot hold it.
+func (s *stream) put(path string, mode uint32) (mark int) {
+	mode = gitMode(mode)
+	if blocked := s.submodules.inTheWayOf(path); blocked || forbidden(path, mode == linkMode) {
+		if s.report.Skipped = append(s.report.Skipped, api.QuotePath(path)); !blocked {
+			s.changes = append(s.changes, treeChange{path: path})
+		}
+		return 0
+	}
+	s.marks++
+	s.changes = append(s.changes, treeChange{path: path, mode: mode, mark: s.marks})
+	return s.marks
+}

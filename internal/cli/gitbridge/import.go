@@ -1,0 +1,274 @@
+package gitbridge
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+)
+
+// An import that loses a race for its paths merges again, up to importTries times, after a random rest of up to retryRest for each try so far.
+const importTries, retryRest = 12, 50 * time.Millisecond
+
+// ImportOptions says what to import.
+type ImportOptions struct {
+	client.ImportOptions
+	// Revision defaults to HEAD.
+	Revision string
+	// Base is the revision that the workspace already has. It defaults to the merge base.
+	Base string
+}
+
+// An importer merges one revision into one version of the workspace. Its paths start at the prefix.
+type importer struct {
+	*workspace
+	ancestry
+	repo     repository
+	objects  *objects
+	options  ImportOptions
+	revision string
+	// export is the newest that the revision descends from, if any.
+	export string
+
+	policy     *policy.Policy
+	attributes *attributes
+	files      map[string]*api.Entry
+	// submodules are the workspace's, and notedSubmodules those of them that have a context key.
+	submodules, notedSubmodules map[string]string
+
+	// unclean holds the content of the files that were fetched, where git stores another.
+	unclean map[string][]byte
+}
+
+// Import merges a revision into the workspace, as one commit. After a conflict, which the receipt names, nothing is imported.
+func Import(ctx context.Context, cluster *client.Client, dir string, options ImportOptions) (*client.ImportReport, error) {
+	repo, err := open(ctx, dir)
+	if err != nil {
+		return nil, err
+	}
+	revision, err := repo.mustResolve(cmp.Or(options.Revision, "HEAD"))
+	if err != nil {
+		return nil, err
+	}
+	if options.Message == "" {
+		if options.Message, err = repo.run("rev-list", "--max-count=1", "--no-commit-header", "--format=%s", revision, "--"); err != nil {
+			return nil, err
+		}
+	}
+	for tries := 1; ; tries++ {
+		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}}
+		report, raced, err := i.run(cluster)
+		if !raced || options.ID != "" || tries == importTries {
+			return report, err
+		}
+		sleep.For(ctx, rand.N(time.Duration(tries)*retryRest))
+	}
+}
+
+// run also reports whether the merge was clean, but lost to a commit that came after it.
+func (i *importer) run(cluster *client.Client) (report *client.ImportReport, raced bool, err error) {
+	if i.objects, err = i.repo.openObjects(); err != nil {
+		return nil, false, err
+	}
+	defer i.objects.stop()
+	if err := i.readWorkspace(cluster); err != nil {
+		return nil, false, err
+	}
+	defer i.attributes.close()
+	bases, err := i.findBases()
+	if err != nil {
+		return nil, false, err
+	}
+	base, baseErr := i.baseTree(bases)
+	theirs, err := i.repo.readTree(i.revision)
+	if err := errors.Join(baseErr, err); err != nil {
+		return nil, false, err
+	}
+	p, err := i.mergeTrees(bases, base, theirs)
+	if err != nil {
+		return nil, false, err
+	}
+	header, err := i.header(bases, p)
+	if err != nil {
+		return nil, false, err
+	}
+	stopped := errors.New("the import stopped")
+	result, err := cluster.Import(i.ctx, header, func(yield func(client.File, error) bool) {
+		err := i.send(p, func(file client.File) error {
+			if !yield(file, nil) {
+				return stopped
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, stopped) {
+			yield(client.File{}, err)
+		}
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	result.Unchanged += p.unchanged
+	report = &client.ImportReport{ImportResult: result}
+	for _, path := range slices.Sorted(maps.Keys(tree(p.after).submodules())) {
+		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
+	}
+	return report, len(p.conflicts) == 0 && result.Receipt.GetReason() == api.ReasonConflict, nil
+}
+
+func (i *importer) readWorkspace(cluster *client.Client) (err error) {
+	ctx, dir := i.repo.ctx, i.options.Prefix
+	if i.workspace, err = connect(ctx, cluster, i.options.Tenant); err != nil {
+		return err
+	}
+	declared, err := cluster.Policy(ctx)
+	if err != nil {
+		return err
+	}
+	var errs [4]error
+	i.policy, errs[0] = policy.Parse(declared.Text)
+	i.ancestry, errs[1] = i.readAncestry(i.head)
+	i.files, errs[2] = i.list(i.head, dir)
+	i.notedSubmodules, errs[3] = readSubmodules(ctx, cluster, i.head, dir)
+	if err := cmp.Or(errs[:]...); err != nil {
+		return err
+	}
+	if i.submodules = i.notedSubmodules; len(i.notes) == 0 && i.lastImported != "" {
+		last, err := i.repo.readTree(i.lastImported)
+		if err != nil {
+			return err
+		}
+		i.submodules = last.submodules()
+	}
+	i.attributes, err = i.loadAttributes(i.head, dir, i.files)
+	return err
+}
+
+// privateSpace is for the notes of a tenant that may write only part of the directory. Nobody else relies on those.
+func (i *importer) privateSpace() string { return "private/" + i.rules.Tenant.Name + "/" }
+
+func (i *importer) checkReadable(path string) error {
+	if path = within(i.options.Prefix, path); !i.rules.CanRead(path) {
+		return fmt.Errorf("%w: the revision changes %q, which the tenant %q may not read", client.ErrDenied, path, i.rules.Tenant.Name)
+	}
+	return nil
+}
+
+// header has the conflicts of a plan, or else the context keys that land with its files.
+func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
+	dir := i.options.Prefix
+	header := &api.ImportHeader{
+		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
+		Message: strings.ToValidUTF8(i.options.Message, "?") + "\n\n" + access.GitTrailer + i.revision,
+	}
+	for _, path := range p.conflicts {
+		header.Conflicts = append(header.Conflicts, api.QuotePath(within(dir, path)))
+	}
+	for _, path := range p.read {
+		header.FileReads = append(header.FileReads, api.QuotePath(within(dir, path)))
+	}
+	if len(p.conflicts) > 0 || slices.Contains(bases, i.revision) && i.options.Base == "" {
+		return header, nil
+	}
+	space := ""
+	if !i.rules.CanWrite(dir) {
+		space = i.privateSpace()
+	}
+	n, err := i.newNote(bases)
+	if err != nil {
+		return nil, err
+	}
+	put := func(key string, value []byte) {
+		header.Context = append(header.Context, &api.ContextEntry{Key: api.QuotePath(key), Value: value})
+	}
+	// Two imports that edit one file under its rule could both bring the same commit.
+	exclusive := false
+	for path, after := range p.after {
+		before := p.before[path]
+		if before.mode == submoduleMode || after.mode == submoduleMode {
+			exclusive = true
+			put(access.GitSubmodules+within(dir, path), []byte(tree{path: after}.submodules()[path]))
+		}
+		if exclusive = exclusive || i.merges(path, p); i.keepsContent(path, p) {
+			n.Local = append(n.Local, api.QuotePath(within(dir, path)))
+		}
+	}
+	for path, commit := range i.submodules {
+		if _, changes := p.after[path]; !changes && i.notedSubmodules[path] == "" && space == "" {
+			put(access.GitSubmodules+within(dir, path), []byte(commit))
+		}
+	}
+	if exclusive {
+		header.ContextReads = []string{space + access.GitImports, access.GitSubmodules}
+	}
+	value, err := json.Marshal(n)
+	put(noteKey(space, i.revision, dir), value)
+	return header, err
+}
+
+// merges reports whether a file's change can also merge with edits that land during the import.
+func (i *importer) merges(path string, p *plan) bool {
+	return p.before[path].isFile() && p.after[path].isFile() && i.rule(path).Kind != merge.None
+}
+
+// keepsContent reports whether only the mode changes of a file that git stores otherwise.
+func (i *importer) keepsContent(path string, p *plan) bool {
+	return i.unclean[path] != nil && p.after[path].isFile() && p.after[path].id == p.before[path].id
+}
+
+// send hands over the deletions, and then the files.
+func (i *importer) send(p *plan, send func(client.File) error) error {
+	if len(p.conflicts) > 0 {
+		return nil
+	}
+	var paths, ids []string
+	for _, path := range slices.Sorted(maps.Keys(p.after)) {
+		if after := p.after[path]; after.isBlob() {
+			paths, ids = append(paths, path), append(ids, after.id)
+		} else if p.before[path].isBlob() {
+			if err := send(client.File{Path: within(i.options.Prefix, path), Delete: true}); err != nil {
+				return err
+			}
+		}
+	}
+	return i.objects.readAll(ids, func(n int, content []byte, err error) error {
+		path := paths[n]
+		if err != nil {
+			return fmt.Errorf("%q: %w", path, err)
+		}
+		if i.options.Progress != nil {
+			i.options.Progress(n, len(paths))
+		}
+		file := client.File{Path: within(i.options.Prefix, path), Mode: p.after[path].mode, Data: content, Merge: i.merges(path, p)}
+		if i.keepsContent(path, p) {
+			file.Data = i.unclean[path]
+		}
+		if p.before[path].isFile() && p.after[path].isFile() {
+			file.Mode = withPermissions(i.files[path].Mode, file.Mode)
+		}
+		return send(file)
+	})
+}
+
+// withPermissions keeps the permissions that git does not know of. Whoever may read an executable file may run it.
+func withPermissions(old, mode uint32) uint32 {
+	switch mode {
+	case gitMode(old):
+		return old
+	case executableMode:
+		return old | 0o100 | old&0o444>>2
+	}
+	return old &^ 0o111
+}

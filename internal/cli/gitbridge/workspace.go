@@ -1,0 +1,83 @@
+package gitbridge
+
+import (
+	"context"
+	"errors"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+)
+
+// A workspace is a cluster as one caller sees it.
+type workspace struct {
+	*client.Client
+	ctx    context.Context
+	caller *api.Caller
+	// rules are those of the token, or of the tenant that it acts as.
+	rules access.Rules
+	head  uint64
+}
+
+// connect takes the head. The tenant is "" for the token's own.
+func connect(ctx context.Context, cluster *client.Client, tenant string) (w *workspace, err error) {
+	w = &workspace{Client: cluster, ctx: ctx}
+	if w.caller, err = cluster.Ping(ctx); err != nil {
+		return nil, err
+	}
+	if w.rules.Operator = w.caller.Operator && tenant == ""; tenant == "" {
+		tenant = w.caller.Tenant
+	}
+	tenants, err := cluster.Tenants(ctx)
+	if err != nil {
+		return nil, err
+	}
+	w.rules.Tenant = &api.Tenant{Name: tenant}
+	for _, known := range tenants {
+		if known.Name == tenant {
+			w.rules.Tenant = known
+		}
+	}
+	w.head, err = cluster.Head(ctx)
+	return w, err
+}
+
+// list returns the files under a directory, by their paths from there.
+func (w *workspace) list(at uint64, dir string) (map[string]*api.Entry, error) {
+	files := map[string]*api.Entry{}
+	_, err := w.Walk(w.ctx, &api.ExportRequest{Path: api.QuotePath(dir), At: &at, EntriesOnly: true}, func(path string, file *api.File) error {
+		if name, inside := strings.CutPrefix(path, within(dir, "")); inside {
+			files[name] = file.Entry
+		}
+		return nil
+	})
+	if errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	return files, err
+}
+
+// loadAttributes reads the .gitattributes among the files that list returned.
+func (w *workspace) loadAttributes(at uint64, dir string, files map[string]*api.Entry) (*attributes, error) {
+	a := newAttributes(w.ctx)
+	for name, file := range files {
+		if isAttributes(name) {
+			content, err := w.ReadFile(w.ctx, within(dir, name), &at)
+			if err != nil {
+				return nil, err
+			}
+			a.set(name, gitMode(file.Mode), content)
+		}
+	}
+	return a, nil
+}
+
+// commit returns a version's commit, or nil if it is not kept.
+func (w *workspace) commit(version uint64) (*api.Commit, error) {
+	commits, err := w.Log(w.ctx, "", &version, 1)
+	if len(commits) == 0 || commits[0].Version != version {
+		return nil, err
+	}
+	return commits[0], err
+}

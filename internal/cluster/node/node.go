@@ -1,0 +1,189 @@
+// Package node gives every role what a process needs: its folder, identity, sockets, log and metrics.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Node is one process of a cluster.
+type Node struct {
+	Name, Role string
+	// Dir holds the node's data. It may be empty, or an old copy.
+	Dir string
+	// Incarnation is random, and tells this process from earlier ones of the same name.
+	Incarnation uint64
+	Settings    folder.Settings
+
+	Server  *wire.Server
+	Peers   *wire.Pool
+	HTTP    *http.ServeMux
+	Metrics *prometheus.Registry
+	Log     *slog.Logger
+
+	tls     *tls.Config
+	lock    *os.File
+	sockets []net.Listener
+	health  atomic.Pointer[Health]
+	closing context.Context
+	close   context.CancelFunc
+}
+
+// Open prepares a node with its data in dir. It refuses a folder that another node wrote.
+func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error) {
+	config, err := settings.Credentials.Mutual()
+	if err != nil {
+		return nil, err
+	}
+	if err := disk.MakeDir(vfs.Default, dir); err != nil {
+		return nil, err
+	}
+	lock, err := folder.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := claim(dir, settings); err != nil {
+		lock.Close()
+		return nil, err
+	}
+	n := &Node{
+		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
+		Server: wire.NewServer(config), Peers: wire.NewPool(config, settings.Routes),
+		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config, lock: lock,
+	}
+	n.closing, n.close = context.WithCancel(context.Background())
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.SetHealth(false, "starting")
+	n.mountEndpoints()
+	return n, nil
+}
+
+// Sequencers returns the addresses of those in the node's settings, and of any that have joined since.
+func (n *Node) Sequencers(config *pb.Config) (addresses []string) {
+	for _, member := range n.Settings.Sequencers {
+		addresses = append(addresses, member.Address)
+	}
+	for _, known := range config.Nodes {
+		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	return addresses
+}
+
+// NewIncarnation returns a random number that is not zero.
+func NewIncarnation() uint64 {
+	var random [8]byte
+	rand.Read(random[:])
+	return binary.LittleEndian.Uint64(random[:]) | 1
+}
+
+// claim marks dir as this node's. A mark that cannot be understood is damage, which the role deals with.
+func claim(dir string, settings folder.Settings) error {
+	path, owner := filepath.Join(dir, "OWNER"), fmt.Sprintf("node %s of cluster %s", settings.Name, settings.Credentials.Cluster())
+	mark, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if string(mark) == sealed(owner) {
+		return nil
+	}
+	if other, _, _ := strings.Cut(string(mark), "\n"); string(mark) == sealed(other) {
+		return fmt.Errorf("%s holds the data of %s, not of %s", dir, other, owner)
+	}
+	return renameio.WriteFile(path, []byte(sealed(owner)), 0o600)
+}
+
+// sealed writes a line twice, so that damage to one copy shows.
+func sealed(line string) string { return line + "\n" + line + "\n" }
+
+// Listen opens both sockets and serves them until Close. Register handlers first.
+func (n *Node) Listen() error {
+	peers, err := listen(n.Settings.Address)
+	if err != nil {
+		return err
+	}
+	clients, err := listen(n.Settings.HTTPAddress)
+	if err != nil {
+		peers.Close()
+		return err
+	}
+	n.sockets = []net.Listener{peers, clients}
+	server := &http.Server{
+		Handler: n.HTTP, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 5 * time.Minute,
+		ErrorLog:  slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+		Protocols: new(http.Protocols),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 10_000, MaxReadFrameSize: 1 << 20, SendPingTimeout: 15 * time.Second,
+			MaxReceiveBufferPerConnection: 4<<20 - 1, MaxReceiveBufferPerStream: 4<<20 - 1,
+		},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	clients = tunedListener{clients}
+	if !folder.Plaintext(n.Settings.HTTPAddress) {
+		clients = tls.NewListener(clients, &tls.Config{Certificates: n.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}})
+	}
+	context.AfterFunc(n.closing, func() { server.Close() })
+	go n.Server.Serve(n.closing, peers)
+	go func() {
+		if err := server.Serve(clients); n.closing.Err() == nil {
+			n.Log.Error("the HTTP server stopped", "error", err)
+		}
+	}()
+	return nil
+}
+
+// listen takes every interface unless the address is a loopback one, since a machine's public name
+// often does not resolve to an address of its own.
+func listen(address string) (net.Listener, error) {
+	if _, port, err := net.SplitHostPort(address); err == nil && !folder.Plaintext(address) {
+		address = ":" + port
+	}
+	return net.Listen("tcp", address)
+}
+
+// Close ends the node's servers and connections.
+func (n *Node) Close() {
+	n.close()
+	n.Peers.Close()
+	// Whoever sees the lock go may start the next process, which needs these ports.
+	for _, socket := range n.sockets {
+		socket.Close()
+	}
+	n.lock.Close()
+}
+
+// A tunedListener accepts sockets that cost less to use.
+type tunedListener struct{ net.Listener }
+
+func (l tunedListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return tune.Socket(conn), err
+}

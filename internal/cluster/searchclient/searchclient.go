@@ -1,0 +1,125 @@
+// Package searchclient is the stores as package search sees them.
+package searchclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/search"
+)
+
+const (
+	// pagesAtOnce bounds what one process asks of the stores: enough for one search of a cluster with the usual shards.
+	pagesAtOnce = 12
+	// A scan keeps its place for this many pages, so that in a burst searches end one by one, and not all at the last.
+	pagesPerTurn = 16
+	// maxResult bounds the bytes of a scan, with about what each field takes in memory.
+	maxResult, fieldBytes = 512 << 20, 64
+)
+
+// A Client serves every search of one process.
+type Client struct {
+	stores *snapshot.Client
+	// Pages is where scans take turns. Its owner sets the tenants' weights.
+	Pages  *fair.Gate
+	recent recent
+}
+
+// New returns a client that remembers nothing yet.
+func New(stores *snapshot.Client) *Client {
+	return &Client{stores: stores, Pages: fair.NewGate(pagesAtOnce, fair.Options{}), recent: recent{turn: make(chan struct{}, 1)}}
+}
+
+// For returns a source that reads on a tenant's behalf. Scans borrow from its share of memory, and charge
+// hears of the CPU time that they take, here and at the stores.
+func (c *Client) For(tenant string, share memory.Share, charge func(time.Duration)) search.Source {
+	return source{c, tenant, share, charge}
+}
+
+type source struct {
+	*Client
+	tenant string
+	share  memory.Share
+	charge func(time.Duration)
+}
+
+func (s source) Scan(ctx context.Context, version uint64, spec *pb.Search) (pages []*pb.ScanReply, err error) {
+	var mutex sync.Mutex
+	var taken atomic.Int64
+	defer func() { s.share.Give(taken.Load()) }()
+	keep := func(page *pb.ScanReply) error {
+		size := int64(page.SizeVT() + fieldBytes*len(page.Hits))
+		if err := s.share.Take(size); err != nil {
+			return err
+		} else if err := limits.Check("the size of a search's result", taken.Add(size), maxResult); err != nil {
+			return fmt.Errorf("%w: %w", err, syscall.EFBIG)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		pages = append(pages, page)
+		return nil
+	}
+	shards, ctx := errgroup.WithContext(ctx)
+	for shard := range s.stores.Shards() {
+		shards.Go(func() error {
+			return s.scanShard(ctx, &pb.ScanRequest{Tenant: s.tenant, Version: version, Shard: uint32(shard), Search: spec}, keep)
+		})
+	}
+	err = shards.Wait()
+	return pages, err
+}
+
+func (s source) scanShard(ctx context.Context, request *pb.ScanRequest, keep func(*pb.ScanReply) error) (err error) {
+	for more := true; more && err == nil; more = len(request.Page) > 0 {
+		if err = s.Pages.Acquire(ctx, s.tenant, 1); err == nil {
+			err = s.scanTurn(ctx, request, keep)
+			s.Pages.Release()
+		}
+	}
+	return err
+}
+
+// scanTurn reads some pages, and leaves the request ready for the next. At the end its Page is empty.
+func (s source) scanTurn(ctx context.Context, request *pb.ScanRequest, keep func(*pb.ScanReply) error) error {
+	for range pagesPerTurn {
+		page, err := s.stores.ScanPage(ctx, request)
+		if err != nil {
+			return err
+		}
+		s.charge(time.Duration(page.WorkUs) * time.Microsecond)
+		if request.Page, err = page.NextPage, keep(page); err != nil || len(request.Page) == 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s source) Lookup(ctx context.Context, version uint64, paths []string) ([]*pb.Entry, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	return s.stores.At(s.tenant, version).Lookup(ctx, paths, true)
+}
+
+func (s source) Read(ctx context.Context, version uint64, file search.File, length uint64) ([]byte, error) {
+	if length < file.Entry.Size {
+		return s.stores.At(s.tenant, version).ReadRange(ctx, file.Path, file.Entry, 0, int(length))
+	}
+	return s.stores.At(s.tenant, version).ReadFile(ctx, file.Path, file.Entry)
+}
+
+func (s source) Worked(bytes, steps int) {
+	const perFile = 200 * time.Nanosecond
+	s.charge(perFile + time.Duration(bytes/2+steps))
+}

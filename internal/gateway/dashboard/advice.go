@@ -1,0 +1,139 @@
+package dashboard
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+)
+
+const (
+	// sampledRaces is how many of a path's conflicts are tried under each rule.
+	sampledRaces = 6
+	adviceLife   = 30 * time.Second
+)
+
+// An advice is a sentence, and what to add to the policy if that would help.
+type advice struct{ Text, Policy string }
+
+// An adviser fetches the edits that conflicted, and remembers for a while what it made of them.
+type adviser struct {
+	cluster *client.Client
+
+	mutex sync.Mutex
+	known map[string]knownAdvice // by path
+}
+
+type knownAdvice struct {
+	advice
+	at     time.Time
+	policy uint64
+	races  int
+}
+
+func (a *adviser) advise(ctx context.Context, rows []contention) {
+	if len(rows) == 0 {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	current, policyErr := a.cluster.Policy(ctx)
+	known := map[string]knownAdvice{}
+	for i, row := range rows {
+		k, err := a.known[row.Path], policyErr
+		if sample := row.sample(); err == nil && (k.policy != current.Version || k.races < len(sample) || time.Since(k.at) > adviceLife) {
+			k = knownAdvice{at: time.Now(), policy: current.Version, races: len(sample)}
+			k.advice, err = a.workOut(ctx, row, sample, current)
+		}
+		if err != nil {
+			rows[i].Advice = advice{Text: problem(err)}
+			continue
+		}
+		rows[i].Advice, known[row.Path] = k.advice, k
+	}
+	a.known = known
+}
+
+// sample picks conflicts, by their index, with one for each loser whose own changes can still be seen.
+func (c contention) sample() (indexes []int) {
+	var last *api.Receipt
+	for i, loser := range c.losers {
+		if len(indexes) < sampledRaces && loser != last && c.Conflicts[i].Version > 0 && (loser.GetVersion() > 0 || loser.GetChangesKept()) {
+			indexes, last = append(indexes, i), loser
+		}
+	}
+	return indexes
+}
+
+func (a *adviser) workOut(ctx context.Context, row contention, sample []int, current *api.Policy) (advice, error) {
+	rules, err := policy.Parse(current.Text)
+	if err != nil {
+		return advice{}, err
+	}
+	path, err := api.UnquotePath(row.Path)
+	if err != nil {
+		path = row.Path
+	}
+	if len(sample) == 0 { // the winner's edit is all that there is
+		sample = []int{0}
+	}
+	var races []race
+	settled := true
+	for _, i := range sample {
+		conflict, loser := row.Conflicts[i], row.losers[i]
+		if conflict.Version == 0 || strings.HasSuffix(path, "/") {
+			continue
+		}
+		r := race{loserUnknown: loser.GetVersion() == 0 && !loser.GetChangesKept()}
+		r.winner, err = a.edit(ctx, &api.DiffRequest{Version: conflict.Version, Path: row.Path})
+		if err == nil && r.winner != nil && !r.loserUnknown {
+			r.loser, err = a.edit(ctx, &api.DiffRequest{Id: loser.Id, Path: row.Path})
+		}
+		if err != nil {
+			return advice{}, err
+		}
+		if r.winner != nil {
+			races = append(races, r)
+		}
+	}
+	for _, conflict := range row.Conflicts {
+		settled = settled && conflict.Version < current.Version
+	}
+	if len(races) == 0 {
+		return adviceWithoutEdits(path), nil
+	}
+	return adviceFor(path, races, rules.Lookup(path), settled), nil
+}
+
+// edit returns what a run or a version did to one file, or nil if the viewer can see no such change.
+func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {
+	errDone := errors.New("done")
+	err = a.cluster.Diff(ctx, request, func(diff *api.FileDiff) error {
+		if diff.Path == request.Path {
+			found = diff
+		}
+		return errDone // a file sorts before anything under a directory of its name
+	})
+	if errors.Is(err, errDone) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) {
+		err = nil
+	}
+	return found, err
+}
+
+// adviceWithoutEdits is for conflicts on what is not a file's content.
+func adviceWithoutEdits(key string) advice {
+	switch kind, _, isKey := strings.Cut(key, ":"); {
+	case strings.HasSuffix(key, "/"):
+		return advice{Text: "No rule applies to a listing. List a narrower directory."}
+	case isKey && kind == "search":
+		return advice{Text: "No rule applies to a search. Search a narrower directory."}
+	case isKey:
+		return advice{Text: "No rule applies. Adding, putting and sending never conflict: read it less, or use --repair."}
+	}
+	return advice{Text: "The edits that conflicted cannot be seen."}
+}

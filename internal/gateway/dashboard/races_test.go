@@ -1,0 +1,82 @@
+package dashboard
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+)
+
+// An agent makes its change to whatever it finds.
+type agent func(text string) string
+
+func replaceLine(number int, line string) agent {
+	return func(text string) string {
+		return strings.Join(slices.Replace(strings.SplitAfter(text, "\n"), number, number+1, line+"\n"), "")
+	}
+}
+
+func lines(format string) (text string) {
+	for i := range 12 {
+		text += fmt.Sprintf(format, i)
+	}
+	return text
+}
+
+// The adviser sees the loser's edit only as it was made again on the winner's. The judge merges the two that really met.
+func TestAdviceAgreesWithMergingTheEditsThatMet(t *testing.T) {
+	random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+	kinds := []struct {
+		path, base string
+		agent      func(id, place int) agent
+	}{
+		{"log", lines("event %d\n"), func(id, _ int) agent { return func(text string) string { return fmt.Sprintln(text+"run", id) } }},
+		{"main.c", lines("call(%d);\n"), func(id, place int) agent { return replaceLine(place, fmt.Sprintf("other(%d);", id)) }},
+		{"main.c", lines("call(%d);\n"), func(_, place int) agent { return replaceLine(place, fmt.Sprintf("fixed(%d);", place)) }},
+		{"settings", lines("key%d=0\n"), func(id, place int) agent { return replaceLine(place, fmt.Sprintf("key%d=%d", place, id)) }},
+		{"package.json", "{\"scripts\": {\n" + lines("\"s%d\": \"\",\n") + "\"z\": \"\"}}\n", func(id, place int) agent {
+			return replaceLine(place+1, fmt.Sprintf(`"s%d": "run %d",`, place, id))
+		}},
+		{"CHANGELOG.md", "# Changes\n\n## Unreleased\n\n- old\n\n## 1.0\n\n- first\n", func(id, _ int) agent {
+			return func(text string) string {
+				return strings.Replace(text, "- old\n", fmt.Sprintf("- old\n- new %d\n", id), 1)
+			}
+		}},
+		{"logo.png", lines("\x00%d\n"), func(id, place int) agent { return replaceLine(place, fmt.Sprint("\x00\x01", id)) }},
+	}
+	for _, kind := range kinds {
+		for range 200 {
+			places := []int{random.IntN(12), random.IntN(12)}
+			winner, loser := kind.agent(1, places[0]), kind.agent(2, places[1])
+			diff := func(before string, change agent) *api.FileDiff {
+				return &api.FileDiff{Before: &api.File{Data: []byte(before)}, After: &api.File{Data: []byte(change(before))}}
+			}
+			got := adviceFor(kind.path, []race{{winner: diff(kind.base, winner), loser: diff(winner(kind.base), loser)}}, policy.Match{}, false)
+			merges := func(rule merge.Rule) bool {
+				_, err := merge.Files(rule, []byte(kind.base), []byte(loser(kind.base)), []byte(winner(kind.base)))
+				return err == nil && kind.path != "logo.png" && loser(kind.base) != winner(kind.base)
+			}
+			advised, err := policy.Parse(got.Policy)
+			if err != nil {
+				t.Fatal(err)
+			}
+			possible := slices.ContainsFunc([]merge.Rule{policy.Suggest(kind.path), {Kind: merge.Append}, {Kind: merge.Keys}, {Kind: merge.Lines}}, merges)
+			if rule := advised.Lookup(kind.path).Rule; possible != (got.Policy != "") || possible && !merges(rule) {
+				t.Fatalf("%s changed at %v: a rule would help: %v; the advice is %v", kind.path, places, possible, got)
+			}
+		}
+	}
+}
+
+func TestAdviceForRunsThatOnlyRead(t *testing.T) {
+	races := []race{{winner: &api.FileDiff{Before: &api.File{Data: []byte("a\n")}, After: &api.File{Data: []byte("a\nb\n")}}}}
+	advised, err := policy.Parse(adviceFor("odd [name]*", races, policy.Match{Rule: merge.Rule{Kind: merge.Append}}, false).Policy)
+	if match := advised.Lookup("odd [name]*"); err != nil || !match.Tolerate || match.Rule.Kind != merge.Append {
+		t.Errorf("the advised policy gives %+v, %v", match, err)
+	}
+}

@@ -1,0 +1,116 @@
+// Package dispatch is how a gateway takes a request for a run to its answer. It has no goroutine, clock or socket.
+//
+// The gateway decides nothing here. It looks the id up in the stores, and hands the run to a worker with the
+// log index at which the id had no receipt. The sequencer accepts the run only if that is still so and no node
+// has it, which makes it safe to send again, from any gateway to any worker, whenever an answer goes missing.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// maxPlacements bounds how often one request is sent to a worker.
+const maxPlacements = 20
+
+// ErrUnsettled means that the caller should ask again under the same id. The run may yet be accepted.
+var ErrUnsettled = errors.New("ask again")
+
+// A TakenError is an id that belongs to a run which the caller may not see.
+type TakenError string
+
+func (id TakenError) Error() string {
+	return fmt.Sprintf("the id %q belongs to another tenant's run", string(id))
+}
+
+// Sender is the rest of one request's world.
+type Sender interface {
+	// Send gives the run to one worker, at most once. If that worker falls silent, the answer is FENCED.
+	Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error)
+	// Owns reports whether the caller may see a tenant's runs.
+	Owns(tenant string) bool
+}
+
+// A Run is one request.
+type Run struct {
+	Finder
+	Sender  Sender
+	Request pb.Execute
+	// Resent says that the run is likely to be live. As a duplicate it would take a turn at a worker, and count as its tenant's backlog.
+	Resent bool
+	// A worker fell silent, and may yet accept the run. A later refusal would prove nothing.
+	uncertain bool
+}
+
+// An Answer is what a worker said, or else the run's end from the stores. It has neither if the run is detached and live.
+type Answer struct {
+	// Executed is ENDED with the receipt, INVALID, or REFUSED. A refusal is in doubt: see Finder.Recall.
+	Executed *pb.Executed
+	End      *pb.End
+}
+
+// Resolve sends the run to workers until there is an answer.
+func (r *Run) Resolve(ctx context.Context) (Answer, error) {
+	spec := r.Request.Spec
+	r.Request.Digest = digest(&r.Request)
+	var index uint64
+	for placement := range maxPlacements {
+		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
+		switch {
+		case err != nil:
+			return Answer{}, err
+		case end != nil && !r.Sender.Owns(end.Receipt.Tenant):
+			return Answer{}, TakenError(spec.Id)
+		case end != nil:
+			return Answer{End: end}, nil
+		}
+		r.Request.AbsentAtIndex = absentAt
+		executed := &pb.Executed{Status: pb.Response_DUPLICATE}
+		if !r.Resent || placement > 0 {
+			if executed, err = r.Sender.Send(ctx, &r.Request); err != nil {
+				return Answer{}, err
+			}
+		}
+		switch executed.GetStatus() {
+		case pb.Response_OK:
+			return Answer{}, nil
+		case pb.Response_ENDED:
+			if executed.Receipt != nil && executed.Receipt.Tenant == spec.Tenant {
+				return Answer{Executed: executed}, nil
+			}
+		case pb.Response_REFUSED, pb.Response_INVALID:
+			return Answer{Executed: executed}, nil
+		case pb.Response_FENCED:
+			r.uncertain = true
+		}
+		live, position, err := r.LiveRun(ctx, spec.Tenant, spec.Id, false)
+		if err == nil && live != nil {
+			if !r.Sender.Owns(live.Tenant) {
+				return Answer{}, TakenError(spec.Id)
+			}
+			if r.Request.Detach {
+				return Answer{}, nil
+			}
+			if executed, err := r.StandBy(ctx); err != nil || executed != nil {
+				return Answer{Executed: executed}, err
+			}
+			_, position, err = r.LiveRun(ctx, spec.Tenant, spec.Id, true)
+		}
+		if err != nil {
+			return Answer{}, err
+		}
+		index = position
+	}
+	return Answer{}, fmt.Errorf("no worker took run %s: %w", spec.Id, ErrUnsettled)
+}
+
+// CheckRefusal returns an error if the caller may not be told of a refusal, though nobody knows the id.
+func (r *Run) CheckRefusal() error {
+	if r.uncertain {
+		return fmt.Errorf("a worker fell silent after it was given run %s: %w", r.Request.Spec.Id, ErrUnsettled)
+	}
+	return nil
+}

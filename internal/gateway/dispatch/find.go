@@ -1,0 +1,94 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// ErrNoReceipt means that a run has ended, and the stores do not say how.
+var ErrNoReceipt = errors.New("its receipt is no longer kept")
+
+// Cluster is the leader and the stores. Each call gives up after a while, and is charged to the tenant that it names.
+type Cluster interface {
+	// Ask calls the leader. A refused or invalid call is an error.
+	Ask(ctx context.Context, request *pb.Request) (*pb.Response, error)
+	// StoredEnd returns a run's end from a store that has applied index, or else an index at which it had none.
+	StoredEnd(tenant, id string, index uint64) (*pb.End, uint64, error)
+	// StoredEnds returns the ids that have receipts, and an index at which the others had none.
+	StoredEnds(tenant string, ids []string) (ended []string, absentAt uint64, err error)
+}
+
+// A Finder looks runs up by their ids.
+type Finder struct{ Cluster }
+
+// LiveRun returns a run if it is live, or else an index at which the stores have its receipt, if it has one.
+func (f Finder) LiveRun(ctx context.Context, tenant, id string, waitForEnd bool) (*api.LiveRun, uint64, error) {
+	for {
+		response, err := f.Ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: id, Wait: waitForEnd}}})
+		switch {
+		case err != nil:
+			return nil, 0, err
+		case response.Status == pb.Response_ENDED:
+			return nil, response.Index, nil
+		case !waitForEnd && len(response.Runs) > 0:
+			return response.Runs[0], 0, nil
+		}
+	}
+}
+
+// AnyRun returns a run's end, or else its live state, whoever owns it. The owner is empty if there is no such run.
+func (f Finder) AnyRun(ctx context.Context, charged, id string) (end *pb.End, live *api.LiveRun, owner string, err error) {
+	live, index, err := f.LiveRun(ctx, charged, id, false)
+	if err == nil && live == nil {
+		end, _, err = f.StoredEnd(charged, id, index)
+	}
+	return end, live, cmp.Or(live.GetTenant(), end.GetReceipt().GetTenant()), err
+}
+
+// AwaitEnd waits for the end of a run that was seen live.
+func (f Finder) AwaitEnd(ctx context.Context, live *api.LiveRun) (*pb.End, error) {
+	_, index, err := f.LiveRun(ctx, live.Tenant, live.Id, true)
+	if err != nil {
+		return nil, err
+	}
+	end, _, err := f.StoredEnd(live.Tenant, live.Id, index)
+	if err == nil && end == nil {
+		err = fmt.Errorf("run %q has ended, and %w", live.Id, ErrNoReceipt)
+	}
+	return end, err
+}
+
+// Recall returns those of some refused ids that may have been accepted. Ask Despite about each of them.
+func (f Finder) Recall(ctx context.Context, tenant string, ids []string) ([]string, error) {
+	ended, absentAt, err := f.StoredEnds(tenant, ids)
+	if err != nil {
+		return nil, err
+	}
+	response, err := f.Ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_Recall{Recall: &pb.Recall{Runs: ids, AbsentAtIndex: absentAt}}})
+	if err != nil {
+		return nil, err
+	} else if response.Status != pb.Response_OK {
+		return nil, fmt.Errorf("the leader answered %v: %w", response.Status, ErrUnsettled)
+	}
+	return slices.Concat(ended, response.Known), nil
+}
+
+// Despite reports whether a refused id was accepted, and if so returns the run's end. That is nil if it is live and the caller does not wait.
+func (f Finder) Despite(ctx context.Context, tenant, id string, owns func(tenant string) bool, wait bool) (end *pb.End, accepted bool, err error) {
+	end, live, owner, err := f.AnyRun(ctx, tenant, id)
+	switch {
+	case err != nil || owner == "":
+		return nil, false, err
+	case !owns(owner):
+		return nil, true, TakenError(id)
+	case live != nil && wait:
+		end, err = f.AwaitEnd(ctx, live)
+	}
+	return end, true, err
+}

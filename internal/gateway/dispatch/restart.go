@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Restarts
+//
+// A run's spec is not in the log, so only a gateway that has the request can start it again once its worker is lost. That
+// is the one that placed it, and any to which its client sent it again. The log has a digest of the request, so that another
+// request under the same id never takes the run over.
+
+// digest is zero for a request that must not start twice.
+func digest(request *pb.Execute) uint64 {
+	if request.Spec.MaxAttempts == 1 || request.Spec.Open { // only its caller knows what an open branch did
+		return 0
+	}
+	encoded, _ := (&pb.Execute{Spec: request.Spec, Operator: request.Operator}).MarshalVT() // it has no field that can fail
+	sum := sha256.Sum256(encoded)
+	return binary.LittleEndian.Uint64(sum[:]) | 1
+}
+
+// StandBy waits until the run has ended, or this request could no longer start it again. If it loses its worker
+// meanwhile, StandBy sends it to another, and returns that one's answer if it has the receipt. Call Resolve first.
+func (r *Run) StandBy(ctx context.Context) (*pb.Executed, error) {
+	spec := r.Request.Spec
+	for r.Request.Digest != 0 {
+		response, err := r.Ask(ctx, &pb.Request{Tenant: spec.Tenant, Call: &pb.Request_AwaitLoss{AwaitLoss: &pb.AwaitLoss{Run: spec.Id, Digest: r.Request.Digest}}})
+		if err != nil || response.Status == pb.Response_ENDED || response.Status == pb.Response_DUPLICATE {
+			return nil, err
+		} else if response.Status != pb.Response_OK {
+			continue
+		}
+		// The leader ends a run that nobody takes, so whatever fails here is tried again.
+		restart := &pb.Execute{Spec: spec, Operator: r.Request.Operator, Digest: r.Request.Digest, AbsentAtIndex: response.Index, Restart: true}
+		if executed, _ := r.Sender.Send(ctx, restart); executed.GetReceipt() != nil {
+			return executed, nil
+		}
+	}
+	return nil, nil
+}

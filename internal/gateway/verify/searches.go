@@ -1,0 +1,31 @@
+package verify
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/searchclient"
+	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/search"
+)
+
+// checkSearches answers each of a commit's searches again, in full, at the version before it. So it relies on
+// nothing of how the worker followed them, or of how the leader closed the gap.
+func (m *model) checkSearches(ctx context.Context, run string, commit *pb.Commit) error {
+	for _, spec := range commit.Searches {
+		compiled, err := search.Compile(spec)
+		if err != nil {
+			return differs(commit.Version, "run %q has a search that makes no sense: %v", run, err)
+		}
+		source := searchclient.New(m.stores).For(tenant, memory.Share{}, func(time.Duration) {})
+		result, _, err := search.Run(ctx, source, compiled, spec, commit.Version-1)
+		if err != nil {
+			return err
+		} else if !bytes.Equal(result.Spec.Sum, spec.Sum) {
+			return differs(commit.Version, "run %q was given a result of %q that had changed when it committed", run, compiled.Name())
+		}
+	}
+	return nil
+}

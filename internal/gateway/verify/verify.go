@@ -1,0 +1,219 @@
+// Package verify proves that a cluster holds what its history says, while the cluster serves.
+//
+// It replays the history into a model of its own, checking the hash chain and that each commit's reads were
+// current. Then it has every replica read all that it holds from its disk, old versions too, and compares.
+// It shares no code with the validator or with the stores' way of applying the log.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// tenant is charged for the reads, so that they take their fair turn. No real tenant can have this name.
+	tenant = "(verify)"
+	// patience is how long a replica may stand still short of the version before it is left out.
+	patience = 10 * time.Second
+	// parallel is how many copies of shards are read at once.
+	parallel = 6
+)
+
+// A difference is something that is not as the history says, and the version at which it starts.
+type difference struct {
+	version uint64
+	text    string
+	vague   bool // version is only the start of its span
+}
+
+func (d *difference) Error() string { return fmt.Sprintf("version %d: %s", d.version, d.text) }
+
+func differs(version uint64, format string, args ...any) *difference {
+	return &difference{version: version, text: fmt.Sprintf(format, args...)}
+}
+
+// first returns the earlier of two differences, either of which may be nil. At one version, it prefers the one that says more.
+func first(a, b *difference) *difference {
+	if a != nil && b != nil && a.version == b.version && a.vague != b.vague {
+		if a.vague {
+			return b
+		}
+		return a
+	}
+	if a == nil || b != nil && cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(b.text, a.text)) < 0 {
+		return b
+	}
+	return a
+}
+
+// A holder is one replica of one shard.
+type holder struct {
+	shard uint32
+	name  string
+	wire  *wire.Client
+}
+
+// Run verifies the history up to version head. A difference is in the report. An error means that it could not tell.
+func Run(ctx context.Context, stores *snapshot.Client, peers *wire.Pool, config *pb.Config, head uint64) (*api.VerifyReport, error) {
+	var holders []holder
+	for number, shard := range config.Shards {
+		for _, node := range config.Nodes {
+			if slices.Contains(shard.Replicas, node.Name) {
+				holders = append(holders, holder{uint32(number), node.Name, peers.To(node.Address)})
+			}
+		}
+	}
+	for base, tries := uint64(0), 0; ; tries++ {
+		v := &verifier{stores: stores, holders: holders, shards: len(config.Shards), base: base, head: head, suspect: -1}
+		report, err := v.run(ctx)
+		if !errors.Is(err, storeapi.ErrCollected) {
+			return report, err
+		}
+		// The horizon moves while commits flow, so each try leaves it more room.
+		if base = max(base, horizon(ctx, holders)); base > head || tries == 8 {
+			return nil, fmt.Errorf("the history is collected faster than it can be verified; keep more versions: %w", err)
+		} else if tries > 0 {
+			base += (head - base) / 2
+		}
+	}
+}
+
+func horizon(ctx context.Context, holders []holder) (highest uint64) {
+	for _, h := range holders {
+		if h.wire.Silence() < time.Second {
+			state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard})
+			highest = max(highest, state.GetHorizon())
+		}
+	}
+	return highest
+}
+
+type verifier struct {
+	stores     *snapshot.Client
+	holders    []holder
+	shards     int
+	base, head uint64
+	suspect    int // the span whose rows are remembered, or -1
+}
+
+func (v *verifier) run(ctx context.Context) (*api.VerifyReport, error) {
+	report := &api.VerifyReport{Version: v.head}
+	m := newModel(v)
+	err := m.loadBase(ctx)
+	if err == nil {
+		err = m.replay(ctx)
+	}
+	report.Commits = m.version - v.base
+	if v.base > 0 {
+		report.Notes = append(report.Notes, fmt.Sprintf("the history before version %d is not kept, so replicas were only compared with each other there", v.base))
+	}
+	if err == nil {
+		err = v.compareAll(ctx, m, report)
+	}
+	var found *difference
+	if errors.As(err, &found) {
+		report.Problem = found.Error()
+		if found.vague && v.suspect < 0 {
+			v.suspect = v.spanOf(found.version)
+			// A replica that has healed meanwhile was still wrong.
+			if closer, err := v.run(ctx); err == nil && !closer.Ok {
+				return closer, nil
+			}
+		}
+	} else if err != nil {
+		return nil, err
+	}
+	report.Ok = found == nil
+	return report, nil
+}
+
+// compareAll compares every replica that answers. Each shard needs at least one.
+func (v *verifier) compareAll(ctx context.Context, m *model, report *api.VerifyReport) error {
+	var (
+		mutex    sync.Mutex
+		found    *difference
+		compared = make([]int, v.shards)
+		skipped  = map[string][]uint32{}
+		reasons  = map[string]error{}
+	)
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(parallel)
+	for _, h := range v.holders {
+		all.Go(func() error {
+			mutex.Lock()
+			d, err := (*difference)(nil), reasons[h.name]
+			mutex.Unlock()
+			if !errors.Is(err, wire.ErrUnreachable) {
+				d, err = v.compare(ctx, m, h)
+			}
+			if errors.Is(err, storeapi.ErrCollected) {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if found = first(found, d); err != nil {
+				skipped[h.name], reasons[h.name] = append(skipped[h.name], h.shard), err
+			} else {
+				compared[h.shard]++
+				report.Replicas++
+			}
+			return ctx.Err()
+		})
+	}
+	if err := all.Wait(); err != nil {
+		return err
+	}
+	for name, shards := range skipped {
+		slices.Sort(shards)
+		report.Notes = append(report.Notes, fmt.Sprintf("%s was not compared for shards %v: %v", name, shards, reasons[name]))
+	}
+	slices.Sort(report.Notes)
+	if found != nil {
+		return found
+	} else if shard := slices.Index(compared, 0); shard >= 0 {
+		return fmt.Errorf("no replica of shard %d could be compared: %v", shard, report.Notes)
+	}
+	return nil
+}
+
+// audit yields a replica's rows, as they stood at base and changed up to version. It waits for one that is catching up.
+func (v *verifier) audit(ctx context.Context, h holder, version uint64, yield func(*pb.AuditRow)) error {
+	request := &pb.AuditRequest{Shard: h.shard, Base: v.base, Version: version}
+	for moved, index := time.Now(), uint64(0); ; {
+		reply, err := storeapi.Audit.Call(ctx, h.wire, request)
+		if err == nil {
+			for _, row := range reply.Rows {
+				yield(row)
+			}
+			if request.Page, moved = reply.NextPage, time.Now(); len(request.Page) == 0 {
+				return nil
+			}
+			continue
+		} else if final := storeapi.Final(err); final != nil || errors.Is(err, wire.ErrUnreachable) {
+			return cmp.Or(final, err)
+		}
+		if state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < version {
+			moved, index = time.Now(), state.Index
+		} else if time.Since(moved) > patience {
+			return err
+		}
+		select {
+		case <-time.After(50 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	testimonyTicks = 10
+	// forgetTicks is how long a node keeps talking to a silent one that is not a member.
+	forgetTicks = 3000
+	maxPeers    = 64
+)
+
+// peer is another sequencer, a member or not.
+type peer struct {
+	id            uint64
+	name, address string
+	heardAt       int // in ticks
+	answeredAt    int // when it last showed that it hears this node lead
+
+	// From its last stamp.
+	life, livesSeen, round uint64
+
+	outbox       []*raftpb.Message
+	owed         bool // it should get a stamp and testimony even if the outbox is empty
+	transferring bool
+}
+
+func (n *Node) peer(id uint64) *peer {
+	for _, p := range n.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// meet returns the peer for a member, or nil for the node itself. An address
+// that is already known stands, since seeds and testimony are fresher than the log.
+func (n *Node) meet(member *pb.Member) *peer {
+	id := raftID(member.Name)
+	p := n.peer(id)
+	if p == nil && id != n.id && len(n.peers) < maxPeers {
+		p = &peer{id: id, name: member.Name, heardAt: n.ticks, owed: true}
+		n.peers = append(n.peers, p)
+	}
+	if p != nil && p.address == "" {
+		p.address = member.Address
+	}
+	return p
+}
+
+func (n *Node) meetAll(membership *pb.Membership) {
+	for _, member := range membership.GetMembers() {
+		n.meet(member)
+	}
+}
+
+func (n *Node) tickPeers() {
+	if n.ticks%testimonyTicks != 0 {
+		return
+	}
+	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
+		return n.ticks-p.heardAt > forgetTicks && n.rejoin.informed && memberByID(n.newestMembership(), p.id) == nil
+	})
+	for _, p := range n.peers {
+		p.owed = true
+	}
+}
+
+// post queues a message that need not wait for the disk.
+func (n *Node) post(message *raftpb.Message) {
+	switch to := n.peer(message.GetTo()); {
+	case to == nil:
+	case message.GetType() == raftpb.MsgHeartbeat && !n.hearsMajority():
+	case message.GetType() == raftpb.MsgSnap:
+		n.sendSnapshot(to, message)
+	default:
+		to.outbox = append(to.outbox, message)
+	}
+}
+
+func (n *Node) flush(to *peer) {
+	if len(to.outbox) == 0 && !to.owed {
+		return
+	}
+	envelope := Envelope{n.stamp(to), to.outbox}
+	if to.owed {
+		envelope.Stamp.Testimony = n.testify()
+	}
+	to.outbox, to.owed = nil, false
+	if to.address != "" {
+		n.Host.Send(to.address, envelope)
+	}
+}

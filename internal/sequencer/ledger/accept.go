@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// summaryLength bounds what the run table keeps of a command.
+const summaryLength = 1024
+
+// accept logs a run, once for each id.
+//
+// The sequencer cannot remember every id, and the stores may lag. So the caller says at which index the
+// stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
+func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
+	s := l.state
+	if r := s.runs.byID(accept.Run); r != nil {
+		switch {
+		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
+			return started(r)
+		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
+			return l.restart(r, accept)
+		}
+		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
+	}
+	if accept.Restart {
+		return &pb.Response{Status: pb.Response_ENDED}
+	}
+	if accept.Run == "" || len(accept.Run) > limits.NameLength || len(accept.Summary) > summaryLength {
+		return invalid(fmt.Errorf("a run's id must have 1 to %d bytes, and its summary at most %d", limits.NameLength, summaryLength))
+	}
+	if s.mayHaveEnded(accept.Run, accept.AbsentAtIndex) {
+		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
+	}
+	if fenced := l.checkLease(accept); fenced != nil {
+		return fenced
+	}
+	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]
+	if refusal := l.admit(t, accept.Killed); refusal != nil {
+		return refusal
+	}
+	if doubt := l.refusals.doubt(accept); doubt != nil {
+		return doubt
+	}
+	accepted := &pb.Accepted{
+		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,
+		Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
+		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(), Digest: accept.Digest, MaxAttempts: accept.MaxAttempts,
+	}
+	l.log(&pb.Record{Kind: &pb.Record_Accepted{Accepted: accepted}})
+	if accept.Killed {
+		return l.kill(&pb.Kill{Run: accept.Run})
+	}
+	return started(s.runs.logged(accepted.Serial))
+}
+
+// checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
+func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
+	if node := l.state.nodes[accept.Node]; node != nil && node.Incarnation == accept.Incarnation && !node.Lost {
+		return nil
+	}
+	l.refusals.add(accept, nil)
+	return &pb.Response{Status: pb.Response_FENCED}
+}
+
+func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
+	return absentAt < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(id), absentAt) != 0
+}
+
+// recall picks out the ids for which a refusal might be untrue.
+func (l *Leader) recall(recall *pb.Recall) *pb.Response {
+	response := &pb.Response{}
+	for _, id := range recall.GetRuns() {
+		if l.state.runs.byID(id) != nil || l.state.mayHaveEnded(id, recall.AbsentAtIndex) {
+			response.Known = append(response.Known, id)
+		}
+	}
+	return response
+}
+
+// admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.
+func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
+	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
+	case t.Paused && !killed:
+		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
+	case t.live >= liveRuns && !killed:
+		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
+	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes:
+		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
+			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
+	case l.diskLow != "":
+		return refuse(t, "disk", 10*time.Second, l.diskLow)
+	case !killed && l.mustWaitForStores(t):
+		return refuse(t, "store_lag", time.Second, l.lag.describe())
+	}
+	return nil
+}
+
+func started(r *run) *pb.Response {
+	start := &pb.Start{
+		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), HoldsWrites: r.began.GetHoldsWrites(),
+		LostToOthers: r.lostToOthers, LostWorker: r.LostWorker,
+	}
+	return &pb.Response{Start: start}
+}

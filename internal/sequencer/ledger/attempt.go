@@ -1,0 +1,183 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// keptConflicts is how many of one attempt's conflicts its receipt names.
+const keptConflicts = 32
+
+// decideForAttempt hears a call only from the logged attempt of a live run.
+func (l *Leader) decideForAttempt(c *call) {
+	request, attempt := c.request, c.request.Attempt
+	r := l.state.runs.bySerial(attempt.GetSerial())
+	switch {
+	case attempt.GetSerial() == 0 || attempt.Serial >= l.state.runs.nextSerial || r != nil && r.Run != attempt.Run:
+		l.answer(c, invalid(errors.New("no such run was accepted")))
+	case r == nil:
+		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
+	case r.Incarnation != attempt.Incarnation || r.orphaned:
+		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
+	case request.GetFinish() != nil:
+		l.answer(c, l.finish(r, request.GetFinish()))
+	case request.GetRetry() != nil && attempt.Number+1 == r.attempt() && !r.between():
+		l.answer(c, started(r))
+	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:
+		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
+	case r.state == breached && request.GetRetry() == nil:
+		l.answer(c, breach(r))
+	case c.malformed != nil:
+		l.answer(c, invalid(c.malformed))
+	case request.GetCheck() != nil:
+		l.keepMailboxes(r.Tenant, request.GetCheck().OwnMailboxes, inUse)
+		l.answer(c, l.check(request.GetCheck()))
+	case request.GetAddChunk() != nil:
+		l.logged += request.GetAddChunk().SizeVT()
+		l.answer(c, l.addChunk(r, request.GetAddChunk()))
+	case !l.keptForLull(r, c):
+		l.tryOrWait(r, c)
+	}
+}
+
+func breach(r *run) *pb.Response {
+	return conflict([]*pb.Stale{{Key: r.breached.Key, Version: r.breached.Version, Run: r.breached.ByRun}})
+}
+
+func (l *Leader) check(check *pb.Check) *pb.Response {
+	if err := l.checkFork(check.Since); err != nil {
+		return invalid(err)
+	}
+	if stale := l.state.appendStale(nil, check.Since, check.Keys...); len(stale) > 0 {
+		return conflict(stale)
+	}
+	return &pb.Response{}
+}
+
+// extend adds to what a running attempt holds. It returns nil if the attempt must wait.
+func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
+	s, wanted := l.state, call.Wanted
+	if err := errors.Join(l.checkFork(call.Since), checkFootprint(r, wanted)); err != nil {
+		return invalid(err)
+	}
+	request := s.missing(r, reserve.Extend, reserve.All, wanted)
+	switch {
+	case len(request.Shared)+len(request.Exclusive) == 0:
+	case len(request.Exclusive) == 0 && !r.began.GetReserving():
+		l.protect(r, request, call)
+	case l.acquire(r, request):
+		l.hold(r, request, wanted.Names)
+	default:
+		return nil
+	}
+	read := distinct(slices.Concat(wanted.GetReads(), wanted.GetWrites(), call.Served))
+	return &pb.Response{Stale: s.appendStale(nil, call.Since, read...)}
+}
+
+// protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
+func (l *Leader) protect(r *run, request reserve.Request, call *pb.Reserve) {
+	if l.parking.Allows() && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
+		l.hold(r, request, call.Wanted.Names)
+	}
+}
+
+// retry counts an abort, and starts the next attempt. It returns nil if that must wait.
+func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
+	s := l.state
+	if err := checkFootprint(r, retry.Footprint); err != nil {
+		return invalid(err)
+	}
+	if !r.between() && len(retry.Conflicts) > 0 {
+		if r.aborts+1 >= limits.Attempts {
+			return invalid(fmt.Errorf("a run has at most %d attempts", limits.Attempts))
+		}
+		abort := &pb.Aborted{Serial: r.Serial, Conflicts: numbered(retry.Conflicts, r.attempt())}
+		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: abort}})
+		l.noteAbort(r, retry.Conflicts)
+	}
+	level := reserve.All
+	switch {
+	case r.between() && len(retry.Conflicts) == 0 && r.attempt() != r.LostAttempt:
+		return &pb.Response{Status: pb.Response_FENCED}
+	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
+		return started(r)
+	case r.between() && r.aborts == 0 && footprintSize(retry.Footprint) == 0: // a restart
+		level = reserve.Optimistic
+	case r.between() && len(retry.Conflicts) == 0 && footprintSize(retry.Footprint) > 0: // a restart with --reserve
+		level = max(level, l.nextLevel(r, retry.Footprint))
+	case r.between():
+		level = l.nextLevel(r, retry.Footprint)
+	}
+	began := &pb.Began{
+		Serial: r.Serial, Attempt: r.aborts + r.lostAttempts() + 1, Repair: retry.Repair,
+		HoldsWrites: level == reserve.Writes, Reserving: level >= reserve.All, Token: level == reserve.Token,
+	}
+	if level == reserve.Optimistic {
+		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
+		response := started(r)
+		response.Start.Rivals = slices.ContainsFunc(retry.Footprint.GetLost(), s.reservations.HasWriter)
+		return response
+	}
+	request := s.missing(r, reserve.Start, level, retry.Footprint)
+	if began.Token {
+		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
+	}
+	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !l.acquire(r, request) {
+		return nil
+	}
+	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
+	l.hold(r, request, retry.Footprint.GetNames())
+	response := started(r)
+	response.Start.Files = l.handover(request.Exclusive)
+	return response
+}
+
+// nextLevel returns how much a run holds after an abort. That never falls, in line or from one attempt to the next.
+func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reserve.Level {
+	if r.PlainRetry {
+		return reserve.Optimistic
+	}
+	if r.began.GetReserving() || l.outrun(r) {
+		r.level = max(r.level, reserve.All)
+	}
+	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))
+	return r.level
+}
+
+func checkFootprint(r *run, footprint *pb.Footprint) error {
+	return limits.Check("the number of keys reserved", int64(r.owner.Count()+footprintSize(footprint)), maxKeys)
+}
+
+// missing returns the keys of a footprint that the run does not hold yet, each once and in the way it needs them.
+func (s *State) missing(r *run, purpose reserve.Purpose, level reserve.Level, footprint *pb.Footprint) reserve.Request {
+	needless := func(key keys.Key) bool {
+		return key == reserve.TokenKey || r.owner.Count() > 0 && s.reservations.Holds(r.owner, key)
+	}
+	plan := reserve.Plan(level, footprint)
+	return reserve.Request{
+		Purpose: purpose, Shared: slices.DeleteFunc(plan.Shared, needless), Exclusive: slices.DeleteFunc(plan.Exclusive, needless), Later: plan.Later, Firm: plan.Firm,
+	}
+}
+
+func (l *Leader) hold(r *run, request reserve.Request, names []string) {
+	names = names[:min(len(names), shownNames-len(r.heldNames))]
+	held := &pb.Held{Serial: r.Serial, Shared: request.Shared, Exclusive: request.Exclusive, Names: names}
+	l.log(&pb.Record{Kind: &pb.Record_Held{Held: held}})
+}
+
+// numbered returns the first few of an attempt's conflicts, leaving out any that name an earlier attempt.
+func numbered(conflicts []*api.Conflict, attempt uint32) (kept []*api.Conflict) {
+	for _, c := range conflicts {
+		if c != nil && (c.Attempt == 0 || c.Attempt == attempt) && len(kept) < keptConflicts {
+			kept = append(kept, &api.Conflict{Path: c.Path, Version: c.Version, Run: c.Run, Attempt: attempt})
+		}
+	}
+	return kept
+}

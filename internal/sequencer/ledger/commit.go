@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/cost"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// keptScratch is the most keys for which the leader keeps its buffer between commits.
+const keptScratch = 1 << 16
+
+// submit commits an attempt if its reads are current. It returns nil if the commit is parked.
+//
+// Nothing changes until every test has passed, so a parked commit is simply submitted again from the top.
+func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
+	s := l.state
+	if err := l.checkCommit(r, submit.Commit); err != nil {
+		return invalid(err)
+	}
+	if l.suspend(r, r.tenant.Paused) {
+		return nil
+	}
+	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
+		if r.state == queued { // another optimistic attempt would only be parked again
+			r.level = max(r.level, reserve.Writes)
+		}
+		return conflict(stale)
+	}
+	if l.holdCommit(r) {
+		return nil
+	}
+	mutations, stale, err := l.rebase(submit.Commit.Mutations)
+	if len(stale) > 0 {
+		return conflict(stale)
+	}
+	if err == nil {
+		mutations, err = s.withDirs(mutations, r.chunks)
+	}
+	if err == nil && len(r.chunks) > 0 {
+		err = checkAgainstChunks(r, mutations)
+	}
+	if err != nil {
+		return invalid(err)
+	}
+	if !s.staged(r, submit.Proofs, mutations, submit.Output) {
+		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
+	}
+	commit := &pb.Commit{
+		Version: s.head + 1, Fork: submit.Commit.Fork, Reads: submit.Commit.Reads,
+		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy, Searches: submit.Commit.Searches,
+	}
+	contested := l.contested(r, commit)
+	if contested != nil && !l.acquire(r, reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
+		return nil
+	}
+	if again := l.searchAgain(r, submit.Searched); again != nil {
+		return again
+	}
+	l.keepMailboxes(r.Tenant, submit.OwnMailboxes, commit.Version)
+	l.noteLanding(r)
+	receipt := l.commit(r, submit, commit)
+	if contested != nil {
+		l.noteForHandover(commit)
+	}
+	l.logBreaches(r, contested)
+	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
+}
+
+// validate returns the keys that changed under a commit. It costs one lookup for each, however old the fork.
+func (l *Leader) validate(r *run, commit *pb.Commit) []*pb.Stale {
+	s := l.state
+	stale := s.appendStale(nil, commit.Fork, commit.Reads...)
+	if len(stale) == 0 {
+		l.scratch = appendImplied(l.buffer(), commit.Mutations)
+		stale = s.appendStale(stale, commit.Fork, l.scratch...)
+	}
+	for _, chunk := range r.chunks {
+		if len(stale) == 0 {
+			stale = s.appendStale(stale, chunk.Head, chunk.Reads...)
+		}
+	}
+	return stale
+}
+
+func (l *Leader) buffer() []keys.Key {
+	if cap(l.scratch) > keptScratch {
+		return nil
+	}
+	return l.scratch[:0]
+}
+
+// appendImplied adds the reads without which mutations would not apply, whether or not the caller listed them.
+func appendImplied(read []keys.Key, mutations []*pb.Mutation) []keys.Key {
+	for _, m := range mutations {
+		switch m.Op {
+		case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
+			read = append(read, keys.File(m.Key))
+		case pb.Mutation_EDIT_FILE:
+			read = append(read, keys.Base(m.Key))
+		case pb.Mutation_RECEIVE:
+			read = append(read, keys.Oldest(m.Key))
+		}
+		if m.Op == pb.Mutation_PUT_FILE && m.Creates {
+			read = append(read, keys.Dir(m.Key))
+			for dir := keys.Parent(m.Key); dir != ""; dir = keys.Parent(dir) {
+				read = append(read, keys.File(dir))
+			}
+		}
+	}
+	return read
+}
+
+func appendChanged(changed []keys.Key, mutations []*pb.Mutation) []keys.Key {
+	for _, m := range mutations {
+		keys.Changed(m, func(key keys.Key, _ bool) { changed = append(changed, key) })
+	}
+	return changed
+}
+
+// rebase returns the mutations with each edit moved past those committed since its base.
+func (l *Leader) rebase(submitted []*pb.Mutation) (mutations []*pb.Mutation, stale []*pb.Stale, err error) {
+	if !slices.ContainsFunc(submitted, func(m *pb.Mutation) bool { return m.Op == pb.Mutation_EDIT_FILE }) {
+		return submitted, nil, nil
+	}
+	s := l.state
+	mutations = slices.Clone(submitted)
+	for i, m := range submitted {
+		if m.Op != pb.Mutation_EDIT_FILE {
+			continue
+		}
+		var file editedFile
+		if known := s.edited[m.Key]; known != nil {
+			file = *known
+		}
+		rebased, err := file.history.Rebase(m.Edit)
+		if lost, ok := errors.AsType[*edit.Conflict](err); ok {
+			key := keys.File(m.Key)
+			if lost.Entry != "" {
+				key = keys.Entry(m.Key, lost.Entry)
+			}
+			stale = append(stale, &pb.Stale{Key: key, Version: lost.Version})
+			continue
+		}
+		if err != nil {
+			return nil, stale, fmt.Errorf("%q: %w", m.Key, err)
+		}
+		mtime := editTime(l.now.UnixNano(), file.mtimeNs, edit.Size(rebased) == rebased.BaseSize)
+		mutations[i] = &pb.Mutation{Op: m.Op, Key: m.Key, Mode: m.Mode, Edit: rebased, MtimeNs: max(mtime, m.MtimeNs)}
+	}
+	return mutations, stale, nil
+}
+
+// editTime returns a modification time after the previous one. Some tools compare only whole seconds and the
+// size, so an edit that keeps the size moves to the next second, while that is less than a minute ahead.
+func editTime(now, previous int64, sameSize bool) int64 {
+	const second = int64(time.Second)
+	if next := (previous/second + 1) * second; sameSize && next < now+int64(time.Minute) {
+		return max(now, next)
+	}
+	return max(now, previous+1)
+}
+
+// contested returns all that a commit changes if any of that is reserved, and otherwise nil.
+func (l *Leader) contested(r *run, commit *pb.Commit) []keys.Key {
+	table := l.state.reservations
+	if table.Len() == 0 {
+		return nil
+	}
+	l.scratch = appendChanged(l.buffer(), commit.Mutations)
+	for _, chunk := range r.chunks {
+		l.scratch = append(l.scratch, chunk.Changes...)
+	}
+	if commit.Policy != nil {
+		l.scratch = append(l.scratch, keys.Policy())
+	}
+	if !table.Touches(l.scratch) {
+		return nil
+	}
+	return l.scratch
+}
+
+func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Receipt {
+	s := l.state
+	receipt := cmp.Or(submit.Receipt, &api.Receipt{})
+	receipt.Outcome, receipt.Fork, receipt.Version, receipt.Cost = api.Committed, commit.Fork, commit.Version, cost.Of(submit.Commit)
+	for _, chunk := range r.chunks {
+		receipt.Cost += chunkCost(chunk)
+	}
+	if r.wait.parked() {
+		receipt.ParkedUs, receipt.LevelledUs = uint64((l.clock - r.wait.since).Microseconds()), uint64(r.wait.held.Microseconds())
+	}
+	r.tenant.noteLanded(float64(receipt.Cost))
+	l.fillReceipt(r, receipt)
+	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
+	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())
+	for _, m := range commit.Mutations {
+		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
+	}
+	l.logged += searchBytes(commit)
+	l.winners.add(commit.Version, r)
+	l.end(r, end)
+	return receipt
+}
+
+// logBreaches tells whoever still holds a key that the run's commit has just changed.
+func (l *Leader) logBreaches(r *run, changed []keys.Key) {
+	s := l.state
+	for _, key := range changed {
+		for _, holder := range slices.Collect(s.reservations.Holders(key)) {
+			breached := &pb.Breached{Serial: holder.Serial, Key: key, Version: s.head, ByRun: r.Run}
+			l.log(&pb.Record{Kind: &pb.Record_Breached{Breached: breached}})
+			victim := s.runs.logged(holder.Serial)
+			l.stopWaiting(victim, breach(victim))
+		}
+	}
+}

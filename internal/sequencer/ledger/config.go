@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// rememberedRemovals is how many removed nodes are kept from registering again.
+const rememberedRemovals = maxNodes
+
+type tenant struct {
+	*api.Tenant
+	live                 int
+	commits, cost, bytes uint64
+	attached             attached
+
+	// Only a leader sets the rest.
+	refused uint64
+	cpuUs   uint64
+	standing
+}
+
+// nextConfig returns a copy of the configuration that shares its parts.
+func (s *State) nextConfig() *pb.Config {
+	config := shallowCopy(s.config)
+	config.Epoch++
+	return config
+}
+
+func shallowCopy(c *pb.Config) *pb.Config {
+	return &pb.Config{
+		Epoch: c.Epoch, Nodes: c.Nodes, Shards: c.Shards, Tenants: c.Tenants,
+		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions,
+	}
+}
+
+func (s *State) setConfig(config *pb.Config) {
+	s.config = config
+	s.nodes = make(map[string]*pb.Node, len(config.Nodes))
+	for _, node := range config.Nodes {
+		s.nodes[node.Name] = node
+	}
+	for _, settings := range config.Tenants {
+		if s.tenants[settings.Name] == nil {
+			s.tenants[settings.Name] = &tenant{}
+		}
+		s.tenants[settings.Name].Tenant = settings
+	}
+}
+
+func (s *State) applyReconfigured(change *pb.Reconfigured) {
+	config := s.nextConfig()
+	if change.SetNode != nil {
+		config.Nodes = withNamed(config.Nodes, change.SetNode)
+	}
+	if name := change.RemoveNode; name != "" {
+		config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(node *pb.Node) bool { return node.Name == name })
+		s.removed = append(s.removed[max(0, len(s.removed)+1-rememberedRemovals):], name)
+	}
+	if len(change.Shards) > 0 {
+		config.Shards = change.Shards
+	}
+	if change.SetTenant != nil {
+		config.Tenants = withNamed(config.Tenants, change.SetTenant)
+	}
+	if change.KeepVersions != nil {
+		config.KeepVersions = *change.KeepVersions
+	}
+	s.setConfig(config)
+}
+
+// withNamed returns a copy of a list sorted by name, with item added or in the place of its namesake.
+func withNamed[T interface{ GetName() string }](list []T, item T) []T {
+	i, found := slices.BinarySearchFunc(list, item, func(a, b T) int { return strings.Compare(a.GetName(), b.GetName()) })
+	rest := list[i:]
+	if found {
+		rest = rest[1:]
+	}
+	return slices.Concat(list[:i], []T{item}, rest)
+}

@@ -1,0 +1,118 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	maxTenants = 4096
+	// tenantBytes bounds one tenant's settings, which every node is sent.
+	tenantBytes = 256 << 10
+)
+
+var errTenantChanged = errors.New("the tenant was changed meanwhile")
+
+func (l *Leader) configure(change *pb.Configure) *pb.Response {
+	var err error
+	switch {
+	case change.SetTenant != nil:
+		err = l.setTenant(change.PreviousTenant, change.SetTenant, change.MailboxesScanned)
+	case change.DrainNode != "":
+		err = l.drain(change.DrainNode)
+	case change.RemoveNode != "":
+		err = l.removeNode(change.RemoveNode)
+	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
+		l.reconfigure(&pb.Reconfigured{KeepVersions: change.KeepVersions})
+	}
+	response := &pb.Response{Config: l.state.config}
+	if err != nil {
+		response.Status, response.Error = pb.Response_INVALID, err.Error()
+	}
+	if errors.Is(err, errTenantChanged) || errors.Is(err, errScanAgain) {
+		response.Status = pb.Response_CONFLICT
+	}
+	return response
+}
+
+func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
+	var current *api.Tenant
+	if t := l.state.tenants[next.Name]; t != nil {
+		current = t.Tenant
+	}
+	next.Weight = max(next.Weight, 1)
+	unfit := func(r rune) bool { return r == '/' || r == utf8.RuneError || unicode.IsSpace(r) || !unicode.IsPrint(r) }
+	switch name := next.Name; {
+	case current.EqualVT(next):
+		return nil
+	case !current.EqualVT(previous):
+		return errTenantChanged
+	case limits.CheckPath(name) != nil || strings.ContainsFunc(name, unfit):
+		return fmt.Errorf("%q cannot name a tenant: use 1 to %d bytes of text with no slash or space", name, limits.NameLength)
+	case current == nil && len(l.state.tenants) >= maxTenants:
+		return fmt.Errorf("a cluster may have at most %d tenants", maxTenants)
+	}
+	if scanned != nil {
+		if err := l.addShadows(next, *scanned); err != nil {
+			return err
+		}
+	}
+	if err := limits.Check("the size of a tenant's settings", int64(next.SizeVT()), tenantBytes); err != nil {
+		return err
+	}
+	l.reconfigure(&pb.Reconfigured{SetTenant: next})
+	l.queue.SetWeight(next.Name, next.Weight)
+	return nil
+}
+
+func (l *Leader) drain(name string) error {
+	node := l.state.nodes[name]
+	switch {
+	case node == nil:
+		return fmt.Errorf("there is no node %q", name)
+	case node.Draining:
+		return nil
+	}
+	usable := l.usableStores()
+	for i, shard := range l.state.config.Shards {
+		if slices.Contains(shard.Replicas, name) && !slices.ContainsFunc(usable, func(other string) bool { return !slices.Contains(shard.Replicas, other) }) {
+			return fmt.Errorf("shard %d of %s has nowhere to go: add a store first", i, name)
+		}
+	}
+	node = node.CloneVT()
+	node.Draining = true
+	l.reconfigure(&pb.Reconfigured{SetNode: node})
+	return nil
+}
+
+// removeNode forgets a node that has no data and no runs. Removing one that is not there changes nothing.
+func (l *Leader) removeNode(name string) error {
+	s := l.state
+	if len(name) > limits.NameLength {
+		return fmt.Errorf("a node's name has at most %d bytes", limits.NameLength)
+	}
+	if slices.Contains(s.removed, name) {
+		return nil
+	}
+	for i, shard := range s.config.Shards {
+		if slices.Contains(slices.Concat(shard.Replicas, shard.Joining, shard.Leaving), name) {
+			return fmt.Errorf("%s still has shard %d: drain it, and wait until its shards have moved", name, i)
+		}
+	}
+	for r := range s.runs.all() {
+		if r.Node == name {
+			return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, r.Run)
+		}
+	}
+	l.reconfigure(&pb.Reconfigured{RemoveNode: name})
+	delete(l.members, name)
+	return nil
+}

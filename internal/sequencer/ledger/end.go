@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
+	receipt := cmp.Or(finish.Receipt, &api.Receipt{})
+	if receipt.Outcome != api.Aborted && receipt.Outcome != api.Killed {
+		return invalid(fmt.Errorf("a run that does not commit is aborted or killed, not %q", receipt.Outcome))
+	}
+	if err := errors.Join(checkBody(r.Serial, finish.Output), checkBody(r.Serial, finish.KeptChanges)); err != nil {
+		return invalid(err)
+	}
+	if !l.state.staged(r, finish.Proofs, nil, finish.Output, finish.KeptChanges) {
+		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
+	}
+	last := numbered(receipt.Conflicts, r.attempt())
+	l.fillReceipt(r, receipt)
+	if receipt.Reason == api.ReasonConflict && !r.between() {
+		receipt.ConflictAborts++
+		receipt.Conflicts = slices.Concat(receipt.Conflicts, last)
+	}
+	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
+	l.logged += len(finish.KeptChanges.GetInline())
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head})
+	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
+}
+
+func (l *Leader) kill(kill *pb.Kill) *pb.Response {
+	const detail = "It was killed on request. Nothing that it did was kept."
+	if kill.Run != "" {
+		response := &pb.Response{Status: pb.Response_ENDED}
+		if r := l.state.runs.byID(kill.Run); r != nil && (kill.Tenant == "" || kill.Tenant == r.Tenant) {
+			response.Receipt = l.killRun(r, api.ReasonKill, detail)
+		}
+		return response
+	}
+	if l.state.tenants[kill.Tenant] == nil {
+		return invalid(fmt.Errorf("there is no tenant %q", kill.Tenant))
+	}
+	response := &pb.Response{}
+	for r := range l.state.runs.all() {
+		if r.Tenant == kill.Tenant {
+			response.Runs = append(response.Runs, &api.LiveRun{Id: r.Run, Tenant: r.Tenant, Worker: r.Node})
+			l.killRun(r, api.ReasonKill, detail)
+		}
+	}
+	return response
+}
+
+// killRun gives a run its receipt without its worker, whose later calls are answered ENDED.
+func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
+	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
+	l.fillReceipt(r, receipt)
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head})
+	return receipt
+}
+
+func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
+	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
+	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
+	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
+}
+
+func (l *Leader) end(r *run, end *pb.End) {
+	end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize()
+	l.log(&pb.Record{Kind: &pb.Record_End{End: end}})
+	r.setLosing(false)
+	l.logged += len(end.Output.GetInline())
+	if r.owner != nil || r.wait != nil {
+		l.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
+	}
+	for _, c := range r.watchers {
+		l.answer(c, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
+	}
+}

@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Late calls
+//
+// A caller that gives up on one gateway and succeeds at another leaves a copy of its call behind, which may arrive at
+// any later time. Runs have ids and receipts to make that harmless. Every other call that changes something carries a
+// fence: its subject, and a position from before it was sent. Deciding such a call is logged even if it changes nothing
+// or fails, since its caller will act on the answer, and that supersedes every call on the subject with an earlier position.
+
+// rememberedFences is how many decisions are kept. A call from before the oldest is superseded, whatever its subject.
+const rememberedFences = 4096
+
+func (l *Leader) decideFenced(request *pb.Request) *pb.Response {
+	s, fence := l.state, request.Fence
+	decided := &pb.Fenced{Subject: xxhash.Sum64String(fence.Subject), Index: s.index}
+	if fence.Id != "" {
+		decided.Id = xxhash.Sum64String(fence.Id)
+	}
+	repeats := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Id == decided.Id }
+	supersedes := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Index >= fence.Position }
+	var response *pb.Response
+	switch {
+	case decided.Id != 0 && slices.ContainsFunc(s.fenced, repeats):
+		return &pb.Response{Config: s.config}
+	case slices.ContainsFunc(s.fenced, supersedes) || len(s.fenced) == rememberedFences && s.fenced[0].Index >= fence.Position:
+		return &pb.Response{Status: pb.Response_SUPERSEDED}
+	case request.GetGetHead() != nil:
+		return &pb.Response{}
+	case request.GetKill() != nil:
+		response = l.kill(request.GetKill())
+	case request.GetConfigure() != nil:
+		response = l.configure(request.GetConfigure())
+	default:
+		return invalid(errors.New("this call takes no fence"))
+	}
+	if response.Status != pb.Response_OK {
+		decided.Id = 0
+	}
+	l.log(&pb.Record{Kind: &pb.Record_Fenced{Fenced: decided}})
+	return response
+}
+
+func (s *State) applyFenced(decided *pb.Fenced) {
+	s.fenced = append(s.fenced[max(0, len(s.fenced)+1-rememberedFences):], decided)
+}

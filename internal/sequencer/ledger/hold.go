@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/fair"
+)
+
+// Pacing commits
+//
+// Runs that last for seconds end in clumps, however evenly they start, so a tenant that is due 30 commits in a window
+// gets 20 in some. A tenant with a backlog therefore keeps a few finished commits in stock, which land when it falls
+// into arrears. The scatter grows as the root of a share, and what the promise allows as the share itself, so one of
+// over a hundred commits in a window needs no stock. A held commit is validated again when it is let go.
+// journal/levelling.md compares this with holding everyone else for a tenant that is behind.
+
+const (
+	// A tenant's arrears grow by owedPart of its share, and its stock covers a scatter of this many standard deviations.
+	owedPart, deviations = 1 - behindLag, 3.5
+	// A held commit's reads go stale, so it waits no longer than this.
+	longestHold = fair.Horizon / 2
+	// smoothing is how far a mean moves in one step.
+	smoothing = 1.0 / 16
+)
+
+// A stock is one tenant's held commits.
+type stock struct {
+	stocked []*run  // oldest first
+	wanted  float64 // how many to keep
+	arrears float64 // in commit cost, to the nearest unit
+	// Its usual share in a second, and the length in seconds of its usual run.
+	share, length float64
+}
+
+func (s *stock) keeps(commits int) bool { return s.arrears < 0.5 && float64(commits) <= s.wanted }
+
+// dropDeparted forgets the runs that have ended or lost since they were held. One of those may be about to be held again.
+func (s *stock) dropDeparted() {
+	s.stocked = slices.DeleteFunc(s.stocked, func(r *run) bool { return r.state != held || r.wait == nil })
+}
+
+// noteLanded counts a commit towards its tenant's share.
+func (s *standing) noteLanded(cost float64) {
+	s.landed.Serve(cost)
+	s.arrears = max(s.arrears-cost, -0.5)
+}
+
+// holdCommit reports whether a commit goes into its tenant's stock. One that others may wait for never does.
+// Nor does an attempt's second submission: its searches have been followed to the head, and would fall behind again.
+func (l *Leader) holdCommit(r *run) bool {
+	t := r.tenant
+	if r.wait != nil {
+		return r.state == held
+	}
+	again := r.submitted == r.attempt()
+	if r.submitted = r.attempt(); again || t.queued == 0 || r.owner.Count() > 0 || len(r.chunks) > 0 {
+		return false
+	}
+	t.length += smoothing * (min(l.now.Sub(time.Unix(0, r.UnixNs)), longestHold).Seconds() - t.length)
+	if t.dropDeparted(); len(t.stocked) == 0 && !t.keeps(1) {
+		return false
+	}
+	t.stocked = append(t.stocked, r)
+	l.waitAs(r, held)
+	return true
+}
+
+// releaseCommits is called at each step. It lands a tenant's held commits that are due, and those that are too many.
+func (l *Leader) releaseCommits(t *tenant) {
+	t.share += smoothing * (t.landed.Earned()/fair.Step.Seconds() - t.share)
+	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*fair.Horizon.Seconds()
+	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
+		t.wanted, t.arrears = 0, 0
+	}
+	t.dropDeparted()
+	for len(t.stocked) > 0 && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
+		r := t.stocked[0]
+		t.stocked[0], t.stocked = nil, t.stocked[1:]
+		r.state, r.wait.held = queued, l.clock-r.wait.since
+		l.tryOrWait(r, r.wait.call)
+	}
+}

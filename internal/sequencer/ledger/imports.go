@@ -1,0 +1,177 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/cost"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Imports
+//
+// A large import is logged as chunks, and published by one commit. The sequencer keeps only each
+// chunk's keys and directory counts. A chunk is validated when it is logged, and again from there when it
+// is published, so a commit that gets in between dooms the import and never waits for it.
+
+// importPaths bounds one import, and with it the summaries that wait in memory.
+const importPaths = 50_000_000
+
+func (l *Leader) addChunk(r *run, add *pb.AddChunk) *pb.Response {
+	s := l.state
+	switch logged := uint32(len(r.chunks)); {
+	case add.Number < logged:
+		return &pb.Response{}
+	case add.Number > logged:
+		return invalid(fmt.Errorf("chunk %d cannot follow %d chunks", add.Number, logged))
+	}
+	if err := errors.Join(l.checkFork(add.Fork), checkMutations(r.Serial, add.Mutations)); err != nil {
+		return invalid(err)
+	}
+	if stale := s.appendStale(nil, add.Fork, chunkReads(add.Mutations)...); len(stale) > 0 {
+		return conflict(stale)
+	}
+	if err := s.checkChunk(r, add.Mutations); err != nil {
+		return invalid(err)
+	}
+	if !s.staged(r, add.Proofs, add.Mutations) {
+		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
+	}
+	for _, m := range add.Mutations {
+		if m.Op <= pb.Mutation_DELETE_FILE {
+			r.imported[keys.File(m.Key)] = m.Op == pb.Mutation_PUT_FILE
+		}
+	}
+	chunk := &pb.Chunk{Serial: r.Serial, Number: add.Number, Head: s.head, Mutations: add.Mutations}
+	l.log(&pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
+	r.age = 0
+	return &pb.Response{}
+}
+
+// chunkReads returns what must not change between a chunk and its commit. Stores file a chunk's changes under
+// the version at which it was logged, so even a blind one must be the last to its key.
+func chunkReads(mutations []*pb.Mutation) []keys.Key {
+	read := appendImplied(nil, mutations)
+	for _, m := range mutations {
+		if m.Op > pb.Mutation_DELETE_FILE {
+			read = append(read, keys.Context(m.Key))
+		}
+	}
+	return read
+}
+
+// importedFiles says, for the File key of each path in the run's chunks, whether it is put or deleted.
+func (r *run) importedFiles() map[keys.Key]bool {
+	if r.imported == nil {
+		r.imported = map[keys.Key]bool{}
+		for _, chunk := range r.chunks {
+			for _, key := range chunk.Puts {
+				r.imported[key] = true
+			}
+			for _, key := range chunk.Deletes {
+				r.imported[key] = false
+			}
+		}
+	}
+	return r.imported
+}
+
+func (s *State) checkChunk(r *run, mutations []*pb.Mutation) error {
+	if len(r.importedFiles())+len(mutations) > importPaths {
+		return fmt.Errorf("one import may have at most %d paths", importPaths)
+	}
+	for _, m := range mutations {
+		if !keys.FitsChunk(m) {
+			return fmt.Errorf("a chunk can only put and delete files and context keys, not %v %q", m.Op, m.Key)
+		}
+		if len(m.Body.GetDelta()) > 0 {
+			return fmt.Errorf("a chunk cannot hold a delta, and %q has one", m.Key)
+		}
+		if m.Op == pb.Mutation_PUT_FILE && s.dirs[m.Key] > 0 {
+			return fileAndDir(m.Key)
+		}
+	}
+	return checkAgainstChunks(r, mutations)
+}
+
+// checkAgainstChunks refuses a path that a chunk already has, and a directory where a chunk puts a file.
+func checkAgainstChunks(r *run, mutations []*pb.Mutation) error {
+	imported := r.importedFiles()
+	for _, m := range mutations {
+		puts, found := imported[keys.File(m.Key)]
+		switch {
+		case m.Op == pb.Mutation_ADD_DIR && puts:
+			return fileAndDir(m.Key)
+		case m.Op <= pb.Mutation_DELETE_FILE && found:
+			return fmt.Errorf("the import has %q twice", m.Key)
+		}
+	}
+	return nil
+}
+
+// chunksHash returns the hash of all the run's chunks.
+func (r *run) chunksHash() []byte {
+	if len(r.chunks) == 0 {
+		return nil
+	}
+	return r.chunks[len(r.chunks)-1].Hash
+}
+
+func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
+	summary := &pb.ChunkSummary{Head: chunk.Head, Hash: s.hasher.Chunk(r.chunksHash(), chunk)}
+	summary.Reads = slices.Clone(distinct(chunkReads(chunk.Mutations)))
+	summary.Changes = slices.Clone(distinct(appendChanged(nil, chunk.Mutations)))
+	gains := map[string]int64{}
+	for _, m := range chunk.Mutations {
+		summary.Bytes += cost.StoredBytes(m)
+		switch m.Op {
+		case pb.Mutation_PUT_FILE:
+			summary.Puts = append(summary.Puts, keys.File(m.Key))
+		case pb.Mutation_DELETE_FILE:
+			summary.Deletes = append(summary.Deletes, keys.File(m.Key))
+		default:
+			continue
+		}
+		gains[keys.Parent(m.Key)] += childGain(m)
+	}
+	summary.Dirs = slices.Sorted(maps.Keys(gains))
+	for _, dir := range summary.Dirs {
+		summary.Gains = append(summary.Gains, gains[dir])
+	}
+	return summary
+}
+
+// publish applies a run's chunks at the head. With no other run live, nobody can ever ask what changed before
+// the head, so the millions of keys of a first import are forgotten instead of stored.
+func (s *State) publish(r *run) {
+	alone := s.runs.count == 1
+	if alone {
+		marks := s.marks.CloneVT()
+		marks.ForgottenVersion = s.head
+		s.applyMarks(marks)
+	}
+	for _, chunk := range r.chunks {
+		if !alone {
+			s.markChanged(chunk.Changes)
+		}
+		for i, dir := range chunk.Dirs {
+			s.countChildren(dir, chunk.Gains[i])
+		}
+		for path := range s.edited {
+			if _, replaced := slices.BinarySearch(chunk.Changes, keys.Base(path)); replaced {
+				delete(s.edited, path)
+			}
+		}
+		r.tenant.bytes += chunk.Bytes
+	}
+}
+
+// distinct sorts keys in place and drops repeats.
+func distinct(list []keys.Key) []keys.Key {
+	slices.Sort(list)
+	return slices.Compact(list)
+}

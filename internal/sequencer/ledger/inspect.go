@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"math"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// listedRuns bounds the runs, and the reservations, in one answer.
+const listedRuns = 100_000
+
+func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
+	s := l.state
+	if l.use = nil; inspect.UseOnly {
+		return &pb.Response{Use: l.recentUse().all}
+	}
+	response := &pb.Response{Config: s.config, Use: l.recentUse().all}
+	if inspect.Nodes {
+		for _, node := range s.config.Nodes {
+			if beat := l.members[node.Name].heartbeat; beat != nil {
+				response.Heartbeats = append(response.Heartbeats, beat)
+			}
+		}
+	}
+	for r := range s.runs.all() {
+		wantsRuns := len(response.Runs) < int(min(inspect.Runs, listedRuns))
+		wantsReservations := inspect.Reservations && len(response.Reservations) < listedRuns
+		if !wantsRuns && !wantsReservations {
+			break
+		}
+		if inspect.Tenant != "" && inspect.Tenant != r.Tenant {
+			continue
+		}
+		if wantsRuns {
+			response.Runs = append(response.Runs, describe(r))
+		}
+		if wantsReservations && (r.owner.Count() > 0 || r.owner.Waits()) {
+			response.Reservations = append(response.Reservations, l.describeReservation(r))
+		}
+	}
+	return response
+}
+
+// tenantUse has every tenant's totals, and the little of them that each of a thousand workers needs.
+type tenantUse struct{ all, lags []*pb.TenantUse }
+
+// recentUse is as of the last second.
+func (l *Leader) recentUse() *tenantUse {
+	if l.use == nil {
+		l.use = &tenantUse{}
+		for _, settings := range l.state.config.Tenants {
+			t := l.state.tenants[settings.Name]
+			l.use.all = append(l.use.all, &pb.TenantUse{
+				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
+				LiveRuns: uint32(t.live), Refused: t.refused, WorkLag: float32(t.startLag()), CommitLag: float32(t.lag()),
+			})
+			if lag := t.startLag(); math.Abs(lag) >= leastLag {
+				l.use.lags = append(l.use.lags, &pb.TenantUse{Tenant: t.Name, WorkLag: float32(lag)})
+			}
+		}
+	}
+	return l.use
+}
+
+func describe(r *run) *api.LiveRun {
+	live := &api.LiveRun{
+		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
+		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker,
+	}
+	switch {
+	case r.orphaned:
+		live.State, live.Worker = "restarting", ""
+	case r.wait.parked():
+		live.State = "parked"
+	case r.wait != nil || r.state == aborted:
+		live.State = "waiting"
+	}
+	return live
+}
+
+func (l *Leader) describeReservation(r *run) *api.Reservation {
+	reservation := &api.Reservation{
+		Run: r.Run, Tenant: r.Tenant, Holds: r.heldNames, HeldCount: uint32(r.owner.Count()),
+		Token: r.began.GetToken(), Parked: r.wait.parked(), SinceUnixNs: l.now.Add(-r.age).UnixNano(),
+	}
+	if r.wait == nil {
+		return reservation
+	}
+	reservation.SinceUnixNs = l.now.Add(r.wait.since - l.clock).UnixNano()
+	if blocker := r.owner.WaitsFor(); blocker != nil {
+		reservation.WaitsFor = []string{l.state.runs.logged(blocker.Serial).Run}
+	}
+	request := r.wait.call.request
+	for _, footprint := range []*pb.Footprint{request.GetRetry().GetFootprint(), request.GetReserve().GetWanted()} {
+		reservation.WantedCount += uint32(footprintSize(footprint))
+		reservation.Wants = append(reservation.Wants, footprint.GetNames()...)
+	}
+	mutations := request.GetSubmit().GetCommit().GetMutations()
+	reservation.WantedCount += uint32(len(mutations))
+	for _, m := range mutations[:min(len(mutations), shownNames)] {
+		reservation.Wants = append(reservation.Wants, api.QuotePath(m.Key))
+	}
+	return reservation
+}

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Stores that fall behind
+//
+// The log is kept until a majority of each shard's replicas has it, and one quick replica is enough for runs to go on.
+// So two slow ones would let it grow until a disk is low. Instead new runs are refused once a majority has lost a
+// certain amount of ground. That is counted from the closest that a store has been since it started or came back.
+// One that is down has lost none, nor has one that is far behind and gaining, or that came back and has to copy
+// its shards. But a store that was keeping up copies because it is slow, so that is no excuse.
+//
+// The tenant that commits the most for its weight is refused first. Lighter ones follow as more ground is lost, and at twice the amount all.
+
+const (
+	defaultLagBytes = 512 << 20
+	// recordBytes is about what a record takes in the log, apart from bodies and values.
+	recordBytes = 128
+)
+
+// lag is what a leader knows of how far behind the stores are.
+type lag struct {
+	logged  uint64   // bytes, in this term
+	offsets []offset // back to where the log can be trimmed
+	closest map[*member]uint64
+	loads   map[*tenant]load
+
+	slow     []string // the replicas of one shard, if they are a majority
+	lost     uint64   // the least ground that a majority of those has lost
+	heaviest float64
+}
+
+// An offset says how many bytes had been logged by an index.
+type offset struct{ index, logged uint64 }
+
+// A load is a tenant's recent commit cost for its weight.
+type load struct {
+	recent  float64
+	counted uint64
+}
+
+// behind returns how many of this term's bytes lie between two indexes.
+func (g *lag) behind(applied, head uint64) uint64 {
+	loggedBy := func(index uint64) uint64 {
+		after := sort.Search(len(g.offsets), func(i int) bool { return g.offsets[i].index > index })
+		return g.offsets[max(after-1, 0)].logged
+	}
+	return loggedBy(max(applied, head)) - loggedBy(applied)
+}
+
+func (l *Leader) measureLag(elapsed time.Duration) {
+	g, s := &l.lag, l.state
+	if count := len(g.offsets); count == 0 || g.logged-g.offsets[count-1].logged > l.options.LagBytes/256 {
+		g.offsets = append(g.offsets, offset{s.index, g.logged})
+	}
+	for len(g.offsets) > 1 && g.offsets[1].index <= s.marks.DurableIndex {
+		g.offsets = g.offsets[1:]
+	}
+	lost := l.groundLost()
+	g.slow, g.lost = nil, 0
+	for _, shard := range s.config.Shards {
+		slow := slices.DeleteFunc(slices.Clone(shard.Replicas), func(name string) bool { return lost[name] <= l.options.LagBytes })
+		if minority := len(shard.Replicas) / 2; len(slow) > minority {
+			sort.SliceStable(slow, func(i, j int) bool { return lost[slow[i]] > lost[slow[j]] })
+			if least := lost[slow[minority]]; least > g.lost {
+				g.slow, g.lost = slow, least
+			}
+		}
+	}
+	l.weighLoads(elapsed)
+}
+
+// groundLost returns how many bytes further behind each store is than it has been.
+func (l *Leader) groundLost() map[string]uint64 {
+	lost, closest := map[string]uint64{}, map[*member]uint64{}
+	placed := l.state.config.Shards
+	for _, node := range l.state.config.Nodes {
+		m := l.members[node.Name]
+		shards := m.heartbeat.GetShards()
+		best, known := l.lag.closest[m]
+		keptUp := known && best <= l.options.LagBytes/8 && m.heartbeat.GetReady()
+		if node.Lost || len(shards) == 0 || !keptUp && slices.ContainsFunc(shards, copying) {
+			continue
+		}
+		var behind uint64 // as of its heartbeat, so that silence adds nothing
+		for _, shard := range shards {
+			if i := int(shard.GetShard()); i < len(placed) && slices.Contains(placed[i].Replicas, node.Name) {
+				behind = max(behind, l.lag.behind(shard.GetAppliedIndex(), m.heardAtIndex))
+			}
+		}
+		if !known || behind < best {
+			best = behind
+		}
+		closest[m], lost[node.Name] = best, behind-best
+	}
+	l.lag.closest = closest
+	return lost
+}
+
+func copying(shard *pb.ShardProgress) bool { return shard.GetAppliedIndex() <= shard.GetCopiedIndex() }
+
+func (l *Leader) weighLoads(elapsed time.Duration) {
+	loads := make(map[*tenant]load, len(l.lag.loads))
+	var heaviest float64
+	for _, t := range l.state.tenants {
+		now, kept := load{counted: t.cost}, max(0, 1-float64(elapsed)/float64(fair.Horizon))
+		if l.mustWaitForStores(t) {
+			kept = 1 // or the lightest would in time be the heaviest
+		}
+		if before, known := l.lag.loads[t]; known {
+			now.recent = before.recent*kept + float64(t.cost-before.counted)/float64(max(t.Weight, 1))
+		}
+		loads[t], heaviest = now, max(heaviest, now.recent)
+	}
+	l.lag.loads, l.lag.heaviest = loads, heaviest
+}
+
+// mustWaitForStores reports whether a tenant's new runs are refused for the sake of slow stores.
+func (l *Leader) mustWaitForStores(t *tenant) bool {
+	g := &l.lag
+	return g.slow != nil && g.loads[t].recent >= g.heaviest*(2-float64(g.lost)/float64(l.options.LagBytes))
+}
+
+func (g *lag) describe() string {
+	return fmt.Sprintf("the stores %v have fallen %d MiB behind the log: look at their disks and CPU, or add stores", g.slow, g.lost>>20)
+}

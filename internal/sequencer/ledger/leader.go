@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+const (
+	// flushWork bounds what one Flush decides, to a few milliseconds and megabytes unless one call is larger.
+	flushWork = 1 << 16
+	// A Flush takes its calls in groups, and loads ahead what each group needs.
+	groupCalls, groupWork = 96, 1 << 12
+	// flushBytes ends a Flush early when its commits carry their bodies.
+	flushBytes = 4 << 20
+	// queuedCalls bounds one tenant's queue. Long before that, queuedBeforeRefusal stops its new runs.
+	queuedCalls         = 1 << 17
+	queuedBeforeRefusal = 1 << 13
+	// longestStep is the most by which the leader's clock moves at once, so that a pause of its own process
+	// or a jump of the wall clock runs out nobody's lease.
+	longestStep = time.Second
+	timerPeriod = 100 * time.Millisecond
+)
+
+// Options tunes a leader. The zero value is right for a cluster with one store.
+type Options struct {
+	// Stores is how many stores must register before the shards are first placed.
+	Stores int
+	// FirstComeFirstServed turns fair queuing off, for comparison.
+	FirstComeFirstServed bool
+	// Policy replaces reserve.DefaultPolicy, for comparison.
+	Policy *reserve.Policy
+	// RememberedKeys bounds the validator's table, at up to 64 bytes a key. Past it, the oldest optimistic
+	// attempts conflict whatever they read. Zero means 16 million.
+	RememberedKeys int
+	// LagBytes is how much ground a majority of a shard's replicas may lose before new runs are refused. Zero means 512 MiB.
+	LagBytes uint64
+}
+
+// A Reply is a response that may be sent once its batch and all before it are committed.
+type Reply struct {
+	To       func(*pb.Response)
+	Response *pb.Response
+	// Timeless marks a verdict that holds for every earlier head too. It may be sent at once in the name of one that is committed.
+	Timeless bool
+}
+
+// A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
+// The State changes only during Flush.
+type Leader struct {
+	// Logged, if set, is given a long batch's first records, in order, while Flush decides the rest. They will not change.
+	Logged func([]*pb.Record)
+
+	ownNames ownNames
+
+	state   *State
+	options Options
+	policy  reserve.Policy
+	parking reserve.Budget
+
+	now, began time.Time
+	clock      time.Duration // since the term began
+	timersDue  time.Duration
+	shares     shares
+	swept      time.Duration
+
+	queue   *fair.Queue[*call]
+	held    []*call // calls that wait, soonest due first
+	waiting []*run
+	records []*pb.Record
+	replies []Reply
+	logged  int // bytes of bodies and values in records
+
+	lastContested *pb.Commit // see handover
+	lull          lull
+	winners       winners
+	refusals      refusals
+
+	members     map[string]*member
+	diskLow     string // why new runs are refused
+	lag         lag
+	moves       map[int]move
+	past        []moment
+	use         *tenantUse
+	shortConfig *pb.Config
+
+	scratch []keys.Key
+}
+
+// NewLeader starts deciding, with every lease and time limit begun afresh.
+// Every earlier batch must have been applied to state.
+func NewLeader(state *State, now time.Time, options Options) *Leader {
+	options.RememberedKeys = cmp.Or(options.RememberedKeys, 16<<20)
+	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
+	l := &Leader{
+		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, began: now, timersDue: timerPeriod,
+		queue:    fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
+		members:  map[string]*member{},
+		moves:    map[int]move{},
+		ownNames: ownNames{state.head, map[ownName]uint64{}},
+		refusals: refusals{firstIndex: state.index, challenge: uint64(now.UnixNano())},
+	}
+	if options.Policy != nil {
+		l.policy = *options.Policy
+	}
+	state.reservations.SetPolicy(l.policy)
+	for _, tenant := range state.config.Tenants {
+		l.queue.SetWeight(tenant.Name, tenant.Weight)
+	}
+	for _, node := range state.config.Nodes {
+		l.members[node.Name] = &member{}
+	}
+	return l
+}
+
+// Handle takes one call, and owns the request from then on. It never calls reply: each comes back exactly
+// once, from Flush or Depose. Hand over every call that has arrived before each Flush, so that calls queue
+// here, where tenants are told apart.
+func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Response)) {
+	l.Take(now, NewCall(request, reply))
+}
+
+// Take is Handle for a call that was made on another thread.
+func (l *Leader) Take(now time.Time, taken Call) {
+	l.Tick(now)
+	c, request := taken.call, taken.request
+	lane, tenant := c.lane, l.state.tenants[c.lane]
+	switch {
+	case lane != fair.Cluster && tenant == nil:
+		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", lane)))
+	case lane != fair.Cluster && l.backlogged(request):
+		l.answer(c, refuse(tenant, "share", 100*time.Millisecond, "the tenant has more calls waiting than its share of the sequencer clears"))
+	case l.queue.Push(lane, c.work, c) != nil:
+		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+	}
+}
+
+// backlogged reports whether a request is for a new run of a tenant whose queue is long.
+func (l *Leader) backlogged(request *pb.Request) bool {
+	return l.queue.Len() >= queuedBeforeRefusal && l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal &&
+		request.GetAccept() != nil && l.state.runs.byID(request.GetAccept().Run) == nil
+}
+
+// Tick moves the clock. Call it every 100 ms or more often.
+func (l *Leader) Tick(now time.Time) {
+	l.clock += min(max(now.Sub(l.now), 0), longestStep)
+	l.now = now
+}
+
+// Pending reports whether Flush has something to do.
+func (l *Leader) Pending() bool {
+	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
+}
+
+// Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
+// replies that depend on it.
+func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
+	var room [groupCalls]*call
+	for done, told := uint64(0), 0; done < flushWork && l.logged < flushBytes; {
+		l.tendLull()
+		group, work := l.popGroup(room[:0])
+		if len(group) == 0 {
+			break
+		}
+		if l.Logged != nil && len(l.records) > told {
+			l.Logged(l.records[told:])
+			told = len(l.records)
+		}
+		done += work
+		l.prefetch(group)
+		for _, c := range group {
+			l.tendLull()
+			l.decide(c)
+			l.resumeReady()
+		}
+	}
+	if l.clock >= l.timersDue {
+		l.runTimers()
+		l.resumeReady()
+	}
+	s := l.state
+	var batch *pb.Batch
+	if len(l.records) > 0 {
+		s.seal(index)
+		l.lag.logged += uint64(l.logged + recordBytes*len(l.records))
+		batch = &pb.Batch{Records: l.records, Head: s.head, OldestLiveSerial: s.runs.oldestSerial(), Horizon: s.marks.Horizon}
+	}
+	replies := l.replies
+	for _, reply := range replies {
+		reply.Response.Index = s.index
+	}
+	l.records, l.replies, l.logged = make([]*pb.Record, 0, len(l.records)), make([]Reply, 0, len(replies)), 0
+	return batch, replies
+}
+
+// popGroup takes the next calls in turn: as many as the processor's cache has room for, or one large one.
+func (l *Leader) popGroup(group []*call) (_ []*call, work uint64) {
+	for len(group) < groupCalls && work < groupWork && l.queue.Len() > 0 {
+		_, c, _ := l.queue.Pop()
+		group, work = append(group, c), work+c.work
+	}
+	return group, work
+}
+
+// Depose answers NOT_LEADER to every call that Flush has not returned.
+// The leader and its State must not be used again.
+func (l *Leader) Depose() []Reply {
+	for _, c := range slices.Concat(l.held, l.lull.held, l.lull.line) {
+		l.answer(c, &pb.Response{})
+	}
+	for _, c, ok := l.queue.Pop(); ok; _, c, ok = l.queue.Pop() {
+		l.answer(c, &pb.Response{})
+	}
+	replies := l.replies
+	for i := range replies {
+		replies[i].Response = &pb.Response{Status: pb.Response_NOT_LEADER}
+	}
+	l.held, l.replies = nil, nil
+	return replies
+}
+
+func (l *Leader) decide(c *call) {
+	if c.request.Fence != nil {
+		l.answer(c, l.decideFenced(c.request))
+		return
+	}
+	switch kind := c.request.Call.(type) {
+	case *pb.Request_Accept:
+		l.answer(c, l.accept(c.request.Tenant, kind.Accept))
+	case *pb.Request_Check, *pb.Request_Reserve, *pb.Request_Submit, *pb.Request_Retry, *pb.Request_Finish, *pb.Request_AddChunk:
+		l.decideForAttempt(c)
+	case *pb.Request_Heartbeat:
+		l.answer(c, l.heartbeat(kind.Heartbeat))
+	case *pb.Request_GetHead:
+		l.answer(c, &pb.Response{})
+	case *pb.Request_GetChanges:
+		l.answer(c, &pb.Response{Changes: l.state.feed.after(kind.GetChanges.GetAfterIndex())})
+	case *pb.Request_GetRun:
+		l.getRun(c, kind.GetRun)
+	case *pb.Request_AwaitLoss:
+		l.awaitLoss(c, kind.AwaitLoss)
+	case *pb.Request_Recall:
+		l.answer(c, l.recall(kind.Recall))
+	case *pb.Request_Kill:
+		l.answer(c, l.kill(kind.Kill))
+	case *pb.Request_Inspect:
+		l.answer(c, l.inspect(kind.Inspect))
+	case *pb.Request_Configure:
+		l.answer(c, l.configure(kind.Configure))
+	default:
+		l.answer(c, invalid(errors.New("the request has no call that this sequencer knows")))
+	}
+}
+
+func (l *Leader) log(record *pb.Record) {
+	l.state.apply(record)
+	l.records = append(l.records, record)
+}
+
+// answer stamps a response with the head as it is now, which is the version that its verdict holds for.
+func (l *Leader) answer(c *call, response *pb.Response) {
+	if c.reply == nil {
+		return
+	}
+	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
+	l.winners.name(response.Stale)
+	if start := response.Start; start != nil && !start.Reserving && l.policy.Protect {
+		start.ProtectAfterMs = uint32(l.parking.ProtectAfter(start.Attempt-1, l.policy.ReserveAfter).Milliseconds())
+	}
+	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
+		l.refusals.add(accept, response.Refusal)
+	}
+	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
+	l.replies = append(l.replies, Reply{c.reply, response, timeless})
+	c.reply = nil
+}
+
+func invalid(err error) *pb.Response {
+	return &pb.Response{Status: pb.Response_INVALID, Error: err.Error()}
+}
+
+func conflict(stale []*pb.Stale) *pb.Response {
+	return &pb.Response{Status: pb.Response_CONFLICT, Stale: stale}
+}
+
+func refuse(t *tenant, quota string, retryAfter time.Duration, detail string) *pb.Response {
+	t.refused++
+	refusal := &pb.Refusal{Quota: quota, RetryAfterMs: uint32(retryAfter.Milliseconds()), Detail: detail}
+	return &pb.Response{Status: pb.Response_REFUSED, Refusal: refusal}
+}

@@ -1,0 +1,133 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Searches and lulls
+//
+// The leader sees no bodies, so it cannot try a search. The worker follows its searches up to some version, and the
+// commit passes if nothing in their scope has changed since. That test is all that promise 2 rests on.
+//
+// In a busy scope something always has. So the worker may ask for a lull: the leader tells it the head, and keeps back
+// the commits that would change the scope until the worker submits again. A lull is not logged and binds nobody. It ends
+// at its time limit or with the term, and a commit that slips through it only costs the worker another round.
+// There is one at a time, and a rest after each, so a commit waits for one at most.
+
+const (
+	longestLull = 1600 * time.Millisecond
+	// A rest is as long as its lull, or this many times as long if the worker did not come back.
+	restAfterMiss = 4
+	// lullLineWait is how long a commit waits for its turn before it is sent back to follow its searches further.
+	lullLineWait = 250 * time.Millisecond
+)
+
+type lull struct {
+	owner        uint64 // a run's serial, or 0 between lulls
+	scope        []keys.Key
+	began, until time.Duration
+	returned     bool    // the owner has called again
+	held         []*call // commits that would change the scope
+
+	restUntil time.Duration
+	line      []*call                  // commits that want a lull, soonest due first
+	lastTurn  map[string]time.Duration // by tenant
+}
+
+func (l *Leader) scopeChanged(searched *pb.Searched) bool {
+	return searched != nil && len(l.state.appendStale(nil, searched.Version, searched.Scope...)) > 0
+}
+
+// searchAgain returns nil if a commit's searches are current.
+func (l *Leader) searchAgain(r *run, searched *pb.Searched) *pb.Response {
+	if !l.scopeChanged(searched) {
+		return nil
+	}
+	u, response := &l.lull, &pb.Response{Status: pb.Response_SEARCH_AGAIN}
+	if response.Lull = searched.LullMs > 0 && l.lullIsFree(); response.Lull {
+		u.owner, u.scope, u.returned = r.Serial, distinct(slices.Clone(searched.Scope)), false
+		u.began, u.until = l.clock, l.clock+min(time.Duration(searched.LullMs)*time.Millisecond, longestLull)
+		if u.lastTurn == nil {
+			u.lastTurn = map[string]time.Duration{}
+		}
+		u.lastTurn[r.Tenant] = l.clock
+	}
+	return response
+}
+
+func (l *Leader) lullIsFree() bool { return l.lull.owner == 0 && l.clock >= l.lull.restUntil }
+
+// keptForLull reports whether it has put a call aside, to be decided later.
+func (l *Leader) keptForLull(r *run, c *call) bool {
+	u, submit := &l.lull, c.request.GetSubmit()
+	switch {
+	case u.owner == r.Serial:
+		u.returned = true
+		return false
+	case submit.GetSearched().GetLullMs() > 0 && !l.lullIsFree() && l.scopeChanged(submit.Searched):
+		c.due = l.clock + lullLineWait
+		u.line = append(u.line, c)
+		return true
+	case u.owner != 0 && submit != nil && l.disturbsLull(r, submit.Commit):
+		u.held = append(u.held, c)
+		return true
+	}
+	return false
+}
+
+func (l *Leader) disturbsLull(r *run, commit *pb.Commit) bool {
+	l.scratch = appendChanged(l.buffer(), commit.Mutations)
+	return len(r.chunks) > 0 || slices.ContainsFunc(l.scratch, func(key keys.Key) bool {
+		_, found := slices.BinarySearch(l.lull.scope, key)
+		return found
+	})
+}
+
+// lullIsDue reports whether tendLull has something to do.
+func (l *Leader) lullIsDue() bool {
+	u := &l.lull
+	return u.owner != 0 && (u.returned || l.clock >= u.until) || len(u.line) > 0 && (l.lullIsFree() || u.line[0].due <= l.clock)
+}
+
+// tendLull ends a lull that is over, and gives the next one to the oldest run of the tenant that has waited longest.
+func (l *Leader) tendLull() {
+	for u := &l.lull; l.lullIsDue(); {
+		switch {
+		case u.owner != 0 && (u.returned || l.clock >= u.until):
+			l.endLull()
+		case l.lullIsFree():
+			next := slices.MinFunc(u.line, func(a, b *call) int {
+				x, y := a.request, b.request
+				return cmp.Or(cmp.Compare(u.lastTurn[x.Tenant], u.lastTurn[y.Tenant]), cmp.Compare(x.Attempt.Serial, y.Attempt.Serial))
+			})
+			u.line = slices.DeleteFunc(u.line, func(c *call) bool { return c == next })
+			l.decide(next)
+			l.resumeReady()
+		default:
+			l.answer(u.line[0], &pb.Response{Status: pb.Response_SEARCH_AGAIN})
+			u.line = slices.Delete(u.line, 0, 1)
+		}
+	}
+}
+
+func (l *Leader) endLull() {
+	u := &l.lull
+	rest := l.clock - u.began
+	if !u.returned {
+		rest *= restAfterMiss
+	}
+	if len(u.held) == 0 {
+		rest = 0
+	}
+	for _, c := range u.held {
+		if l.queue.Push(c.request.Tenant, 1, c) != nil { // it has paid already
+			l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+		}
+	}
+	u.owner, u.scope, u.held, u.restUntil = 0, nil, nil, l.clock+rest
+}

@@ -1,0 +1,182 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Leases
+//
+// Only a node's arrival and its loss are logged. Leases live in the leader, and a new leader starts them all
+// afresh, so an election kills nothing. Losing a lease ends the node's attempts in the log, and that alone fences
+// it: a node that was only cut off may come back under the same incarnation, and finds them over.
+
+const (
+	roleSequencer = "sequencer"
+	roleStore     = "store"
+	roleGateway   = "gateway"
+	roleWorker    = "worker"
+
+	// runLease is for nodes that execute runs. Nothing is killed when another node's shorter lease runs out.
+	runLease   = 10 * time.Second
+	otherLease = 5 * time.Second
+	// gatewaySilence is how long all gateways may be silent before workers, who speak through them, are excused.
+	gatewaySilence = 3 * time.Second
+
+	maxNodes = 4096
+)
+
+// A member is what the leader has heard from a node.
+type member struct {
+	heard        time.Duration
+	heardAtIndex uint64
+	heartbeat    *pb.Heartbeat     // nil until the first of this term
+	cpuUs        map[string]uint64 // a worker's totals, by tenant
+	knowsUse     bool              // none is missing from those
+}
+
+func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
+	s, node := l.state, beat.Node
+	if name := node.GetName(); name == "" || len(name) > limits.NameLength ||
+		!slices.Contains([]string{roleSequencer, roleStore, roleGateway, roleWorker}, node.Role) {
+		return invalid(fmt.Errorf("a node needs a name and a role, not %q and %q", name, node.GetRole()))
+	}
+	known := s.nodes[node.Name]
+	fresh := known == nil || known.Incarnation != node.Incarnation
+	switch {
+	case known == nil && slices.Contains(s.removed, node.Name):
+		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
+	case fresh && (!beat.First || known != nil && beat.Replaces != known.Incarnation):
+		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
+	case known != nil && known.Role != node.Role:
+		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
+	case known == nil && len(s.nodes) >= maxNodes:
+		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
+	case fresh:
+		l.loseRunsOf(known, "restarted")
+		l.members[node.Name] = &member{}
+	}
+	// A restart ends a drain, except that a store's lasts until it is removed.
+	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
+	node = node.CloneVT()
+	node.Lost, node.Draining = false, draining
+	if !node.EqualVT(known) {
+		l.reconfigure(&pb.Reconfigured{SetNode: node})
+		if node.Role == roleStore {
+			l.placeFirstShards()
+		}
+	}
+	m := l.members[node.Name]
+	l.countCPU(m, beat)
+	l.countWork(beat.Demands)
+	m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat
+	response := &pb.Response{KnowsUse: m.knowsUse}
+	switch node.Role {
+	case roleWorker:
+		response.Use = l.recentUse().lags
+	case roleGateway:
+		response.Use = l.recentUse().all
+	}
+	if beat.ConfigEpoch < s.config.Epoch {
+		response.Config = l.configFor(node.Role)
+	}
+	return response
+}
+
+func (l *Leader) reconfigure(change *pb.Reconfigured) {
+	l.log(&pb.Record{Kind: &pb.Record_Reconfigured{Reconfigured: change}})
+}
+
+// configFor leaves out the workers, of whom there may be a thousand, for all but gateways.
+func (l *Leader) configFor(role string) *pb.Config {
+	config := l.state.config
+	if role == roleGateway {
+		return config
+	}
+	if l.shortConfig.GetEpoch() != config.Epoch {
+		l.shortConfig = shallowCopy(config)
+		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
+			if n.Role == roleWorker && !n.Lost {
+				l.shortConfig.OmittedWorkers++
+			}
+			return n.Role == roleWorker
+		})
+	}
+	return l.shortConfig
+}
+
+func (l *Leader) expireLeases() {
+	nodes := l.state.config.Nodes
+	gateways, heard := 0, 0
+	for _, node := range nodes {
+		if node.Role == roleGateway {
+			gateways++
+			if l.clock-l.members[node.Name].heard < gatewaySilence {
+				heard++
+			}
+		}
+	}
+	for _, node := range nodes {
+		m, lease := l.members[node.Name], runLease
+		switch {
+		case node.Role == roleWorker && gateways > 0 && heard == 0:
+			m.heard = l.clock
+		case node.Role == roleStore || node.Role == roleSequencer:
+			lease = otherLease
+		}
+		if !node.Lost && l.clock-m.heard > lease {
+			l.loseRunsOf(node, "stopped answering")
+			lost := node.CloneVT()
+			lost.Lost = true
+			l.reconfigure(&pb.Reconfigured{SetNode: lost})
+		}
+	}
+}
+
+func (l *Leader) loseRunsOf(node *pb.Node, what string) {
+	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
+		return
+	}
+	for r := range l.state.runs.all() {
+		if r.Node == node.Name && !r.orphaned {
+			l.loseWorker(r, what)
+		}
+	}
+}
+
+// countCPU adds what a worker has used since its last heartbeat, or since it started.
+func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
+	if m.knowsUse = m.knowsUse || beat.WholeUse; m.cpuUs == nil {
+		m.cpuUs = map[string]uint64{}
+	}
+	for _, use := range beat.Use {
+		if t, before := l.state.tenants[use.GetTenant()], m.cpuUs[use.GetTenant()]; t != nil && use.GetCpuUs() > before {
+			t.cpuUs, m.cpuUs[t.Name] = t.cpuUs+use.CpuUs-before, use.CpuUs
+		}
+	}
+}
+
+// findLowDisks says why the cluster cannot take more data, if it cannot. A minority of full disks stops nothing.
+func (l *Leader) findLowDisks() string {
+	var sequencers []string
+	for _, node := range l.state.config.Nodes {
+		if node.Role == roleSequencer {
+			sequencers = append(sequencers, node.Name)
+		}
+	}
+	groups := [][]string{sequencers}
+	for _, shard := range l.state.config.Shards {
+		groups = append(groups, shard.Replicas)
+	}
+	for _, group := range groups {
+		low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.members[name].heartbeat.GetDiskLow() })
+		if len(low) > 0 && len(group)-len(low) <= len(group)/2 {
+			return fmt.Sprintf("the disks of %v are nearly full: free space, or add stores", low)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func TestALateCopyOfARefusedCallStartsNoRun(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "t", MaxLiveRuns: 1})
+	first, request := c.startAs("t", "first"), c.acceptance("t", "a")
+	request.GetAccept().Challenge = 1
+	c.send(request).is(pb.Response_REFUSED)
+	first.submit(nil).commits()
+	c.send(request).is(pb.Response_REFUSED)
+
+	c.failOver()
+	request.GetAccept().Challenge = c.send(request).is(pb.Response_WAITING).Challenge
+	c.pass(timerPeriod)
+	c.failOver()
+	challenge := c.send(request).is(pb.Response_WAITING).Challenge
+	same(t, c.follower.runs.count, 0)
+
+	request.GetAccept().Challenge = challenge
+	c.send(request).ok()
+}
+
+func TestARefusedIDMayBeOfferedAgain(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "t", Paused: true})
+	c.send(c.acceptance("t", "a")).is(pb.Response_REFUSED)
+	c.setTenant(&api.Tenant{Name: "t"})
+	again := c.acceptance("t", "a")
+	again.GetAccept().Nonce, again.GetAccept().Challenge = 2, 1
+	c.send(again).ok()
+}
+
+func TestALateCopyOfAFencedCallStartsNoRun(t *testing.T) {
+	c := newCluster(t, Options{})
+	beat, request := c.beats[0], c.acceptance("", "a")
+	c.stop("w")
+	c.pass(2 * runLease)
+	c.send(request).is(pb.Response_FENCED)
+	c.beat(beat).ok()
+	c.send(request).is(pb.Response_FENCED)
+	request.GetAccept().Nonce++
+	c.send(request).ok()
+}

@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Restarts
+//
+// A run that loses its worker is orphaned: its attempt is over, it holds nothing, and no call for it is heard. A gateway that
+// has its request then sends it to another worker, whose Accept gives it a new serial. Attempts and staged bodies are
+// named by serial, so nothing of the lost worker's can be taken for the new one's. The aborts and the id stay with the run.
+
+// restartPatience is how long an orphan waits for a worker before it is killed.
+const restartPatience = 15 * time.Second
+
+// mayRestart reports whether the loss of its worker would leave the run another attempt.
+func (r *run) mayRestart() bool {
+	return r.Digest != 0 && r.LostAttempt == 0 && (r.MaxAttempts == 0 || r.aborts+2 <= r.MaxAttempts)
+}
+
+// lostAttempts counts those that ended with their worker.
+func (r *run) lostAttempts() uint32 {
+	if r.orphaned || r.LostAttempt > 0 {
+		return 1
+	}
+	return 0
+}
+
+// loseWorker ends a run's attempt, and the run too if it may not start again.
+func (l *Leader) loseWorker(r *run, what string) {
+	if !r.mayRestart() {
+		l.killLost(r, what)
+		return
+	}
+	l.stopWaiting(r, &pb.Response{Status: pb.Response_FENCED})
+	r.setLosing(false)
+	l.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial}}})
+	for _, c := range r.watchers {
+		if c.request.GetAwaitLoss() != nil {
+			l.answer(c, &pb.Response{})
+		}
+	}
+}
+
+func (l *Leader) killLost(r *run, what string) {
+	l.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", r.Node, what))
+}
+
+// expireOrphan reports whether it killed a run for which no worker came.
+func (l *Leader) expireOrphan(r *run) bool {
+	if !r.orphaned || r.age < restartPatience {
+		return false
+	}
+	l.killLost(r, fmt.Sprintf("was lost, and no worker started the run again within %v", restartPatience))
+	return true
+}
+
+func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
+	switch r := l.state.runs.byID(await.GetRun()); {
+	case r == nil:
+		l.answer(c, &pb.Response{Status: pb.Response_ENDED})
+	case r.Digest != await.Digest || !r.mayRestart():
+		l.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
+	case r.orphaned:
+		l.answer(c, &pb.Response{})
+	default:
+		l.watch(r, c)
+	}
+}
+
+// restart gives an orphan to another worker. It was admitted once, so no quota stands in its way.
+func (l *Leader) restart(r *run, accept *pb.Accept) *pb.Response {
+	if denial := cmp.Or(l.checkLease(accept), l.refusals.doubt(accept)); denial != nil {
+		return denial
+	}
+	accepted := r.CloneVT()
+	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = l.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
+	accepted.LostAttempt, accepted.LostWorker = r.attempt(), r.Node
+	l.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
+	return started(l.state.runs.logged(accepted.Serial))
+}
+
+// applyOrphaned loses the attempt under way, or else the one that the run was waiting to begin.
+func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
+	r := s.runs.logged(orphaned.Serial)
+	r.began = &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Reserving: r.began.GetReserving()}
+	r.orphaned, r.state, r.age, r.breached, r.chunks, r.imported = true, aborted, 0, nil, nil, nil
+	s.feed.add(keys.Run(r.Serial))
+	s.withdraw(r)
+}
+
+func (s *State) applyRestarted(restarted *pb.Restarted) {
+	orphan := s.runs.logged(restarted.Serial)
+	s.runs.remove(orphan)
+	orphan.tenant.live--
+	r := s.applyAccepted(restarted.Accepted)
+	r.state, r.began, r.aborts, r.conflicts, r.watchers = aborted, orphan.began, orphan.aborts, orphan.conflicts, orphan.watchers
+}

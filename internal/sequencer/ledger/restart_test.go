@@ -1,0 +1,145 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const testDigest = 77
+
+func (c *cluster) acceptWith(id string, change func(*pb.Accept)) (*agent, *answer) {
+	request := c.acceptance("", id)
+	accept := request.GetAccept()
+	accept.Digest, accept.Nonce = testDigest, c.index
+	change(accept)
+	return &agent{cluster: c, tenant: request.Tenant, attempt: &pb.Attempt{Run: id, Incarnation: accept.Incarnation}}, c.send(request)
+}
+
+func (c *cluster) startRestartable(id string, maxAttempts uint32) *agent {
+	c.Helper()
+	a, answer := c.acceptWith(id, func(accept *pb.Accept) { accept.MaxAttempts = maxAttempts })
+	return a.began(answer)
+}
+
+func restarting(accept *pb.Accept) { accept.Restart = true }
+
+// restart has the worker take an orphan over, and begin its next attempt.
+func (c *cluster) restart(id string) *agent {
+	c.Helper()
+	a, answer := c.acceptWith(id, restarting)
+	return a.began(answer).holding(nil, nil)
+}
+
+func (c *cluster) rebootWorker() { c.boot("w", roleWorker, c.follower.nodes["w"].Incarnation+1) }
+
+func (c *cluster) awaitLoss(id string, digest uint64) *answer {
+	return c.send(&pb.Request{Call: &pb.Request_AwaitLoss{AwaitLoss: &pb.AwaitLoss{Run: id, Digest: digest}}})
+}
+
+func TestALostWorkersRunStartsAgainOnce(t *testing.T) {
+	c := newCluster(t, Options{})
+	lost, beat := c.startRestartable("a", 0).holding(nil, files("x")), c.beats[0]
+	c.startRestartable("twice", 0)
+	c.stop("w")
+	c.pass(9 * time.Second)
+	gateway := c.awaitLoss("a", testDigest).waits()
+	c.pass(1500 * time.Millisecond)
+	gateway.ok()
+	c.failOver()
+
+	// The worker was only cut off, and comes back as the same incarnation.
+	c.beats = append(c.beats, beat)
+	c.pass(time.Second)
+	lost.submit(nil, create("x")).is(pb.Response_FENCED)
+	c.start("rival").submit(nil, create("x")).commits()
+	heir := c.restart("a")
+	c.restart("twice")
+	c.failOver()
+	lost.submit(nil, create("y")).is(pb.Response_ENDED)
+	staged := create("y")
+	staged.Body = &pb.Body{Size: 1, Serial: lost.attempt.Serial, Ordinal: 1}
+	heir.submit(nil, staged).is(pb.Response_INVALID)
+	receipt := heir.submit(nil, create("y")).commits()
+	same(t, fmt.Sprintln(receipt.Attempts, receipt.ConflictAborts, receipt.LostWorker), "2 0 w\n")
+
+	c.awaitLoss("twice", testDigest).is(pb.Response_DUPLICATE)
+	c.rebootWorker()
+	same(t, c.reason("twice"), api.ReasonWorkerLost)
+	same(t, c.follower.tenants[api.DefaultTenant].live, 0)
+}
+
+func TestOnlyARestartOfTheSameRequestTakesAnOrphan(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.startRestartable("a", 0)
+	_, early := c.acceptWith("a", restarting)
+	early.is(pb.Response_DUPLICATE)
+	c.rebootWorker()
+	c.awaitLoss("a", testDigest+1).is(pb.Response_DUPLICATE)
+	_, other := c.acceptWith("a", func(accept *pb.Accept) { accept.Restart, accept.Digest = true, testDigest+1 })
+	other.is(pb.Response_DUPLICATE)
+	_, lateCopy := c.acceptWith("a", func(*pb.Accept) {})
+	lateCopy.is(pb.Response_DUPLICATE)
+	_, unknown := c.acceptWith("b", restarting)
+	unknown.is(pb.Response_ENDED)
+	c.restart("a")
+	_, second := c.acceptWith("a", restarting)
+	second.is(pb.Response_DUPLICATE)
+}
+
+func TestAnOrphanEndsByAKillOrInTime(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.startRestartable("killed", 0)
+	c.startRestartable("forsaken", 0)
+	hasty := c.startRestartable("hasty", 2)
+	hasty.began(hasty.retry("x", nil, nil))
+	c.rebootWorker()
+	same(t, c.reason("hasty"), api.ReasonWorkerLost)
+
+	c.send(&pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: "killed"}}})
+	_, late := c.acceptWith("killed", restarting)
+	late.is(pb.Response_ENDED)
+	same(t, c.reason("killed"), api.ReasonKill)
+
+	c.pass(restartPatience - 2*time.Second)
+	same(t, c.reason("forsaken"), "")
+	c.pass(4 * time.Second)
+	same(t, c.reason("forsaken"), api.ReasonWorkerLost)
+	same(t, c.ends["forsaken"].Receipt.Attempts, 1)
+}
+
+func TestAbortsOutliveARestart(t *testing.T) {
+	for lostAfter := range uint32(limits.Attempts) {
+		c := newCluster(t, Options{})
+		a := c.startRestartable("a", 0)
+		for aborts := range uint32(limits.Attempts) {
+			if aborts == lostAfter {
+				c.rebootWorker()
+				a = c.restart("a")
+			}
+			if same(t, a.start.Token, aborts == limits.Attempts-1); !a.start.Token {
+				a.began(a.retry("x", files("x"), nil))
+			}
+		}
+		a.retry("x", nil, nil).is(pb.Response_INVALID)
+		receipt := a.submit(nil, create("x")).commits()
+		same(t, fmt.Sprint(receipt.Attempts, receipt.ConflictAborts, len(receipt.Conflicts)), "7 5 5")
+	}
+}
+
+func TestARunThatLosesItsWorkerInLineLeavesTheLine(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.boot("other", roleWorker, 9)
+	holder, answer := c.acceptWith("holder", func(accept *pb.Accept) { accept.Node, accept.Incarnation = "other", 9 })
+	holder.began(answer).holding(nil, files("x"))
+	inLine := c.startRestartable("a", 0).retry("x", nil, files("x")).waits()
+	c.rebootWorker()
+	inLine.is(pb.Response_FENCED)
+	holder.submit(nil, create("x")).commits()
+	receipt := c.restart("a").submit(nil, put("x")).commits()
+	same(t, fmt.Sprint(receipt.Attempts, receipt.ConflictAborts), "3 1")
+}

@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// shownNames is how many names of reserved keys are kept for people.
+const shownNames = 8
+
+// A runState says what a live run is doing. The log determines the first three. The others are a leader's own.
+// Whenever a call of the run waits, its time limit stands still.
+type runState uint8
+
+const (
+	running   runState = iota
+	breached           // a commit overrode its reservation, and it has yet to report the abort
+	aborted            // its attempt lost, and the next has not begun
+	queued             // in line for a reservation
+	suspended          // out of line until its tenant may go on
+	held               // its commit is in its tenant's stock
+)
+
+// A run is one that has no receipt yet.
+type run struct {
+	*pb.Accepted
+	tenant   *tenant
+	idHash   uint64
+	nextByID *run
+
+	began     *pb.Began // nil for a first, optimistic attempt
+	fork      uint64    // no later than anything that the attempt was served
+	aborts    uint32
+	conflicts []*api.Conflict
+	owner     *reserve.Owner // nil until it holds or waits
+	heldNames []string
+	breached  *pb.Breached
+	chunks    []*pb.ChunkSummary
+	state     runState
+	orphaned  bool // see restart.go
+
+	// Only a leader sets the rest.
+	age    time.Duration // of the attempt, waits left out
+	wait   *wait
+	level  reserve.Level // the least at which its next attempt reserves
+	length time.Duration // of its first attempt, if that lost
+	// submitted is the last attempt whose commit could have been held.
+	submitted uint32
+	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
+	lostToOthers, losing bool
+	watchers             []*call
+	imported             map[keys.Key]bool
+}
+
+func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }
+
+// loggedState is the state in which a new leader finds the run.
+func (r *run) loggedState() runState {
+	switch {
+	case r.between():
+		return aborted
+	case r.breached != nil:
+		return breached
+	}
+	return running
+}
+
+// between reports whether the attempt was aborted or lost, and the next has not begun.
+func (r *run) between() bool { return r.aborts+r.lostAttempts() == r.attempt() }
+
+func (r *run) reserver() *reserve.Owner {
+	if r.owner == nil {
+		r.owner = &reserve.Owner{Serial: r.Serial}
+	}
+	r.owner.Aborts, r.owner.Yields = r.aborts, !r.began.GetReserving()
+	return r.owner
+}
+
+func (s *State) applyAccepted(accepted *pb.Accepted) *run {
+	r := &run{Accepted: accepted, tenant: s.tenants[accepted.Tenant], fork: s.head}
+	r.tenant.live++
+	s.runs.add(r)
+	return r
+}
+
+func (s *State) applyAborted(abort *pb.Aborted) {
+	r := s.runs.logged(abort.Serial)
+	r.aborts++
+	r.conflicts = slices.Concat(r.conflicts, abort.Conflicts)
+	r.state, r.breached, r.chunks, r.imported = aborted, nil, nil, nil
+	s.release(r)
+}
+
+func (s *State) applyBegan(began *pb.Began) {
+	r := s.runs.logged(began.Serial)
+	r.state, r.began, r.age = running, began, 0
+	if !began.Repair {
+		r.fork = s.head
+	}
+}
+
+func (s *State) applyHeld(held *pb.Held) {
+	r := s.runs.logged(held.Serial)
+	s.reservations.Hold(r.reserver(), held.Shared, held.Exclusive)
+	r.heldNames = append(r.heldNames, held.Names...)
+}
+
+func (s *State) release(r *run) {
+	if r.owner != nil {
+		s.reservations.Release(r.owner)
+		r.heldNames = nil
+	}
+}
+
+// withdraw is release for a run that will not ask again, and so keeps no place in any line.
+func (s *State) withdraw(r *run) {
+	if s.release(r); r.owner != nil {
+		s.reservations.Withdraw(r.owner)
+	}
+}

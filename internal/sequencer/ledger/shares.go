@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Shares
+//
+// Only the leader sees the whole cluster, so it measures how far each tenant lags behind its share (see package fair),
+// in each of the two things that are promised. Lag in work goes to the workers with each heartbeat's answer, and
+// corrects the weights by which they start runs and divide CPU. Lag in commits decides who yields: see yield.go.
+// None of it is logged. A new leader starts from nothing, and meanwhile the workers' own fair queues hold.
+
+const (
+	// The cluster is saturated while this part of a window's commits is waiting. Yielding throws paid work away, so
+	// fewer than fewestWaiting runs prove nothing.
+	saturatedPart, fewestWaiting = 0.05, 20
+	// Workers do not hear of less lag than this.
+	leastLag = 0.002
+	// Shares as small as these, over the horizon, move weights half as much.
+	smallWork, smallCommits = 2e6, 100
+)
+
+// A standing is what a leader knows of one tenant's share.
+type standing struct {
+	// work is in microseconds of CPU, and landed in commit cost.
+	work, landed fair.Account
+	queued       float64 // runs, at workers
+	losing       float64 // runs that have lost twice, the second time to another tenant
+	heldUp       float64 // the cost of its commits that reservations hold up, less those that race each other
+	blocked      float64 // what of that counts against holders
+	hampered     float64 // that, and what conflicts and mustWaitToReserve keep from landing
+	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
+	over         bool    // it has over a second of runs waiting to start
+	stock
+
+	hindered time.Duration // until then, it has lately held up a tenant that is within its share
+}
+
+// lacks returns the part of its share that a tenant lacks for want of some commits. It may go without one.
+func (s *standing) lacks(commits float64) float64 {
+	return s.landed.Part(max(min(s.landed.Owed(), commits)-1, 0))
+}
+
+// lag returns the part that it lacks because other tenants' runs are in its way.
+func (s *standing) lag() float64 { return s.lacks(s.hampered) }
+
+// startLag returns the lag by which workers weigh a tenant. Work is what they divide, so that where tenants' runs are
+// unlike, some must be short of commits. Those get a little more work, since the promise excuses only a full share of it.
+func (s *standing) startLag() float64 {
+	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag/2)
+}
+
+// shares is what a leader knows of them all.
+type shares struct {
+	balanced      time.Duration
+	work, commits fair.Book
+	tally         tally
+}
+
+// countWork takes a worker's report.
+func (l *Leader) countWork(demands []*pb.Demand) {
+	for _, demand := range demands {
+		if t := l.state.tenants[demand.GetTenant()]; t != nil {
+			t.work.Serve(float64(demand.WorkUs))
+		}
+	}
+}
+
+// balanceShares brings every tenant's lag up to date, and acts on it.
+func (l *Leader) balanceShares() {
+	if l.clock-l.shares.balanced < fair.Step || l.options.FirstComeFirstServed {
+		return
+	}
+	l.shares.balanced, l.use = max(l.shares.balanced+fair.Step, l.clock-fair.Step), nil
+	settings := l.state.config.Tenants
+	tenants, work, commits := make([]*tenant, len(settings)), make([]*fair.Account, len(settings)), make([]*fair.Account, len(settings))
+	for i := range settings {
+		t := l.state.tenants[settings[i].Name]
+		tenants[i], work[i], commits[i] = t, &t.work, &t.landed
+		t.work.Weight, commits[i].Weight = float64(max(t.Weight, 1)), float64(max(t.Weight, 1))
+		t.work.Waiting, t.queued = 0, 0
+	}
+	l.countQueued()
+	// Commits that were held up in this step could have landed in it, unless their tenant asks for too much anyway.
+	var spare, queued, waiting, received float64
+	claims := l.countHeld()
+	for _, t := range tenants {
+		claim := claims[t]
+		if !t.over {
+			spare += max(claim.heldUp-t.heldUp, 0)
+		}
+		t.heldUp, t.hampered = claim.heldUp, claim.heldUp+claim.inTurn()+claim.suspended+t.losing-claim.losing
+		t.landed.Waiting = t.hampered + t.queued + float64(len(t.stocked))
+	}
+	l.shares.work.Balance(work, 0)
+	l.shares.commits.Balance(commits, spare)
+	for i, t := range tenants {
+		perSecond := commits[i].Received() / fair.Horizon.Seconds()
+		t.over = t.queued > max(perSecond, fewestWaiting)
+		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
+	}
+	// With capacity to spare, only a fresh pile of a tenant's runs makes others yield: not a large commit, nor what
+	// is left waiting as the load ends.
+	full := queued >= max(saturatedPart*received, fewestWaiting)
+	for _, t := range tenants {
+		claim := claims[t]
+		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing, t.landed.Owed()) >= fewestWaiting
+		switch t.blocked = 0; {
+		case full:
+			t.blocked = claim.heldUp + claim.inTurn()
+		case claim.runs >= fewestWaiting:
+			t.blocked = claim.runs
+		}
+	}
+	l.makeWayForAll()
+	for _, t := range tenants {
+		l.releaseCommits(t)
+	}
+}
+
+// countQueued adds up what waits at the workers that have lately been heard.
+func (l *Leader) countQueued() {
+	for _, node := range l.state.config.Nodes {
+		m := l.members[node.Name]
+		if l.clock-m.heard > gatewaySilence {
+			continue
+		}
+		for _, demand := range m.heartbeat.GetDemands() {
+			if demand.GetWaitingUs() <= 0 {
+				continue
+			}
+			if t := l.state.tenants[demand.Tenant]; t != nil {
+				t.work.Waiting, t.queued = t.work.Waiting+float64(demand.WaitingUs), t.queued+float64(demand.WaitingRuns)
+			}
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package ledger
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// snapshotFormat starts every snapshot. Then come a LedgerSnapshot and five counted lists: RunSnapshots,
+// directories, edited files, changed keys and ended ids. Numbers take 8 bytes, and a length precedes
+// anything else. Lists are sorted, so equal states give equal bytes.
+const snapshotFormat = "branchyard ledger 1\n"
+
+type snapshot struct {
+	header         *pb.LedgerSnapshot
+	runs           []pb.RunSnapshot
+	dirs           map[string]int64
+	edited         map[string]editSnapshot
+	changed, ended *versionTable
+}
+
+type editSnapshot struct {
+	history edit.Snapshot
+	mtimeNs int64
+}
+
+// Snapshot captures the state as of Index. It copies only the run table and the directory counts.
+// The result may be written from another goroutine while the state goes on changing.
+func (s *State) Snapshot() io.WriterTo {
+	header := &pb.LedgerSnapshot{
+		Index: s.index, DataIndex: s.dataIndex, Head: s.head, Hash: s.hash, NextSerial: s.runs.nextSerial,
+		Marks: s.marks, Config: s.config, Removed: s.removed, Fenced: s.fenced,
+	}
+	for _, settings := range s.config.Tenants {
+		t := s.tenants[settings.Name]
+		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes, Charges: t.attached.encode()})
+	}
+	snap := &snapshot{
+		header: header, runs: make([]pb.RunSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
+		edited: make(map[string]editSnapshot, len(s.edited)), changed: s.changed.frozen(), ended: s.ended.frozen(),
+	}
+	for r := range s.runs.all() {
+		var held *pb.Held
+		if r.owner.Count() > 0 || len(r.heldNames) > 0 {
+			held = &pb.Held{Serial: r.Serial, Names: r.heldNames}
+			held.Shared, held.Exclusive = r.owner.Held()
+		}
+		snap.runs = append(snap.runs, pb.RunSnapshot{
+			Accepted: r.Accepted, Began: r.began, Fork: r.fork, Aborts: r.aborts, Conflicts: r.conflicts,
+			Held: held, Breached: r.breached, Chunks: r.chunks, Orphaned: r.orphaned,
+		})
+	}
+	for path, file := range s.edited {
+		snap.edited[path] = editSnapshot{file.history.Snapshot(), file.mtimeNs}
+	}
+	return snap
+}
+
+// SnapshotBytes estimates the size of a snapshot.
+func (s *State) SnapshotBytes() int {
+	return 16*(s.changed.remembered()+s.ended.remembered()) + 40*len(s.dirs) + 128*s.runs.count
+}
+
+func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
+	e := &encoder{w: bufio.NewWriterSize(w, 1<<16)}
+	e.write([]byte(snapshotFormat))
+	e.message(snap.header)
+	e.number(uint64(len(snap.runs)))
+	for i := range snap.runs {
+		e.message(&snap.runs[i])
+	}
+	e.number(uint64(len(snap.dirs)))
+	for _, dir := range slices.Sorted(maps.Keys(snap.dirs)) {
+		e.bytes([]byte(dir))
+		e.number(uint64(snap.dirs[dir]))
+	}
+	e.number(uint64(len(snap.edited)))
+	for _, path := range slices.Sorted(maps.Keys(snap.edited)) {
+		e.bytes([]byte(path))
+		e.number(uint64(snap.edited[path].mtimeNs))
+		e.bytes(snap.edited[path].history.Encode())
+	}
+	for _, table := range []*versionTable{snap.changed, snap.ended} {
+		slots := table.sorted()
+		e.number(uint64(len(slots)))
+		for _, s := range slots {
+			e.number(s.key)
+			e.number(s.version)
+		}
+	}
+	return e.written, errors.Join(e.err, e.w.Flush())
+}
+
+// Restore reads what Snapshot wrote. It may read past the snapshot's end. The caller checks for damage.
+func Restore(r io.Reader) (*State, error) {
+	d := &decoder{r: bufio.NewReaderSize(r, 1<<16)}
+	if format := d.read(uint64(len(snapshotFormat))); d.err == nil && string(format) != snapshotFormat {
+		return nil, fmt.Errorf("the ledger's snapshot starts with %q, and this version reads only %q", format, snapshotFormat)
+	}
+	header := &pb.LedgerSnapshot{Config: &pb.Config{}, Marks: &pb.Marks{}}
+	d.message(header)
+	s := newState(header.Config)
+	s.index, s.dataIndex, s.head, s.hash, s.removed = header.Index, header.DataIndex, header.Head, header.Hash, header.Removed
+	s.fenced = header.Fenced
+	s.applyMarks(header.Marks)
+	for _, totals := range header.Totals {
+		if t := s.tenants[totals.Tenant]; t != nil {
+			t.commits, t.cost, t.bytes = totals.Commits, totals.Cost, totals.Bytes
+			for _, charge := range totals.Charges {
+				t.attached.add(charge.Head, charge.Bytes)
+			}
+		}
+	}
+	for range d.list {
+		saved := &pb.RunSnapshot{}
+		if d.message(saved); d.err == nil {
+			d.err = s.restoreRun(saved)
+		}
+	}
+	s.runs.nextSerial = header.NextSerial
+	for range d.list {
+		dir := string(d.bytes())
+		s.dirs[dir] = int64(d.number())
+	}
+	for range d.list {
+		path, file := string(d.bytes()), &editedFile{mtimeNs: int64(d.number())}
+		if encoded := d.bytes(); d.err == nil {
+			file.history, d.err = edit.Restore(encoded)
+		}
+		s.edited[path] = file
+	}
+	for _, table := range []*versionTable{s.changed, s.ended} {
+		for range d.list {
+			table.set(d.number(), d.number())
+		}
+	}
+	if d.err != nil {
+		return nil, fmt.Errorf("reading the ledger's snapshot: %w", d.err)
+	}
+	return s, nil
+}
+
+func (s *State) restoreRun(saved *pb.RunSnapshot) error {
+	if s.tenants[saved.Accepted.GetTenant()] == nil || saved.Held != nil && saved.Held.Serial != saved.Accepted.Serial {
+		return fmt.Errorf("run %q does not fit the rest", saved.Accepted.GetRun())
+	}
+	r := s.applyAccepted(saved.Accepted)
+	r.began, r.fork, r.aborts, r.conflicts = saved.Began, saved.Fork, saved.Aborts, saved.Conflicts
+	r.breached, r.chunks, r.orphaned = saved.Breached, saved.Chunks, saved.Orphaned
+	r.state = r.loggedState()
+	if saved.Held != nil {
+		s.applyHeld(saved.Held)
+	}
+	return nil
+}
+
+// An encoder leaves write errors to its writer, which keeps the first for Flush.
+type encoder struct {
+	w       *bufio.Writer
+	written int64
+	err     error
+}
+
+func (e *encoder) write(b []byte) {
+	n, _ := e.w.Write(b)
+	e.written += int64(n)
+}
+
+func (e *encoder) number(n uint64) {
+	e.write(binary.LittleEndian.AppendUint64(e.w.AvailableBuffer(), n))
+}
+
+func (e *encoder) bytes(b []byte) {
+	e.number(uint64(len(b)))
+	e.write(b)
+}
+
+func (e *encoder) message(m interface{ MarshalVT() ([]byte, error) }) {
+	encoded, err := m.MarshalVT()
+	e.err = errors.Join(e.err, err)
+	e.bytes(encoded)
+}
+
+// A decoder returns zero values after its first error.
+type decoder struct {
+	r      *bufio.Reader
+	err    error
+	buffer [8]byte
+}
+
+// read allocates as the bytes arrive, so that a damaged length costs no more than the input's size.
+func (d *decoder) read(length uint64) (b []byte) {
+	for uint64(len(b)) < length && d.err == nil {
+		start := len(b)
+		b = append(b, make([]byte, min(length-uint64(start), 1<<20))...)
+		_, d.err = io.ReadFull(d.r, b[start:])
+	}
+	return b
+}
+
+func (d *decoder) number() uint64 {
+	if d.err == nil {
+		_, d.err = io.ReadFull(d.r, d.buffer[:])
+	}
+	if d.err != nil {
+		return 0
+	}
+	return binary.LittleEndian.Uint64(d.buffer[:])
+}
+
+func (d *decoder) bytes() []byte { return d.read(d.number()) }
+
+func (d *decoder) message(m interface{ UnmarshalVT([]byte) error }) {
+	if encoded := d.bytes(); d.err == nil {
+		d.err = m.UnmarshalVT(encoded)
+	}
+}
+
+// list reads a count, and yields that many times.
+func (d *decoder) list(yield func() bool) {
+	for n := d.number(); n > 0 && d.err == nil; n-- {
+		if !yield() {
+			return
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/cost"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/chain"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// State is what the log determines. It is not safe for concurrent use.
+type State struct {
+	index     uint64 // of the last batch
+	dataIndex uint64 // of the last batch that stores need
+	head      uint64
+	hash      []byte
+	marks     *pb.Marks
+
+	changed *versionTable // key to version
+	feed    changeFeed
+	dirs    map[string]int64       // how many files and directories each directory has
+	edited  map[string]*editedFile // files whose recent edits a live attempt may have missed
+
+	runs         runTable
+	ended        *versionTable // hash of a run's id to the index of its end
+	reservations *reserve.Table
+
+	config  *pb.Config
+	tenants map[string]*tenant
+	nodes   map[string]*pb.Node
+	removed []string     // names, which are never used again
+	fenced  []*pb.Fenced // oldest first
+
+	// Of the batch being applied.
+	endedNow []uint64
+	hasData  bool
+
+	hasher chain.Hasher
+	buffer [256]keys.Key
+}
+
+type editedFile struct {
+	history *edit.History
+	mtimeNs int64
+}
+
+// NewState returns the state of an empty log. Its shards have no replicas until stores have registered.
+func NewState(shards int) *State {
+	config := &pb.Config{Epoch: 1, Tenants: []*api.Tenant{{Name: api.DefaultTenant, Weight: 1}}}
+	for range shards {
+		config.Shards = append(config.Shards, &pb.Shard{})
+	}
+	return newState(config)
+}
+
+func newState(config *pb.Config) *State {
+	s := &State{
+		marks:        &pb.Marks{},
+		changed:      &versionTable{},
+		dirs:         map[string]int64{},
+		edited:       map[string]*editedFile{},
+		runs:         newRunTable(),
+		ended:        &versionTable{},
+		reservations: reserve.NewTable(),
+		tenants:      map[string]*tenant{},
+	}
+	s.setConfig(config)
+	return s
+}
+
+// Config returns the current configuration, which must not be changed.
+func (s *State) Config() *pb.Config { return s.config }
+
+// Index returns the index of the last batch.
+func (s *State) Index() uint64 { return s.index }
+
+// Head returns the newest version.
+func (s *State) Head() uint64 { return s.head }
+
+// TrimBelow returns an index below which a quorum of every shard has made the log durable.
+func (s *State) TrimBelow() uint64 { return s.marks.DurableIndex }
+
+// Apply applies a batch that a leader decided. It keeps parts of the batch, which must not change afterwards.
+// It panics if the batch does not follow from the state.
+func (s *State) Apply(index uint64, batch *pb.Batch) {
+	for _, record := range batch.Records {
+		s.apply(record)
+	}
+	if s.head != batch.Head {
+		panic(fmt.Sprintf("ledger: batch %d ends at version %d, but the state is at %d", index, batch.Head, s.head))
+	}
+	s.seal(index)
+}
+
+func (s *State) apply(record *pb.Record) {
+	switch kind := record.Kind.(type) {
+	case *pb.Record_Accepted:
+		s.applyAccepted(kind.Accepted)
+	case *pb.Record_End:
+		s.applyEnd(kind.End)
+	case *pb.Record_Chunk:
+		r := s.runs.logged(kind.Chunk.Serial)
+		r.chunks = append(r.chunks, s.summarize(r, kind.Chunk))
+		s.hasData = true
+	case *pb.Record_Aborted:
+		s.applyAborted(kind.Aborted)
+	case *pb.Record_Began:
+		s.applyBegan(kind.Began)
+	case *pb.Record_Held:
+		s.applyHeld(kind.Held)
+	case *pb.Record_Breached:
+		r := s.runs.logged(kind.Breached.Serial)
+		r.state, r.breached = breached, kind.Breached
+		s.feed.add(keys.Run(r.Serial))
+		s.release(r)
+	case *pb.Record_Orphaned:
+		s.applyOrphaned(kind.Orphaned)
+	case *pb.Record_Restarted:
+		s.applyRestarted(kind.Restarted)
+	case *pb.Record_Marks:
+		s.applyMarks(kind.Marks)
+	case *pb.Record_Reconfigured:
+		s.applyReconfigured(kind.Reconfigured)
+	case *pb.Record_Fenced:
+		s.applyFenced(kind.Fenced)
+	default:
+		panic("ledger: the log has a record that this version does not know")
+	}
+}
+
+// seal closes a batch. A leader learns the index only now.
+func (s *State) seal(index uint64) {
+	for _, id := range s.endedNow {
+		s.ended.set(id, index)
+	}
+	s.feed.seal(index, s.head)
+	if s.hasData {
+		s.dataIndex = index
+	}
+	s.index, s.endedNow, s.hasData = index, s.endedNow[:0], false
+}
+
+func (s *State) applyEnd(end *pb.End) {
+	r := s.runs.logged(end.Serial)
+	if end.Commit != nil {
+		s.applyCommit(r, end)
+	} else {
+		s.feed.add(keys.Run(r.Serial))
+	}
+	s.withdraw(r)
+	s.runs.remove(r)
+	r.tenant.live--
+	r.tenant.attached.add(end.Head, end.ChargedBytes)
+	id := xxhash.Sum64String(r.Run)
+	s.ended.set(id, math.MaxUint64)
+	s.endedNow, s.hasData = append(s.endedNow, id), true
+}
+
+func (s *State) applyCommit(r *run, end *pb.End) {
+	commit := end.Commit
+	if commit.Version != s.head+1 {
+		panic(fmt.Sprintf("ledger: version %d follows version %d", commit.Version, s.head))
+	}
+	s.head, s.hash = commit.Version, commit.Hash
+	r.tenant.commits++
+	r.tenant.cost += uint64(end.Receipt.Cost)
+	if len(r.chunks) > 0 {
+		s.publish(r)
+	}
+	s.markChanged(appendChanged(s.buffer[:0], commit.Mutations))
+	for _, m := range commit.Mutations {
+		r.tenant.bytes += cost.StoredBytes(m)
+		if gain := childGain(m); gain != 0 {
+			s.countChildren(keys.Parent(m.Key), gain)
+		}
+		switch m.Op {
+		case pb.Mutation_PUT_FILE, pb.Mutation_DELETE_FILE:
+			delete(s.edited, m.Key)
+		case pb.Mutation_EDIT_FILE:
+			s.applyEdit(m)
+		}
+	}
+	if commit.Policy != nil {
+		s.markChanged([]keys.Key{keys.Policy()})
+		config := s.nextConfig()
+		config.Policy, config.PolicyVersion = *commit.Policy, s.head
+		s.setConfig(config)
+	}
+}
+
+func (s *State) markChanged(changed []keys.Key) {
+	s.feed.add(changed...)
+	for group := range slices.Chunk(changed, 64) {
+		s.changed.warm(group)
+		for _, key := range group {
+			s.changed.set(key, s.head)
+		}
+	}
+}
+
+func (s *State) applyEdit(m *pb.Mutation) {
+	file := s.edited[m.Key]
+	if file == nil {
+		file = &editedFile{history: &edit.History{}}
+		s.edited[m.Key] = file
+	}
+	file.history.Add(s.head, m.Edit)
+	file.mtimeNs = m.MtimeNs
+}
+
+func (s *State) applyMarks(marks *pb.Marks) {
+	if marks.ForgottenVersion > s.marks.ForgottenVersion || marks.OldestFork > s.marks.OldestFork {
+		for path, file := range s.edited {
+			// Without a history, an edit's base is taken to be current. With an emptied one, an old base conflicts.
+			if file.history.Version() <= marks.OldestFork {
+				delete(s.edited, path)
+			} else {
+				file.history.ForgetBelow(marks.ForgottenVersion)
+			}
+		}
+	}
+	if marks.Horizon > s.marks.Horizon {
+		for _, t := range s.tenants {
+			t.attached.freeBelow(marks.Horizon)
+		}
+	}
+	s.marks, s.changed.forgotten, s.ended.forgotten = marks, marks.ForgottenVersion, marks.ForgottenIndex
+}
+
+// appendStale adds the keys that changed after a version. If that is too old to judge, all of them count.
+func (s *State) appendStale(stale []*pb.Stale, since uint64, read ...keys.Key) []*pb.Stale {
+	switch {
+	case since >= s.head:
+	case since < s.changed.forgotten:
+		stale = slices.Grow(stale, len(read))
+		for _, key := range read {
+			stale = append(stale, &pb.Stale{Key: key})
+		}
+	default:
+		s.changed.warm(read)
+		for _, key := range read {
+			if version := s.changed.changedAfter(key, since); version != 0 {
+				stale = append(stale, &pb.Stale{Key: key, Version: version})
+			}
+		}
+	}
+	return stale
+}

@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	sweepPeriod = time.Second
+	// A worker enforces time limits. The sequencer ends an attempt only this long after its limit, which
+	// leaves room to wait for a sandbox and to stage. Others wait for a holder, so it gets less.
+	backstopSlack = 10 * time.Minute
+	holderSlack   = 2 * time.Minute
+	// endedMemory is how old an Accept's look at the stores may be.
+	endedMemory = 30 * time.Second
+	// The log is kept a little for a lost replica, which may be restarting, and longer for one that is up and
+	// behind its quorum: after copying a shard, it needs the log from where the copy began.
+	lostGrace    = time.Minute
+	laggardGrace = 15 * time.Minute
+)
+
+// A moment records how far the log's data had got.
+type moment struct {
+	clock time.Duration
+	index uint64
+}
+
+func (l *Leader) runTimers() {
+	l.timersDue = l.clock + timerPeriod
+	l.answerOverdue()
+	l.state.reservations.Tick(l.clock)
+	l.parking.Tick(l.clock, l.slowCommits())
+	l.balanceShares()
+	l.expireLeases()
+	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
+		l.swept, l.use = l.clock, nil
+		l.logMarks(l.sweepRuns(elapsed))
+		l.tendShards()
+		l.diskLow = l.findLowDisks()
+		l.measureLag(elapsed)
+	}
+}
+
+// sweepRuns ends the runs that their workers have failed to end, and returns the oldest fork of the
+// rest, and of those that hold keys.
+func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64) {
+	oldest, oldestHolding = l.state.head, l.state.head
+	for r := range l.state.runs.all() {
+		if r.wait == nil {
+			r.age += elapsed
+		}
+		if l.expireOrphan(r) {
+			continue
+		}
+		holding := r.owner.Count() > 0
+		limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
+		if holding {
+			slack = holderSlack
+		}
+		if r.age > limit+slack {
+			l.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
+			continue
+		}
+		// A run that waits to start afresh will get a new fork, however long the line is.
+		if retry := r.wait.retry(); retry != nil && !retry.Repair {
+			continue
+		}
+		oldest = min(oldest, r.fork)
+		if holding {
+			oldestHolding = min(oldestHolding, r.fork)
+		}
+	}
+	return oldest, oldestHolding
+}
+
+// logMarks lets every sequencer forget what no live attempt can need.
+func (l *Leader) logMarks(oldest, oldestHolding uint64) {
+	s := l.state
+	l.past = append(l.past, moment{l.clock, s.dataIndex})
+	for len(l.past) > 1 && l.past[1].clock <= l.clock-laggardGrace {
+		l.past = l.past[1:]
+	}
+	marks := s.marks.CloneVT()
+	marks.OldestFork, marks.ForgottenVersion = oldest, max(marks.ForgottenVersion, oldest)
+	marks.ForgottenIndex = max(marks.ForgottenIndex, l.indexAgo(endedMemory))
+	if keep := s.config.KeepVersions; keep > 0 && keep < s.head {
+		marks.Horizon = max(marks.Horizon, min(s.head-keep, oldest))
+	}
+	// Marks make log entries too. They follow only those with data, or an idle log would never stop growing.
+	if marks.DurableIndex < s.dataIndex {
+		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
+	}
+	if s.changed.remembered() > l.options.RememberedKeys {
+		marks.ForgottenVersion = max(marks.ForgottenVersion, min((marks.ForgottenVersion+s.head)/2, oldestHolding))
+	}
+	if !marks.EqualVT(s.marks) {
+		l.log(&pb.Record{Kind: &pb.Record_Marks{Marks: marks}})
+	}
+}
+
+// indexAgo returns how far the log's data had got some time ago, or 0 if this term is younger than that.
+func (l *Leader) indexAgo(age time.Duration) (index uint64) {
+	for _, m := range l.past {
+		if m.clock <= l.clock-age {
+			index = m.index
+		}
+	}
+	return index
+}

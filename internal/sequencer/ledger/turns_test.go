@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// retryLate reports the loss of a file that the attempt first needed after thinking.
+func (a *agent) retryLate(path string) *answer {
+	footprint := &pb.Footprint{Reads: files(path), Writes: files(path), Late: files(path), Lost: files(path)}
+	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Footprint: footprint, Conflicts: []*api.Conflict{{Path: path}}}}})
+}
+
+// settled returns a cluster whose leader is no longer new.
+func settled(t *testing.T) *cluster {
+	c := newCluster(t, Options{})
+	c.pass(2 * time.Second)
+	return c
+}
+
+func TestALateWriteIsNotHeldWhileItsAgentThinks(t *testing.T) {
+	c := settled(t)
+	a := c.start("thinker")
+	a.began(a.retryLate("n"))
+	c.failOver()
+	c.start("quick").submit(nil, create("n")).commits()
+	taken := a.reserve(nil, files("n")).ok()
+	same(t, taken.Stale[0].Key, keys.File("n"))
+	parked := c.start("next").submit(nil, put("n")).waits()
+	a.fork = taken.Head
+	a.submit(nil, put("n")).commits()
+	parked.is(pb.Response_CONFLICT)
+}
+
+func TestAWriterThatWentStaleWhileParkedWaitsBeforeItRunsAgain(t *testing.T) {
+	c := settled(t)
+	reader, writer := c.start("reader").holding(files("x"), nil), c.start("writer")
+	writer.submit(files("r"), create("x")).waits()
+	c.start("other").submit(nil, create("r")).commits()
+	c.pass(holdCalls + time.Second)
+	writer.submit(files("r"), create("x")).is(pb.Response_CONFLICT)
+	turn := writer.retry("r", files("r"), files("x")).waits()
+	c.start("free").submit(nil, put("r")).commits()
+	reader.submit(files("x")).commits()
+	writer.began(turn).submit(files("r"), create("x")).commits()
+}
+
+func TestALineGoesOnWhileItsHeadWaitsForAReader(t *testing.T) {
+	c := settled(t)
+	c.start("long").holding(files("cold"), nil)
+	first, stuck, last := c.start("first"), c.start("stuck"), c.start("last")
+	first.began(first.retry("n", nil, files("n")))
+	stuck.retry("n", nil, files("n", "cold")).waits()
+	turn := last.retry("n", nil, files("n")).waits()
+	first.submit(nil, create("cold")).waits()
+	last.began(turn).submit(nil, create("n")).commits()
+}
+
+func TestAParkedWriterWaitsOnlyForThoseWhoCameFirst(t *testing.T) {
+	for _, failOver := range []bool{false, true} {
+		c := settled(t)
+		popular := manyFiles("f")
+		first, writer := c.start("first").holding(popular, nil), c.start("writer")
+		second, third := c.start("second"), c.start("third")
+		parked := writer.submit(nil, create("f0")).waits()
+		if failOver {
+			c.failOver()
+		}
+		second.retry("", popular, nil).waits()
+		third.retry("", popular[1:], nil).waits() // or it would keep the writers of the other files waiting
+		if failOver {
+			parked = writer.submit(nil, create("f0")).waits()
+		}
+		c.start("elsewhere").holding(manyFiles("g"), nil)
+		c.pass(1500 * time.Millisecond)
+		first.submit(popular).commits()
+		parked.commits()
+		c.pass(time.Second)
+		second.holding(popular, nil)
+		third.holding(popular[1:], nil)
+	}
+}
+
+func TestReadersWaitForAWritersRerunForALimitedTime(t *testing.T) {
+	c := settled(t)
+	first, writer := c.start("first").holding(files("x", "y"), nil), c.start("writer")
+	turn := writer.retryLate("x").waits()
+	both, other := c.start("both"), c.start("other")
+	both.retry("", files("x", "y"), nil).waits()
+	other.retry("", files("y"), nil).waits()
+	c.pass(20 * time.Second)
+	first.submit(nil).commits()
+	writer.began(writer.retryLate("x"))
+	turn.is(pb.Response_WAITING)
+	c.pass(5 * time.Second)
+	other.retry("", files("y"), nil).waits()
+	c.pass(20 * time.Second)
+	other.holding(files("y"), nil)
+	both.holding(files("x", "y"), nil)
+	late := writer.reserve(nil, files("x")).waits()
+	both.submit(nil).commits()
+	late.ok()
+}
+
+func TestProtectedReadsParkCommitsOnlyWithinTheBudget(t *testing.T) {
+	c := settled(t)
+	early := c.start("early")
+	same(t, early.start.ProtectAfterMs, 0)
+	early.reserve(files("e"), nil).ok()
+	c.start("unhindered").submit(nil, create("e")).commits()
+	for i := range 300 {
+		c.start(fmt.Sprint("quick", i)).submit(nil).commits()
+	}
+	slow, later := c.start("slow"), c.start("later")
+	same(t, slow.start.ProtectAfterMs > 0, true)
+	slow.reserve(files("x", "y", "z"), nil).ok()
+	parked := c.start("writer").submit(nil, create("x")).waits()
+	later.reserve(files("x"), nil).ok()
+	slow.submit(files("x", "y", "z")).commits()
+	parked.commits()
+	later.check().is(pb.Response_CONFLICT)
+
+	slow = c.start("slow again")
+	slow.reserve(files("a", "b", "c"), nil).ok()
+	c.start("a").submit(nil, create("a")).waits()
+	c.start("b").submit(nil, create("b")).waits()
+	c.pass(time.Second)
+	c.start("one too many").submit(nil, create("c")).commits()
+}

@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/cost"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Who yields
+//
+// While the cluster is saturated, a tenant that is behind outranks one that lags less, and a tenant within its share
+// outranks a flood (see floods). A run goes past any of those that it outranks that are
+// only earlier in line, and past a flood's holders. Passing a holder costs it an abort, so any other is passed only once
+// reservations have put a share at stake. A last attempt cannot be aborted, and a run that asked for its reservation must
+// not be, so those are then killed.
+
+const (
+	// A tenant is behind when it lacks half of what the promise allows, and at stake when it lacks most of that.
+	behindLag, stakeLag = 0.1, 0.16
+	// betweenTurns is the least time between two runs that rewrite one file.
+	betweenTurns = 200 * time.Millisecond
+)
+
+// behind reports whether a tenant's runs should stop risking conflicts.
+func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
+
+// outrun reports whether a run that has just lost should reserve for its tenant's sake. Where all tenants lose alike,
+// some are behind by chance, and their runs would only wait longer. So the winner must be ahead, or a share at stake.
+func (l *Leader) outrun(r *run) bool {
+	return l.behind(r.tenant) && (r.tenant.lag() >= stakeLag || slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
+		winner := l.winners.tenant(c.GetVersion())
+		return c.Attempt == r.attempt() && (winner == nil || winner.over || winner.landed.Lag(0) <= -behindLag/2)
+	}))
+}
+
+// makeWay removes what a run waits for, if its tenant outranks that run's.
+func (l *Leader) makeWay(r *run) {
+	blocker, isFence := r.owner.Obstacle()
+	if blocker == nil {
+		return
+	}
+	other, t := l.state.runs.logged(blocker.Serial), r.tenant
+	if other.tenant == t {
+		return
+	}
+	if !t.over && r.wait.parked() {
+		other.tenant.hindered = l.clock + fair.Horizon
+	}
+	flood := !t.over && other.tenant.floods(other.owner.Count())
+	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
+	atStake := outranks && t.lacks(t.blocked) >= stakeLag
+	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
+	switch paused := other.tenant.Paused; {
+	case isFence && (outranks || paused), abortable && (outranks && flood || atStake):
+		l.state.reservations.LetPass(r.owner)
+	case atStake || paused:
+		l.killRun(other, api.ReasonFairness, fmt.Sprintf(
+			"Its reservation held back commits that tenant %s needed for its share. Read less, or use --dry-run and then apply.", t.Name))
+	}
+}
+
+func (l *Leader) makeWayForAll() {
+	for _, r := range slices.Clone(l.waiting) {
+		if r.state == queued {
+			l.makeWay(r)
+		}
+	}
+}
+
+// floods reports whether a tenant's reservation of so many keys gives way to tenants within their shares. A wide one does
+// even if the tenant lags: it parks many commits to land one, and did not make up a share when that was tried.
+func (t *tenant) floods(keys int) bool { return t.over && (t.lag() < behindLag || keys > cost.Unit) }
+
+// mustWaitToReserve keeps a flood that has lately held up another tenant's commit from doing so again.
+func (l *Leader) mustWaitToReserve(r *run, footprint *pb.Footprint) bool {
+	return l.clock < r.tenant.hindered && !r.owner.Waits() && r.tenant.floods(footprintSize(footprint))
+}
+
+// noteAbort is told of each conflict abort. A run is due to have landed by the end of its second attempt.
+func (l *Leader) noteAbort(r *run, conflicts []*api.Conflict) {
+	if r.aborts == 1 {
+		r.length = l.now.Sub(time.Unix(0, r.UnixNs))
+	}
+	r.lostToOthers = slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return l.winners.other(c.GetVersion(), r.tenant) })
+	r.setLosing(r.lostToOthers && r.aborts > 1)
+}
+
+func (r *run) setLosing(losing bool) {
+	if losing && !r.losing {
+		r.tenant.losing++
+	} else if r.losing && !losing {
+		r.tenant.losing--
+	}
+	r.losing = losing
+}
+
+// A claim sums up one tenant's runs that wait.
+type claim struct {
+	heldUp, suspended float64 // in commit cost
+	runs, losing      float64 // those that were held up within the horizon, and all that count as losing
+	// racers wait for their own tenant's runs, or could not land together with those. They fall due one after another.
+	racers, turns float64
+}
+
+func (c claim) inTurn() float64 { return min(c.racers, c.turns) }
+
+// countHeld returns what each tenant is owed for its runs that wait.
+func (l *Leader) countHeld() map[*tenant]claim {
+	claims, counted := map[*tenant]claim{}, &l.shares.tally
+	counted.age(len(l.waiting))
+	for _, r := range l.waiting {
+		c, w := claims[r.tenant], r.wait
+		blocker, key := r.owner.Blocker()
+		if blocker != w.blocker {
+			w.blocker, w.blocked = blocker, l.clock
+		}
+		if r.losing {
+			c.losing++
+		}
+		switch {
+		case r.tenant.Paused:
+		case r.state == suspended:
+			c.suspended += w.cost
+		case blocker == nil:
+		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.counts(r, key):
+			if c.heldUp += w.cost; l.clock-w.since < fair.Horizon {
+				c.runs++
+			}
+			length := cmp.Or(r.length, max(l.now.Sub(time.Unix(0, r.UnixNs))-(l.clock-w.since), 0))
+			c.turns = max(c.turns, float64((l.clock-w.blocked)/(length+betweenTurns)))
+		default:
+			c.racers++
+		}
+		claims[r.tenant] = c
+	}
+	return claims
+}
+
+// A tally says which waiting runs count, and which only race those. Judging all at every step would take a quarter
+// of the thread when thousands wait, so the more there are, the longer a verdict stands.
+type tally struct {
+	races
+	number, steps int
+}
+
+// judgedEachStep is how many runs are judged again in the mean step.
+const judgedEachStep = 256
+
+func (t *tally) age(waiting int) {
+	if t.steps++; t.races == nil || t.steps*judgedEachStep >= waiting {
+		*t = tally{races: races{}, number: t.number + 1}
+	}
+}
+
+func (t *tally) counts(r *run, contested keys.Key) bool {
+	if w := r.wait; w.tallied != t.number {
+		w.tallied, w.counts = t.number, t.add(r, contested)
+	}
+	return r.wait.counts
+}
+
+// races holds keys that would be changed by the waiting runs counted so far.
+type races map[race]bool
+
+type race struct {
+	tenant *tenant
+	key    keys.Key
+}
+
+// add reports whether a run could land after its tenant's others, judging by the start of a large one.
+func (counted races) add(r *run, contested keys.Key) bool {
+	request := r.wait.call.request
+	commit, wanted := request.GetSubmit().GetCommit(), wantedBy(request)
+	first := func(list []keys.Key) []keys.Key { return list[:min(len(list), cost.Unit)] }
+	raced := func(key keys.Key) bool { return counted[race{r.tenant, key}] }
+	if slices.ContainsFunc(first(commit.GetReads()), raced) || slices.ContainsFunc(first(wanted.GetWrites()), raced) {
+		return false
+	}
+	for _, key := range first(wanted.GetWrites()) {
+		counted[race{r.tenant, key}] = true
+	}
+	for _, m := range commit.GetMutations()[:min(len(commit.GetMutations()), cost.Unit)] {
+		if counted[race{r.tenant, contested}] = true; m.Op == pb.Mutation_PUT_FILE {
+			counted[race{r.tenant, keys.File(m.Key)}] = true
+		}
+	}
+	return true
+}
+
+func wantedBy(request *pb.Request) *pb.Footprint {
+	if retry := request.GetRetry(); retry != nil {
+		return retry.Footprint
+	}
+	return request.GetReserve().GetWanted()
+}
+
+// waitingCost returns about what the commit of a run that waits would cost.
+func waitingCost(request *pb.Request) float64 {
+	if submit := request.GetSubmit(); submit != nil {
+		return float64(cost.Of(submit.Commit))
+	}
+	return footprintCost(wantedBy(request))
+}
+
+func footprintCost(f *pb.Footprint) float64 {
+	return float64((cost.Unit + len(f.GetReads()) + cost.MutationWork*len(f.GetWrites())) / cost.Unit)
+}

@@ -1,0 +1,199 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// queue has the worker report that some of a tenant's runs wait to start, from now on.
+func (c *cluster) queue(tenant string, runs int) {
+	c.beats[0].Demands = []*pb.Demand{{Tenant: tenant, WaitingUs: int64(1000 * runs), WaitingRuns: uint32(runs)}}
+}
+
+// flow lands some commits of each tenant in each second.
+func (c *cluster) flow(seconds int, perSecond map[string]int) {
+	for range 5 * seconds {
+		for tenant, rate := range perSecond {
+			for range rate / 5 {
+				c.startAs(tenant, fmt.Sprint("flow", c.index)).submit(nil).commits()
+			}
+		}
+		c.pass(time.Second / 5)
+	}
+}
+
+func largeCommit() (mutations []*pb.Mutation) {
+	for i := range 200 {
+		mutations = append(mutations, create(fmt.Sprint("f", i)))
+	}
+	return mutations
+}
+
+// flooded has a tenant with a backlog that lands 100 commits a second, and two that have none.
+func flooded(t *testing.T) *cluster {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	c.setTenant(&api.Tenant{Name: "other"})
+	c.queue("flood", 10_000)
+	c.flow(5, map[string]int{"flood": 100})
+	return c
+}
+
+// The victim's runs use --reserve, each on a file of its own.
+func TestWaitersToReserveAreGuarded(t *testing.T) {
+	for _, reserving := range []bool{false, true} {
+		c := newCluster(t, Options{})
+		c.setTenant(&api.Tenant{Name: "hog"})
+		c.setTenant(&api.Tenant{Name: "flood"})
+		var paths []string
+		for i := range 3000 {
+			paths = append(paths, fmt.Sprint("f", i))
+		}
+		c.startAs("hog", "holder").holding(files(paths...), nil)
+		for second := range 120 {
+			c.queue("flood", 40*(second+1))
+			for i := range 25 {
+				path := paths[second*25+i]
+				a := c.start("v" + path)
+				if !reserving {
+					a.submit(nil, create(path))
+				} else if ans := a.retry("", nil, files(path)); ans.Response != nil {
+					a.began(ans).submit(nil, create(path))
+				}
+			}
+			c.pass(time.Second)
+			if c.reason("holder") != "" {
+				t.Logf("reserving=%v: holder killed after %d s", reserving, second+1)
+				break
+			}
+		}
+		if c.reason("holder") == "" {
+			t.Errorf("reserving=%v: pressed=%v, the holder lives after 120 s; the victim landed %d and has %d waiting", reserving, c.leader.state.tenants["default"].pressed, c.follower.tenants["default"].commits, len(c.leader.waiting))
+		}
+	}
+}
+
+func TestALargeCommitPassesHoldersOnceItsTenantLags(t *testing.T) {
+	c := flooded(t)
+	worn, last := c.startAs("other", "worn").losing(4), c.startAs("other", "last").losing(5)
+	worn.reserve(files("f1"), nil).ok()
+	last.reserve(files("f2"), nil).ok()
+	c.startAs("other", "bystander").holding(files("x"), nil)
+	large := c.start("large").submit(nil, largeCommit()...).waits()
+	c.flow(1, map[string]int{"flood": 100})
+	large.commits()
+	same(t, worn.check().is(pb.Response_CONFLICT).Stale[0].Run, "large")
+	same(t, fmt.Sprint(c.reason("worn"), " ", c.reason("last"), " ", c.reason("bystander")), " fairness ")
+	worn.began(worn.retry("f1", files("f1"), nil)).submit(files("f1"), create("more")).commits()
+}
+
+func TestALastAttemptIsKilledOnlyOnceAShareIsAtStake(t *testing.T) {
+	c := flooded(t)
+	rates := map[string]int{"flood": 100, api.DefaultTenant: 30}
+	c.flow(5, rates)
+	c.startAs("other", "last").losing(5).reserve(files("f2"), nil).ok()
+	c.start("large").submit(nil, largeCommit()...).waits()
+	c.flow(10, rates)
+	same(t, c.reason("last"), "") // it costs 26, and its tenant lands 300 in a window
+
+	for i := range 40 {
+		c.start(fmt.Sprint("large", i)).submit(nil, create(fmt.Sprint("g", i)), create("f2")).waits()
+	}
+	c.flow(4, rates)
+	same(t, c.reason("last"), api.ReasonFairness)
+}
+
+func TestNobodyYieldsWhereNoShareIsAtStake(t *testing.T) {
+	for name, setUp := range map[string]func(*cluster) (holder, waiter string, rate int){
+		"the flood has stopped": func(c *cluster) (string, string, int) {
+			c.queue("flood", 0)
+			return "other", api.DefaultTenant, 0
+		},
+		"the holder is its own":      func(*cluster) (string, string, int) { return "other", "other", 0 },
+		"it is the flood that waits": func(*cluster) (string, string, int) { return "other", "flood", 0 },
+		"its tenant lands plenty":    func(*cluster) (string, string, int) { return "other", api.DefaultTenant, 100 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := flooded(t)
+			holder, waiter, rate := setUp(c)
+			rates := map[string]int{"flood": 100, api.DefaultTenant: rate}
+			c.flow(10, rates)
+			held := c.startAs(holder, "holder").losing(4)
+			held.reserve(files("f0"), nil).ok()
+			c.startAs(waiter, "large").submit(nil, largeCommit()...)
+			c.flow(5, rates)
+			held.check().ok()
+		})
+	}
+}
+
+func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
+	c := flooded(t)
+	holder := c.startAs("flood", "holder").losing(4)
+	holder.reserve(files("a"), nil).ok()
+	same(t, c.start("quiet").submit(nil, create("a")).commits().ParkedUs, 0)
+	holder.check().is(pb.Response_CONFLICT)
+
+	// It now reserves only to make up a share, and it has more than its own.
+	holder.retry("a", files("a"), nil).waits()
+	c.startAs("other", "modest").holding(files("b"), nil)
+	c.flow(11, map[string]int{"flood": 100})
+	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
+}
+
+func TestATenantThatKeepsLosingToAnotherReservesAtOnce(t *testing.T) {
+	c := flooded(t)
+	lose := func(a *agent, to string) {
+		path := fmt.Sprint("p", c.index)
+		version := c.startAs(to, path).submit(nil, create(path)).commits().Version
+		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: path, Version: version}}, Footprint: &pb.Footprint{Reads: files(path)}}
+		a.began(a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}))
+		same(t, a.start.LostToOthers, to != a.tenant)
+	}
+	for tenant, reserves := range map[string]bool{api.DefaultTenant: true, "flood": false} {
+		for i := range 200 {
+			a := c.startAs(tenant, fmt.Sprint(tenant, i))
+			lose(a, "flood")
+			lose(a, "flood")
+		}
+		c.flow(2, map[string]int{"flood": 100})
+		next := c.startAs(tenant, tenant+"next")
+		lose(next, "flood")
+		same(t, next.start.Reserving, reserves)
+	}
+}
+
+func TestWorkersHearWhoLags(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "heavy", Weight: 3})
+	c.beats[0].Demands = []*pb.Demand{{Tenant: "heavy", WorkUs: 1e7, WaitingUs: 1e9}, {Tenant: api.DefaultTenant, WorkUs: 1e7, WaitingUs: 1e9}}
+	c.pass(4 * fair.Horizon)
+	lags := map[string]float32{}
+	for _, use := range c.beat(c.beats[0]).ok().Use {
+		lags[use.Tenant] = use.WorkLag
+	}
+	if heavy, light := lags["heavy"], lags[api.DefaultTenant]; heavy < 0.3 || heavy > 0.36 || light > -0.45 {
+		t.Errorf("with weights of 3 and 1 and equal work, the lags are %v", lags)
+	}
+}
+
+func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {
+	for count, kept := range map[int]bool{1: true, 200: false} {
+		c := flooded(t)
+		holder := c.startAs("flood", "holder").losing(4)
+		holder.reserve(manyFiles("f")[:count], nil).ok()
+		for i := range 200 {
+			a := c.startAs("flood", fmt.Sprint("loser", i)).losing(1)
+			version := c.start(fmt.Sprint("winner", i)).submit(nil).commits().Version
+			a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: []*api.Conflict{{Path: "p", Version: version}}}}})
+		}
+		c.flow(10, map[string]int{api.DefaultTenant: 100})
+		quiet := c.start("quiet").submit(nil, create("f0"))
+		same(t, quiet.Response == nil, kept)
+	}
+}

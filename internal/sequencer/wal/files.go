@@ -1,0 +1,115 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/base/disk"
+)
+
+// Every file starts sealed: the magic, the format's version (4 bytes), its content, and a checksum
+// of all that (4). It gets its name only once the seal is synced, so a broken seal is always damage.
+const (
+	magic           = "byardwal"
+	formatVersion   = 1
+	sealSize        = 16
+	temporarySuffix = ".tmp"
+)
+
+func (l *Log) path(name string) string {
+	return l.fs.PathJoin(l.dir, name)
+}
+
+func (l *Log) damaged(name, how string) error {
+	return fmt.Errorf("%s is %w: %s", l.path(name), ErrDamaged, how)
+}
+
+func numberedName(prefix string, number uint64) string {
+	return fmt.Sprintf("%s%016x", prefix, number)
+}
+
+// numbers lists, in order, the files that numberedName named with this prefix.
+func (l *Log) numbers(prefix string) (numbers []uint64, err error) {
+	names, err := l.fs.List(l.dir)
+	for _, name := range names {
+		if digits, ok := strings.CutPrefix(name, prefix); ok {
+			if number, err := strconv.ParseUint(digits, 16, 64); err == nil {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// createSealed durably creates a file, and returns it open for appending.
+func (l *Log) createSealed(name string, content func(io.Writer) error) (_ vfs.File, err error) {
+	temporary := l.path(name + temporarySuffix)
+	file, err := l.fs.Create(temporary, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, file.Close())
+		}
+	}()
+	// A buffered writer keeps its first error for Flush.
+	buffered, sum := bufio.NewWriterSize(sparing{file}, 64<<10), crc32.New(castagnoli)
+	summed := io.MultiWriter(sum, buffered)
+	_, _ = summed.Write(order.AppendUint32([]byte(magic), formatVersion))
+	if err := content(summed); err != nil {
+		return nil, err
+	}
+	_, _ = buffered.Write(order.AppendUint32(nil, sum.Sum32()))
+	if err := buffered.Flush(); err != nil {
+		return nil, err
+	}
+	if err := file.Sync(); err != nil {
+		return nil, err
+	}
+	if err := l.fs.Rename(temporary, l.path(name)); err != nil {
+		return nil, err
+	}
+	return file, l.syncDir()
+}
+
+// sparing keeps a file from changing the bytes that it is given, as a vfs.File may.
+type sparing struct{ file vfs.File }
+
+func (s sparing) Write(data []byte) (int, error) { return s.file.Write(bytes.Clone(data)) }
+
+// unseal checks a seal and returns its content.
+func (l *Log) unseal(name string, data []byte) ([]byte, error) {
+	end := len(data) - 4
+	if len(data) < sealSize || !bytes.HasPrefix(data, []byte(magic)) || order.Uint32(data[end:]) != crc32.Checksum(data[:end], castagnoli) {
+		return nil, l.damaged(name, "it fails its checksum")
+	}
+	if version := order.Uint32(data[len(magic):]); version != formatVersion {
+		return nil, fmt.Errorf("%s has format %d, and this branchyard reads only format %d", l.path(name), version, formatVersion)
+	}
+	return data[len(magic)+4 : end], nil
+}
+
+func readAll(file vfs.File) ([]byte, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+func (l *Log) syncDir() error {
+	return disk.SyncDir(l.fs, l.dir)
+}

@@ -1,0 +1,197 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/branchyard/branchyard/internal/workspace/delta"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// stepRows is about how many rows one step of background work visits.
+const stepRows = 2048
+
+// Receipts stay for ever, so a pass takes at most this many steps through them, and the next goes on from there.
+const receiptSteps = 64
+
+// A Collection is one pass over a shard that deletes what nobody can read any more: staged pieces of runs
+// that have ended, the chunks of imports that did not commit, and what lies under the horizon.
+//
+// Each name keeps its newest change at the horizon, even if that is a deletion. A rebuild only adds rows,
+// so without it an older change on the receiving replica would come back to life.
+type Collection struct {
+	replica *Replica
+	shard   *shard
+	at      position
+	page    []byte
+
+	group []byte // the name in hand
+	// keepFrom is the oldest version of it to keep, once its newest change at the horizon has been passed.
+	keepFrom uint64
+	passed   bool
+	// A staged body outlives its own row while later ones have deltas against it, and goes with the last of them.
+	kept, freed delta.Base
+
+	// Runs that ended below this version lose their output and kept changes. It is the horizon of the pass
+	// before, which leaves a caller time to read what its run printed, however little is retained.
+	expired      uint64
+	walked       bool // only receipts are left
+	receiptSteps int
+}
+
+// NewCollection starts a pass. From now on, peers that are copying the shard from before its horizon fail.
+func (r *Replica) NewCollection(number uint32) (*Collection, error) {
+	r.writing.Lock()
+	s, at, err := r.held(number)
+	var expired uint64
+	if err == nil {
+		expired = at.collected
+	}
+	if err == nil && at.collected != at.horizon {
+		at = new(*at)
+		at.collected = at.horizon
+		r.move(s, at, nil)
+	}
+	r.writing.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	// No deletion may be saved without the position that allows it.
+	if err := r.settle(s); err != nil {
+		return nil, err
+	}
+	c, batch := &Collection{replica: r, shard: s, at: *at, expired: expired}, r.db.NewBatch()
+	return c, c.commit(batch, cmp.Or(
+		c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive)),
+		c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
+}
+
+// commit writes a batch of deletions, unless making it ended with err or the shard has gone meanwhile.
+func (c *Collection) commit(batch *pebble.Batch, err error) error {
+	c.replica.writing.Lock()
+	defer c.replica.writing.Unlock()
+	if !c.shard.at.Load().sameTenure(&c.at) {
+		err = ErrNotHeld
+	}
+	if err != nil || batch.Empty() {
+		_ = batch.Close()
+		return err
+	}
+	return c.replica.commit(batch)
+}
+
+// deleteRange leaves no tombstone for later reads to step over if the range is empty already.
+func (c *Collection) deleteRange(batch *pebble.Batch, lower, upper []byte) error {
+	return c.replica.scan(lower, upper, func(_, _ []byte) (bool, error) { return false, batch.DeleteRange(lower, upper, nil) })
+}
+
+// Step does a little of the pass, and reports whether that was the end.
+func (c *Collection) Step() (done bool, err error) {
+	if c.walked {
+		return c.stepReceipts()
+	}
+	c.walked, err = c.stepRows()
+	return c.walked && c.expired == 0, err
+}
+
+func (c *Collection) stepReceipts() (done bool, err error) {
+	r, s := c.replica, c.shard
+	batch, visited := r.db.NewBatch(), 0
+	var next []byte
+	err = r.scanPrefix(tableKey(s.number, tableReceipts), s.receipts.expiring, func(key, value []byte) (bool, error) {
+		if visited++; visited > stepRows {
+			next = bytes.Clone(key)
+			return false, nil
+		}
+		end := &pb.End{}
+		if err := end.UnmarshalVTUnsafe(value); err != nil || end.Head >= c.expired || end.Output == nil && end.KeptChanges == nil {
+			return true, err
+		}
+		for _, body := range []*pb.Body{end.Output, end.KeptChanges} {
+			piecesOf(s.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
+		}
+		end.Output, end.KeptChanges, end.Collected = nil, nil, true
+		setMessage(batch, key, end)
+		return true, nil
+	})
+	s.receipts.expiring = next
+	c.receiptSteps++
+	return next == nil || c.receiptSteps == receiptSteps, c.commit(batch, err)
+}
+
+func (c *Collection) stepRows() (done bool, err error) {
+	r, number := c.replica, c.shard.number
+	batch, visited := r.db.NewBatch(), 0
+	// History and messages are deleted by range, so the pass need not walk them.
+	ranges := [][2]byte{{tableChunks, tableChunks + 1}, {tableNames, tableNames + 1}}
+	done = true
+	for _, tables := range ranges {
+		if err != nil || !done {
+			break
+		}
+		err = r.scan(later(tableKey(number, tables[0]), c.page), tableKey(number, tables[1]), func(key, value []byte) (bool, error) {
+			if visited++; visited > stepRows {
+				c.page, done = bytes.Clone(key), false
+				return false, nil
+			} else if tables[0] == tableNames {
+				return true, c.visitName(batch, key, value)
+			}
+			serial := binary.BigEndian.Uint64(key[tablePrefix:])
+			if version, published := c.shard.visibleFrom(0, serial); published && version < c.at.horizon || !published && serial < c.at.oldestLive {
+				_ = batch.Delete(key, nil)
+			}
+			return true, nil
+		})
+	}
+	return done, c.commit(batch, err)
+}
+
+func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
+	group, filed, serial := splitNameKey(key)
+	version, visible := c.shard.visibleFrom(filed, serial)
+	if visible && version > c.at.horizon || !visible && serial >= c.at.oldestLive {
+		return nil
+	}
+	row, err := parseChange(value, version)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(group, c.group) {
+		c.group, c.passed = append(c.group[:0], group...), false
+	}
+	if visible && !c.passed {
+		return c.keepNewest(batch, row.Entry)
+	} else if visible && version >= c.keepFrom {
+		return nil
+	}
+	_ = batch.Delete(key, nil)
+	if base := delta.Under(row.Entry); !base.Is(c.kept) && !base.Is(c.freed) {
+		c.freed = base
+		piecesOf(c.shard.number, base.Body(), func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
+	}
+	return nil
+}
+
+// keepNewest notes a name's entry at the horizon. A merged file needs its body and every edit since.
+func (c *Collection) keepNewest(batch *pebble.Batch, entry *pb.Entry) error {
+	if c.passed, c.keepFrom, c.kept = true, entry.Version, delta.Under(entry); entry.Kind == pb.Entry_FILE {
+		c.keepFrom = entry.BaseVersion
+	}
+	number := c.shard.number
+	switch space, text := parseGroup(c.group); {
+	case space == pb.Space_MAILBOXES:
+		return c.deleteRange(batch, messageKey(number, text, 0), messageKey(number, text, entry.Oldest))
+	case space == pb.Space_PATHS && c.group[len(c.group)-1] == 0:
+		// Of the checkpoints at or under the horizon, only the newest is of use.
+		newest, err := c.replica.lastCheckpoint(c.shard, text, &pb.Entry{Version: entry.Version, BaseVersion: c.keepFrom})
+		if err != nil {
+			return err
+		}
+		older := appendNumber(checkpointsKey(number, text), ^(max(newest, c.keepFrom) - 1))
+		return c.deleteRange(batch, older, successor(checkpointsKey(number, text)))
+	}
+	return nil
+}

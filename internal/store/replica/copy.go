@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Copy answers a CopyRequest.
+func (r *Replica) Copy(request *pb.CopyRequest) (*pb.CopyReply, error) {
+	s, at, err := r.held(request.Shard)
+	if err == nil {
+		err = r.settle(s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply, size := &pb.CopyReply{State: at.state(s.number)}, 0
+	err = r.scan(later(tableKey(s.number, 0), request.Page), tableKey(s.number, tablePieces+1), func(key, value []byte) (bool, error) {
+		if size >= r.copyBytes {
+			reply.NextPage = bytes.Clone(key)
+			return false, nil
+		}
+		if key[tablePrefix-1] == tablePieces {
+			// So a page stands for at most 4,096 pieces or 32 MiB of them, and the next is asked for soon.
+			id := parsePieceKey(key)
+			holder, _ := r.segments.holder(id, parseLocation(value)) // Fetch finds any damage
+			reply.Pieces, size = append(reply.Pieces, id.piece(nil)), size+256+int(holder.length/32)
+		} else {
+			reply.Keys, reply.Values = append(reply.Keys, bytes.Clone(key)), append(reply.Values, bytes.Clone(value))
+			size += len(key) + len(value)
+		}
+		return true, nil
+	})
+	now := s.at.Load()
+	if !now.sameTenure(at) {
+		return nil, ErrNotHeld
+	}
+	reply.State.Collected = now.collected
+	return reply, err
+}
+
+// ErrOvertaken means that a peer has collected rows which a rebuild had yet to copy.
+var ErrOvertaken = errors.New("the peer collected rows before they were copied")
+
+// A Rebuild brings one shard up to a peer's position by merging in the peer's rows.
+//
+// It deletes nothing, and the shard goes on serving the versions that it had. The target is the position at
+// the first page. No peer takes a snapshot: one that has reached the target, and collected nothing past it, has
+// every row that a read from there on needs, and its later rows are what the log will write anyway. So each
+// page may come from any such peer. The position moves only at the end, so a rebuild may be abandoned at any point.
+// It fails if the shard is dropped, even if it is then taken on again, since the pages so far went with it.
+type Rebuild struct {
+	replica   *Replica
+	shard     *shard
+	began     *position
+	target    *position
+	collected uint64 // the most that any page's peer had
+	page      []byte
+}
+
+// NewRebuild starts to rebuild a shard.
+func (r *Replica) NewRebuild(shard uint32) *Rebuild {
+	return &Rebuild{replica: r, shard: r.shards[shard], began: r.shards[shard].at.Load()}
+}
+
+// Request returns the request for the next page.
+func (b *Rebuild) Request() *pb.CopyRequest {
+	return &pb.CopyRequest{Shard: b.shard.number, Page: b.page}
+}
+
+// Target returns the index that the shard will have, or 0 before the first page is added.
+func (b *Rebuild) Target() uint64 {
+	if b.target == nil {
+		return 0
+	}
+	return b.target.index
+}
+
+// Missing returns the page's pieces that the store lacks. Restore them before Add.
+func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
+	if len(page.Pieces) == 0 {
+		return nil, nil
+	} else if err := b.replica.settle(b.shard); err != nil {
+		return nil, err
+	}
+	number := b.shard.number
+	rows, err := b.replica.db.NewIter(&pebble.IterOptions{LowerBound: tableKey(number, tablePieces), UpperBound: tableKey(number, tablePieces+1)})
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range page.Pieces {
+		if _, found := seekCommitted(rows, idOf(piece)); !found {
+			missing = append(missing, piece)
+		}
+	}
+	return missing, rows.Close()
+}
+
+// Add merges in a page, and reports whether it was the last. After an error, the rebuild is where it was.
+func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
+	r, s := b.replica, b.shard
+	if page.State == nil || len(page.Keys) != len(page.Values) {
+		return false, errors.New("the peer sent a malformed page")
+	}
+	batch := r.db.NewBatchWithSize(2 * storeapi.PageSize)
+	for i, key := range page.Keys {
+		_ = batch.Set(key, page.Values[i], nil)
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	at, peer := s.at.Load(), positionOf(page.State)
+	target := cmp.Or(b.target, &peer)
+	switch {
+	case !at.sameTenure(b.began):
+		err = ErrNotHeld
+	case target.index <= at.index:
+		err = fmt.Errorf("the peer is at index %d, and no further than this replica", target.index)
+	case peer.index < target.index:
+		err = fmt.Errorf("the peer is at index %d, and the copy is of index %d", peer.index, target.index)
+	case peer.collected > target.version:
+		err = ErrOvertaken
+	}
+	if err != nil {
+		return false, errors.Join(err, batch.Close())
+	} else if err := r.commit(batch); err != nil {
+		return false, err
+	}
+	b.target, b.collected = target, max(b.collected, peer.collected)
+	if len(page.NextPage) > 0 {
+		b.page = page.NextPage
+		return false, nil
+	} else if err := r.loadImports(s); err != nil {
+		return false, err
+	}
+	reached := *target
+	reached.collected, reached.tenure = max(at.collected, b.collected), at.tenure
+	reached.horizon = max(reached.horizon, reached.collected)
+	s.receipts.forget()
+	r.move(s, &reached, func() { s.forget(reached.version) })
+	return true, nil
+}

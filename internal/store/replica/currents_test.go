@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func TestASlowReaderCannotCacheWhatHasChangedSince(t *testing.T) {
+	n, other := name{pb.Space_PATHS, "a"}, name{pb.Space_PATHS, "b"}
+	at := func(n name, version uint64) current {
+		return newCurrent(n, &pb.Entry{Kind: pb.Entry_FILE, Version: version})
+	}
+	for how, lose := range map[string]func(*currents){
+		"kept":    func(*currents) {},
+		"evicted": func(c *currents) { c.remember(other.hash(), at(other, 1)) },
+		"deleted": func(c *currents) { c.evict(n.hash(), 7) },
+	} {
+		c := newCurrents(new(sync.Mutex), 200, 0)
+		c.remember(n.hash(), at(n, 7))
+		lose(c)
+		c.offer(n, at(n, 3), 6)
+		if found, ok := c.table.Get(n.hash()); ok && found.version() != 7 {
+			t.Errorf("after version 7 was %s, the cache took version %d", how, found.version())
+		}
+		c.offer(n, at(n, 7), 7)
+		if _, ok := c.table.Get(n.hash()); !ok {
+			t.Errorf("after version 7 was %s, the cache refuses it", how)
+		}
+	}
+}

@@ -1,0 +1,370 @@
+// Package replica holds one store's copies of its shards: every version of every name, bodies, history
+// and receipts. It has no goroutine, clock or socket of its own; package store drives it.
+//
+// Rows are facts. The log determines each one, none is ever changed, and a read at a version ignores
+// those after it. So applying an entry twice, or merging in a peer's rows, is harmless. That lets Pebble
+// run without a write-ahead log: a shard's position is written after its rows, a crash
+// returns both to some earlier moment, and the cluster's log supplies the rest. Bodies cannot be replayed,
+// so they go to synced segments before any row refers to them. docs/storage.md has the formats.
+//
+// Every method is safe for concurrent use, but Close must come after all others have returned.
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Format 1 is format 2 without links or deltas, so it opens as it is.
+const oldestFormat, format = 1, 2
+
+var (
+	// ErrBehind means that the replica has not reached the version or index yet.
+	ErrBehind = errors.New("this replica is behind")
+	// ErrNotHeld means that the shard is not on this store.
+	ErrNotHeld = errors.New("this store does not hold the shard")
+	// ErrDamagedBody means that a piece is missing or fails its checksum. It is then listed by Damaged.
+	ErrDamagedBody = errors.New("this replica's copy of a body is damaged")
+	// ErrDamagedRows means that the folder must be set aside and the shards rebuilt.
+	ErrDamagedRows = errors.New("the store's rows are damaged")
+)
+
+// A BehindError is an ErrBehind that names the shard.
+type BehindError struct{ Shard uint32 }
+
+func (BehindError) Error() string { return ErrBehind.Error() }
+func (BehindError) Unwrap() error { return ErrBehind }
+
+// Options configures a replica. A zero size means its default.
+type Options struct {
+	// Shards is the number of shards in the cluster.
+	Shards int
+	// MemoryBytes is about how much the caches and write buffers may hold together.
+	MemoryBytes int64
+	// NameBytes is how much the cache of current entries may hold, if that is more than its half of MemoryBytes.
+	NameBytes int64
+	// SegmentBytes is the size at which a segment is closed.
+	SegmentBytes uint32
+	// CopyBytes is about the size of a page that a peer copies.
+	CopyBytes int
+	// Seed keeps the layout of the caches from those who choose names.
+	Seed uint64
+	// Incarnation is the replica's first. It must be random, and new each time.
+	Incarnation uint64
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// A Replica is one store's data.
+type Replica struct {
+	db       *pebble.DB
+	segments *segments
+	shards   []*shard
+	staged   staged
+	damage   damage
+	merged   merged
+	broken   atomic.Bool // Pebble found damage
+
+	incarnation atomic.Uint64
+
+	copyBytes              int
+	deferLimit             int64 // bytes, for each shard
+	nameBytes, filterBytes int64 // for all the shards that the store holds
+	filterWords            int64 // guarded by writing: the most for each shard
+
+	caching   sync.Mutex // the mutex of every shard's currents; no other is taken under it
+	appending sync.Mutex // held from writing pieces until they can be found; taken before writing
+	writing   sync.Mutex // held by whoever writes rows
+	indexed   location   // guarded by writing: as in StoreState
+	dirty     bool       // guarded by writing: there is something for Sync to do
+	listed    []rowList  // guarded by writing: for each shard, the rows that the batch in hand will defer
+}
+
+// A position is a ShardState, in one tenure. A tenure lasts from taking a shard on until dropping it.
+type position struct{ index, version, horizon, oldestLive, collected, tenure uint64 }
+
+// sameTenure reports whether the shard has been held ever since an earlier position. Whatever reads or writes its
+// rows in more than one step must ask, since those of a shard that came back are not the ones that it began with.
+func (p *position) sameTenure(earlier *position) bool {
+	return p != nil && earlier != nil && p.tenure == earlier.tenure
+}
+
+func (p position) state(shard uint32) *pb.ShardState {
+	return &pb.ShardState{
+		Shard: shard, Index: p.index, Version: p.version, Horizon: p.horizon, OldestLiveSerial: p.oldestLive, Collected: p.collected,
+	}
+}
+
+func positionOf(s *pb.ShardState) position {
+	return position{index: s.Index, version: s.Version, horizon: s.Horizon, oldestLive: s.OldestLiveSerial, collected: s.Collected}
+}
+
+// A shard is what memory holds of one shard. Only the holder of Replica.writing changes its position.
+type shard struct {
+	number uint32
+	// at is nil unless the store holds the shard. It changes together with currents.
+	at atomic.Pointer[position]
+	// settled is a position up to which Pebble has every row. It is the one that is saved.
+	settled atomic.Pointer[position]
+	durable atomic.Uint64
+	drops   uint64 // guarded by Replica.writing
+
+	deferred deferred
+	receipts receipts
+	currents *currents
+	cold     []byte // the key from which Warm goes on, or nil
+
+	mutex     sync.Mutex
+	published map[uint64]uint64 // tableImports; guarded by mutex
+}
+
+// Open opens or creates a replica in dir.
+func Open(fs vfs.FS, dir string, options Options) (*Replica, error) {
+	memory := cmp.Or(options.MemoryBytes, 1<<30)
+	r := &Replica{staged: newStaged(), damage: damage{pieces: map[pieceID]location{}}, merged: newMerged(memory / 4)}
+	r.copyBytes = cmp.Or(options.CopyBytes, storeapi.PageSize)
+	r.incarnation.Store(options.Incarnation)
+	r.nameBytes, r.filterBytes = max(memory/2, options.NameBytes), memory/8
+	r.deferLimit, r.listed = memory/32/int64(options.Shards), make([]rowList, options.Shards)
+	for number := range uint32(options.Shards) {
+		r.shards = append(r.shards, &shard{number: number, published: map[uint64]uint64{}, currents: newCurrents(&r.caching, 0, options.Seed)})
+	}
+	rows, bodies := fs.PathJoin(dir, "rows"), fs.PathJoin(dir, "bodies")
+	err := cmp.Or(disk.MakeDir(fs, dir), disk.MakeDir(fs, rows), disk.MakeDir(fs, bodies))
+	if err != nil {
+		return nil, err
+	}
+	if r.segments, err = openSegments(fs, bodies, cmp.Or(options.SegmentBytes, 256<<20)); err != nil {
+		return nil, err
+	}
+	if r.db, err = pebble.Open(rows, r.pebbleOptions(fs, memory, cmp.Or(options.Log, slog.New(slog.DiscardHandler)))); err != nil {
+		// The system's refusals pass. Anything else is about what the files hold, or a file that is gone.
+		if errno := syscall.Errno(0); !errors.As(err, &errno) || errno == syscall.ENOENT {
+			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
+		}
+		return nil, errors.Join(err, r.segments.close())
+	}
+	if err := r.load(); err != nil {
+		if r.Broken() {
+			err = fmt.Errorf("%w: %w", ErrDamagedRows, err)
+		}
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) load() error {
+	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards))}
+	if _, err := r.getMessage(stateKey, state); err != nil {
+		return err
+	}
+	if state.Format < oldestFormat || state.Format > format {
+		return fmt.Errorf("the store's data has format %d, and this program reads formats %d to %d", state.Format, oldestFormat, format)
+	}
+	if int(state.ShardCount) != len(r.shards) {
+		return fmt.Errorf("the store's data is split into %d shards, and the cluster has %d", state.ShardCount, len(r.shards))
+	}
+	for _, saved := range state.Shards {
+		s, at := r.shards[saved.Shard], positionOf(saved)
+		s.at.Store(&at)
+		s.settled.Store(&at)
+		s.forget(0)
+		s.durable.Store(at.index)
+		if err := r.loadImports(s); err != nil {
+			return err
+		}
+	}
+	r.divideMemory()
+	r.indexed = location{segment: state.IndexedSegment, offset: state.IndexedOffset}
+	r.staged.oldEnd, r.staged.youngEnd = r.indexed, r.indexed
+	if err := r.segments.recover(r.indexed, r.staged.add); err != nil {
+		return err
+	}
+	short, err := r.checkSizes()
+	if short || state.Damaged {
+		r.damage.findings++
+	}
+	return err
+}
+
+func (r *Replica) loadImports(s *shard) error {
+	return r.scanPrefix(tableKey(s.number, tableImports), nil, func(key, value []byte) (bool, error) {
+		s.publish(binary.BigEndian.Uint64(key[tablePrefix:]), binary.BigEndian.Uint64(value))
+		return true, nil
+	})
+}
+
+// Close releases the files. Whatever was applied since the last Sync may be lost.
+func (r *Replica) Close() error { return errors.Join(r.db.Close(), r.segments.close()) }
+
+// Broken reports whether damaged rows were found. None was served.
+func (r *Replica) Broken() bool { return r.broken.Load() }
+
+// Incarnation names the replica's promise to keep what it has staged. It changes whenever some of that may be gone,
+// which voids every earlier proof once the leader has heard. Read it before Stage, and after Progress.
+func (r *Replica) Incarnation() uint64 { return r.incarnation.Load() }
+
+// Progress returns the position of each shard that the store holds.
+func (r *Replica) Progress() []*pb.ShardProgress {
+	var all []*pb.ShardProgress
+	for _, s := range r.shards {
+		if at := s.at.Load(); at != nil {
+			all = append(all, &pb.ShardProgress{Shard: s.number, AppliedIndex: at.index, AppliedVersion: at.version, DurableIndex: s.durable.Load()})
+		}
+	}
+	return all
+}
+
+// Hold makes the store hold a shard, from index 0 if it did not before.
+func (r *Replica) Hold(number uint32) error {
+	if r.shards[number].at.Load() != nil {
+		return nil
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	s := r.shards[number]
+	r.move(s, cmp.Or(s.at.Load(), &position{tenure: s.drops}), nil)
+	r.divideMemory()
+	return nil
+}
+
+// divideMemory gives each shard that the store holds an equal part. The caller holds writing.
+func (r *Replica) divideMemory() {
+	held := int64(max(1, len(r.Progress())))
+	r.filterWords = r.filterBytes / 8 / held
+	r.caching.Lock()
+	defer r.caching.Unlock()
+	for _, s := range r.shards {
+		s.currents.table.SetCapacity(r.nameBytes / held)
+	}
+}
+
+// Drop deletes a shard that has moved away. Its bodies go when their segments are next compacted.
+func (r *Replica) Drop(number uint32) error {
+	s := r.shards[number]
+	s.deferred.settling.Lock()
+	defer s.deferred.settling.Unlock()
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	at := s.at.Load()
+	present := at != nil
+	err := r.scan(tableKey(number, 0), tableKey(number, 0xff), func(_, _ []byte) (bool, error) {
+		present = true
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	if r.staged.removeShard(number); !present {
+		return nil
+	}
+	// Readers look at the position again when they finish, so it must go before the rows do.
+	r.caching.Lock()
+	s.at.Store(nil)
+	s.forget(cmp.Or(at, &position{}).version + 1)
+	r.caching.Unlock()
+	s.drops++
+	r.divideMemory()
+	r.incarnation.Add(1)
+	s.mutex.Lock()
+	clear(s.published)
+	s.mutex.Unlock()
+	s.receipts.forget()
+	s.deferred.discard()
+	s.settled.Store(nil)
+	s.durable.Store(0)
+	batch := r.db.NewBatch()
+	_ = batch.DeleteRange(tableKey(number, 0), tableKey(number, 0xff), nil)
+	return r.commit(batch)
+}
+
+// move shows readers a shard's new position, together with what update does to its cache. The caller holds writing.
+func (r *Replica) move(s *shard, to *position, update func()) {
+	r.dirty = true
+	r.caching.Lock()
+	defer r.caching.Unlock()
+	if update != nil {
+		update()
+	}
+	s.at.Store(to)
+}
+
+// commit writes a batch together with the shards' settled positions. The caller holds writing.
+//
+// A batch without an index cannot fail to take a key, which is why callers drop those errors.
+func (r *Replica) commit(batch *pebble.Batch) error {
+	defer batch.Close()
+	state := &pb.StoreState{Format: format, ShardCount: uint32(len(r.shards)), IndexedSegment: r.indexed.segment, IndexedOffset: r.indexed.offset}
+	for _, s := range r.shards {
+		if at := s.settled.Load(); at != nil {
+			state.Shards = append(state.Shards, at.state(s.number))
+		}
+	}
+	condition := r.Condition()
+	state.Damaged = condition.Suspect || condition.Listed > 0
+	r.recordSizes(batch)
+	setMessage(batch, stateKey, state)
+	r.dirty = true
+	return batch.Commit(pebble.NoSync)
+}
+
+// Sync makes everything applied so far survive power loss, and moves the durable indexes up to it.
+func (r *Replica) Sync() (err error) {
+	r.writing.Lock()
+	if !r.dirty && r.indexed == r.staged.end() {
+		r.writing.Unlock()
+		return nil
+	}
+	indexed, err := r.indexStaged()
+	r.dirty = false
+	flushed := make([]*position, len(r.shards))
+	for number, s := range r.shards {
+		flushed[number] = s.at.Load()
+	}
+	r.writing.Unlock()
+	if err == nil {
+		err = r.flush(indexed)
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err != nil {
+		r.dirty = true
+		return err
+	}
+	for number, s := range r.shards {
+		if s.at.Load().sameTenure(flushed[number]) {
+			s.durable.Store(flushed[number].index)
+		}
+	}
+	return nil
+}
+
+// flush syncs every row. Only once they are settled may a restart stop looking for pieces before indexed.
+func (r *Replica) flush(indexed location) error {
+	if err := r.settlePast(0); err != nil {
+		return err
+	}
+	r.writing.Lock()
+	dirty := r.dirty
+	r.indexed = indexed
+	err := r.commit(r.db.NewBatch())
+	r.dirty = dirty
+	r.writing.Unlock()
+	if err != nil {
+		return err
+	}
+	return r.db.Flush()
+}

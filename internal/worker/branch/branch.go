@@ -1,0 +1,258 @@
+// Package branch records what one attempt reads and changes.
+//
+// A Branch is a snapshot with the attempt's own changes on top. The typed calls (agent.Calls) and the file
+// system calls (FS) work on the same table of paths, so they see each other's changes, and whatever either
+// one is served is recorded before it is returned. Seal turns the table into net effects.
+//
+// The invariant is that everything served so far is true at Version, and is proved by a recorded key.
+// That is what makes validation sound, and what lets the snapshot advance.
+//
+// One lock covers each whole call that serves anything, store reads included, so none sees the snapshot move under it.
+// The package starts no goroutine and reads no clock of its own.
+package branch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/big"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/search"
+)
+
+// Snapshot is the workspace at one version. snapshot.Snapshot implements it, and documents each call.
+type Snapshot interface {
+	Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error)
+	Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error)
+	List(ctx context.Context, dir string, content bool) ([]*pb.Entry, error)
+	Listed(path string, listed *pb.Entry) *pb.Entry
+	ReadRange(ctx context.Context, path string, file *pb.Entry, offset int64, length int) ([]byte, error)
+	Rope(ctx context.Context, path string, file *pb.Entry) (rope.Rope, error)
+	ContextGet(ctx context.Context, key string) ([]byte, bool, error)
+	ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error)
+	Counter(ctx context.Context, key string) (*big.Int, error)
+	Messages(ctx context.Context, mailbox string, skip, limit int) (messages [][]byte, total int, err error)
+}
+
+// World is everything outside a branch.
+type World interface {
+	// At returns the snapshot at a version.
+	At(version uint64) Snapshot
+	// Settings returns a configuration that is at least as new as every version that the branch was given.
+	Settings() *Settings
+	Now() time.Time
+	// NewLock returns a lock that may be held while a call to the world blocks.
+	NewLock() sync.Locker
+	// NewSpill returns an empty temporary file.
+	NewSpill() (Spill, error)
+	// Failed hears, once, why the branch can serve no more. It must not call the branch.
+	Failed(cause error)
+}
+
+// Options say whose branch it is, and where it starts.
+type Options struct {
+	Version uint64
+	Tenant  *api.Tenant
+	// Operator lifts the tenant's path prefixes, and the privacy of mailboxes and context keys.
+	Operator bool
+	// Tenants are those that existed when the run began, which give mailboxes' names their meaning. Nil means the current ones.
+	Tenants map[string]*api.Tenant
+	// UsesMailbox, if set, hears of each of Effects.OwnMailboxes when it is first used.
+	UsesMailbox func(ctx context.Context, name string) error
+	// DryRun says that the branch will not be submitted.
+	DryRun bool
+	// RunsChecks says that the checks of merge rules will be run. Otherwise files under those rules do not merge.
+	RunsChecks bool
+	// Oversize lets the effects pass the limits of one commit, for a caller that will Split them.
+	Oversize bool
+	// MaxReads is how many keys the attempt may read. Zero means no quota.
+	MaxReads int
+	Guard    Guard
+	// Memory bounds what all the tenant's branches hold together.
+	Memory memory.Share
+	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
+	Charge func(time.Duration)
+	// Searches, if set, answers searches of the snapshot.
+	Searches search.Source
+}
+
+// Branch is one attempt's private view of the workspace. It is safe for concurrent use.
+type Branch struct {
+	ctx     context.Context
+	world   World
+	options Options
+	rules   access.Rules
+	started int64 // the modification time of directories, until the branch changes them
+
+	mu       sync.Locker
+	version  uint64
+	snapshot Snapshot
+	failure  error
+	sealed   *Effects
+	// lostWrite is set once the seal has refused a write whose program cannot be told.
+	lostWrite bool
+	// checking is set on a branch that ForCheck made, and leftOut is what was scratch in the one before.
+	checking bool
+	leftOut  Ignored
+	program  func() string // names whoever makes the current call
+	mirror   atomic.Pointer[Mirror]
+	notices  []string // paths that the mirror is yet to hear of
+
+	paths   map[string]*entry
+	entries []*entry // in order of first use, so that effects do not depend on map order
+	spare   []entry  // allocated ahead
+	// How many of the first entries have let their content go.
+	released int
+	// Keys that belong to no entry, in order, and what to call each.
+	otherReads []keys.Key
+	otherNames map[keys.Key]string
+	readCount  int
+	searches   []*recordedSearch
+	ahead      map[string]*pb.Entry // prefetched at version, and not yet served
+	dirsAhead  []prefetchedDir
+	vouched    vouched
+	pinned     *Settings // set once the policy has been read
+
+	data  data
+	space space
+	guard guardState
+	pause pause
+	owed  map[string]bool // stale names that a repair has yet to read again
+}
+
+var _ agent.Calls = (*Branch)(nil)
+
+// New returns a branch with no changes. Its calls fail once ctx ends. The caller must Close it.
+func New(ctx context.Context, world World, options Options) *Branch {
+	now := world.Now()
+	b := &Branch{ctx: ctx, world: world, options: options, mu: world.NewLock(), started: now.UnixNano()}
+	b.rules = access.Rules{Tenant: options.Tenant, Operator: options.Operator}
+	b.space = space{world: world, limit: spaceLimit(options.Tenant), share: options.Memory}
+	b.guard = guardState{Guard: options.Guard, checked: now}
+	b.moveTo(options.Version)
+	b.takeHanded()
+	b.clear()
+	return b
+}
+
+// clear forgets every read and change.
+func (b *Branch) clear() {
+	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
+	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
+	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
+	b.space.retained, b.space.values = 0, 0
+	b.searches, b.space.searches = nil, 0
+	b.pause = pause{lastKey: b.world.Now()}
+}
+
+func (b *Branch) moveTo(version uint64) {
+	b.version, b.snapshot, b.ahead, b.dirsAhead = version, b.world.At(version), nil, nil
+}
+
+// Version returns the version at which everything that the branch has served is true.
+func (b *Branch) Version() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.version
+}
+
+// Close frees the branch's memory and temporary file. Every later call fails.
+func (b *Branch) Close() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.failure == nil {
+		b.failure = errOver
+	}
+	b.space.close()
+}
+
+var (
+	errOver   = fmt.Errorf("the attempt is over: %w", syscall.ESTALE)
+	errSealed = fmt.Errorf("the branch has been submitted: %w", syscall.ESTALE)
+)
+
+// enter starts a call. The caller must leave, even after an error.
+func (b *Branch) enter(program func() string) error {
+	b.mu.Lock()
+	b.program = program
+	switch {
+	case b.failure != nil:
+		return b.failure
+	case b.sealed != nil:
+		return errSealed
+	case b.ctx.Err() != nil:
+		return errOver
+	}
+	return nil
+}
+
+func (b *Branch) leave() {
+	b.program = nil
+	b.space.repay()
+	b.mu.Unlock()
+}
+
+// call runs body as one call on a path or key.
+func call[T any](b *Branch, program func() string, verb, name string, body func() (T, error)) (result T, err error) {
+	defer b.leave()
+	if err = b.enter(program); err == nil {
+		result, err = body()
+	}
+	if err != nil {
+		err = &fs.PathError{Op: verb, Path: name, Err: err}
+	}
+	return result, err
+}
+
+// do is call for a body with no result.
+func (b *Branch) do(program func() string, verb, name string, body func() error) error {
+	_, err := call(b, program, verb, name, func() (struct{}, error) { return struct{}{}, body() })
+	return err
+}
+
+// fail ends the branch. An agent that ignored a failed read must not go on to commit.
+func (b *Branch) fail(cause error) error {
+	if b.failure == nil {
+		b.failure = cause
+		b.world.Failed(cause)
+	}
+	return b.failure
+}
+
+// Errno returns the errno that stands for an error of this package: 0 for nil, and EIO if it has none.
+func Errno(err error) syscall.Errno {
+	if err == nil {
+		return 0
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok {
+		return errno
+	}
+	return syscall.EIO
+}
+
+// withErrno gives an error an errno, and keeps its message.
+func withErrno(err error, errno syscall.Errno) error {
+	if err == nil {
+		return nil
+	}
+	return errnoError{err, errno}
+}
+
+type errnoError struct {
+	error
+	errno syscall.Errno
+}
+
+func (e errnoError) Unwrap() []error { return []error{e.error, e.errno} }

@@ -1,0 +1,148 @@
+package branchtest
+
+import (
+	"context"
+	"maps"
+	"math/big"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// state is one version.
+type state struct {
+	files     map[string]*pb.Entry
+	context   map[string][]byte
+	counters  map[string]*big.Int
+	mailboxes map[string][][]byte
+}
+
+func newState() *state {
+	return &state{map[string]*pb.Entry{}, map[string][]byte{}, map[string]*big.Int{}, map[string][][]byte{}}
+}
+
+func (s *state) clone() *state {
+	return &state{maps.Clone(s.files), maps.Clone(s.context), maps.Clone(s.counters), maps.Clone(s.mailboxes)}
+}
+
+func (s *state) put(path string, mode uint32, mtimeNs int64, content []byte, version uint64) {
+	s.files[path] = &pb.Entry{
+		Kind: pb.Entry_FILE, Version: version, BaseVersion: version, Mode: mode, MtimeNs: mtimeNs,
+		Size: uint64(len(content)), Content: content, HasContent: len(content) < 1<<10,
+	}
+}
+
+func (s *state) apply(m *pb.Mutation, version uint64) error {
+	old := s.files[m.Key]
+	switch m.Op {
+	case pb.Mutation_PUT_FILE:
+		if m.Creates != (old == nil) || s.isDir(m.Key) {
+			return os.ErrExist
+		}
+		s.put(m.Key, m.Mode, m.MtimeNs, m.Body.Inline, version)
+	case pb.Mutation_EDIT_FILE:
+		content, err := edit.Apply(rope.New(old.Content), m.Edit)
+		s.put(m.Key, old.Mode, old.MtimeNs+1, content.Bytes(), version)
+		s.files[m.Key].BaseVersion = old.BaseVersion
+		return err
+	case pb.Mutation_DELETE_FILE:
+		if old == nil {
+			return os.ErrNotExist
+		}
+		delete(s.files, m.Key)
+	case pb.Mutation_PUT_CONTEXT:
+		s.context[m.Key] = m.Value
+	case pb.Mutation_DELETE_CONTEXT:
+		delete(s.context, m.Key)
+	case pb.Mutation_ADD_COUNTER:
+		value, _ := s.Counter(context.Background(), m.Key)
+		s.counters[m.Key] = new(big.Int).Add(value, big.NewInt(m.Amount))
+	case pb.Mutation_SEND:
+		s.mailboxes[m.Key] = append(slices.Clip(s.mailboxes[m.Key]), m.Value)
+	case pb.Mutation_RECEIVE:
+		s.mailboxes[m.Key] = s.mailboxes[m.Key][m.Amount:]
+	}
+	return nil
+}
+
+func (s *state) isDir(dir string) bool {
+	for path := range s.files {
+		if strings.HasPrefix(path, dir+"/") {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *state) Lookup(_ context.Context, paths []string, _ bool) ([]*pb.Entry, error) {
+	found := make([]*pb.Entry, len(paths))
+	for i, path := range paths {
+		if found[i] = s.files[path]; found[i] == nil {
+			found[i] = &pb.Entry{}
+			if s.isDir(path) {
+				found[i].Kind = pb.Entry_DIRECTORY
+			}
+		}
+	}
+	return found, nil
+}
+
+func (s *state) List(_ context.Context, dir string, _ bool) ([]*pb.Entry, error) {
+	byName := map[string]*pb.Entry{}
+	for path, file := range s.files {
+		if rest, inside := strings.CutPrefix("/"+path, strings.TrimSuffix("/"+dir, "/")+"/"); inside {
+			name, _, deeper := strings.Cut(rest, "/")
+			if byName[name] = file.CloneVT(); deeper {
+				byName[name] = &pb.Entry{Kind: pb.Entry_DIRECTORY}
+			}
+			byName[name].Name = name
+		}
+	}
+	return slices.SortedFunc(maps.Values(byName), func(a, b *pb.Entry) int { return strings.Compare(a.Name, b.Name) }), nil
+}
+
+// Listed acts as if files of odd sizes were not cached, so that tests take both ways.
+func (s *state) Listed(_ string, listed *pb.Entry) *pb.Entry {
+	if listed.Size%2 == 1 {
+		return nil
+	}
+	return listed
+}
+
+func (s *state) ReadRange(_ context.Context, _ string, file *pb.Entry, offset int64, length int) ([]byte, error) {
+	return file.Content[offset:min(int(offset)+length, len(file.Content))], nil
+}
+
+func (s *state) Rope(_ context.Context, _ string, file *pb.Entry) (rope.Rope, error) {
+	return rope.New(file.Content), nil
+}
+
+func (s *state) ContextGet(_ context.Context, key string) ([]byte, bool, error) {
+	value, found := s.context[key]
+	return value, found, nil
+}
+
+func (s *state) ContextList(_ context.Context, prefix string, _ bool) (found []*pb.Entry, _ error) {
+	for _, key := range slices.Sorted(maps.Keys(s.context)) {
+		if strings.HasPrefix(key, prefix) {
+			found = append(found, &pb.Entry{Name: key, Size: uint64(len(s.context[key])), Content: s.context[key]})
+		}
+	}
+	return found, nil
+}
+
+func (s *state) Counter(_ context.Context, key string) (*big.Int, error) {
+	if value := s.counters[key]; value != nil {
+		return value, nil
+	}
+	return new(big.Int), nil
+}
+
+func (s *state) Messages(_ context.Context, mailbox string, skip, limit int) ([][]byte, int, error) {
+	all := s.mailboxes[mailbox]
+	return all[min(skip, len(all)):min(skip+limit, len(all))], len(all), nil
+}

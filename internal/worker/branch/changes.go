@@ -1,0 +1,74 @@
+package branch
+
+import (
+	"slices"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// The calls in this file show the branch its own changes, and record only the .gitignore files that decide on a new
+// one. They need no more: a change has read the file that it replaces.
+
+// Origin returns the version at which the branch started.
+func (b *Branch) Origin() uint64 { return b.options.Version }
+
+// ChangedFiles lists, in order, the files that differ from the snapshot's, without those that are scratch.
+func (b *Branch) ChangedFiles() ([]string, error) {
+	b.sync("")
+	return call(b, nil, "list the changes in", ".", func() (paths []string, err error) {
+		scratch, _, err := b.findScratch()
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range b.entries {
+			var unchanged bool
+			switch {
+			case !e.changed || e.file == nil:
+				unchanged = !e.changed || !e.wasFile()
+			case !e.wasFile():
+				unchanged = scratch[e]
+			case e.file.mode == e.base.Mode:
+				unchanged, err = b.sameContent(e.file, b.originOf(e))
+			}
+			if err != nil {
+				return nil, err
+			}
+			if !unchanged && b.rules.CanRead(e.path) {
+				paths = append(paths, e.path)
+			}
+		}
+		slices.Sort(paths)
+		return paths, nil
+	})
+}
+
+// ChangedFile returns a changed file as the snapshot has it and as the branch has it.
+func (b *Branch) ChangedFile(path string) (before, after agent.Side, err error) {
+	b.sync(path)
+	err = b.do(nil, "compare", path, func() (err error) {
+		e := b.paths[path]
+		if e == nil || !e.changed || !b.rules.CanRead(path) {
+			return syscall.ENOENT
+		}
+		if e.base.GetKind() == pb.Entry_FILE {
+			b.rely(e, excusable)
+			if before, err = b.side(&file{mode: e.base.Mode, origin: b.originOf(e)}); err != nil {
+				return err
+			}
+		}
+		if e.file != nil {
+			after, err = b.side(e.file)
+		}
+		return err
+	})
+	return before, after, err
+}
+
+func (b *Branch) side(f *file) (side agent.Side, err error) {
+	if side.Mode, side.Size = f.mode, f.size(); side.Size <= agent.MaxSideSize {
+		side.Data, err = b.readAll(f)
+	}
+	return side, err
+}

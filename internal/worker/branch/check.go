@@ -1,0 +1,195 @@
+package branch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// ForCheck returns a new branch that holds what this sealed one would land at the head: its reads, and its net
+// effects with each edit merged into the current file. Scratch is left behind. No rule excuses a read made on the
+// new branch, so if that commits, whatever ran on it has seen exactly what lands.
+//
+// This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
+// if this branch's own reads are stale. The guard needs a Judge.
+func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard) (*Branch, error) {
+	options := b.options
+	options.Guard = guard
+	c := New(ctx, world, options)
+	c.mu.Lock()
+	err := c.inherit(b)
+	if err == nil {
+		err = c.catchUp()
+	}
+	if err == nil {
+		err = c.dropEmptiedDirs()
+	}
+	c.checking = true
+	c.leave()
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// inherit gives an empty branch the reads and net effects of a sealed one, and leaves it sealed likewise.
+func (b *Branch) inherit(from *Branch) error {
+	from.mu.Lock()
+	defer from.mu.Unlock()
+	if from.failure != nil {
+		return from.failure
+	}
+	b.moveTo(from.version)
+	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
+	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
+	if err := b.inheritSearches(from); err != nil {
+		return err
+	}
+	b.data.awaited, b.data.own = maps.Clone(from.data.awaited), maps.Clone(from.data.own)
+	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
+	for _, old := range from.entries {
+		e := b.entryAt(old.path)
+		e.base, e.reliance, e.dirRead = old.base, old.reliance, old.dirRead
+		e.namesRead, e.listing, e.listedAt = old.namesRead, old.listing, old.listedAt
+		b.space.retained += int64(len(e.base.GetContent()))
+		if from.sealed.spared[old] {
+			b.sealed.spared[e] = true
+		}
+		if old.changed && !old.dir && e.isDir() {
+			b.set(e, nil, false)
+		}
+	}
+	for _, m := range from.sealed.Mutations {
+		var err error
+		switch m.Op {
+		case pb.Mutation_DELETE_FILE:
+			b.set(b.paths[m.Key], nil, false)
+		case pb.Mutation_PUT_FILE, pb.Mutation_EDIT_FILE:
+			err = b.inheritFile(from, m)
+		default:
+			err = b.data.add(kindOf(m), &pb.Mutation{Op: m.Op, Key: m.Key, Value: m.Value, Amount: m.Amount})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
+	e, old := b.paths[m.Key], from.paths[m.Key].file
+	f := &file{mode: old.mode, mtimeNs: old.mtimeNs, byEntry: old.byEntry}
+	b.set(e, f, false)
+	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
+	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {
+		f.origin = origin{lent{sealedFile: sealedFile{from, old}}, m.Key, &pb.Entry{Kind: pb.Entry_FILE, Size: uint64(old.size())}}
+		return nil
+	}
+	// An append stays one, so that carrying it over fetches nothing.
+	text := make([]byte, old.own.size)
+	if err := old.own.read(&from.space, text, 0); err != nil {
+		return err
+	}
+	f.origin = old.origin
+	return f.own.write(&b.space, text, 0)
+}
+
+func kindOf(m *pb.Mutation) string {
+	switch m.Op {
+	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
+		return contextKind
+	case pb.Mutation_ADD_COUNTER:
+		return counterKind
+	}
+	return mailboxKind
+}
+
+// catchUp moves a sealed branch to the head, as a repair does that leaves the agent nothing to do.
+func (b *Branch) catchUp() error {
+	r := repair{Branch: b, diffBytes: diffBytes + 1}
+	switch err := r.run(b.guard.Guard); {
+	case errors.Is(err, ErrCannotRepair):
+		return &Conflict{r.changed}
+	case err != nil || len(r.stale) == 0:
+		return err
+	}
+	// What merged is served again, and did not cause the conflict.
+	served := b.keyNames(0)
+	return &Conflict{slices.DeleteFunc(r.changed, func(s *pb.Stale) bool { return served[s.Key] != "" })}
+}
+
+// dropEmptiedDirs removes the directories whose last file the branch removed, as a commit would. It records the
+// names of those alone, so that a check does not depend on everything beside a file that was removed.
+func (b *Branch) dropEmptiedDirs() error {
+	defer b.liftQuota()()
+	dirs := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool { return e.path == "" || e.changed || len(e.children) == 0 })
+	slices.SortStableFunc(dirs, func(x, y *entry) int { return len(y.path) - len(x.path) })
+	for _, dir := range dirs {
+		if stays, err := b.proveStays(dir); err != nil {
+			return err
+		} else if stays {
+			continue
+		}
+		names, err := b.names(dir.path)
+		if err == nil && len(names) == 0 {
+			if dir, err = b.resolve(dir.path, strict); err == nil {
+				b.set(dir, nil, false)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// proveStays reports whether the commit leaves something in a directory. If that is not the branch's own doing, it
+// records a read of one such name, since a rival could remove it. It takes the one that has been left alone longest.
+func (b *Branch) proveStays(dir *entry) (bool, error) {
+	for _, child := range dir.children {
+		if child.changed && child.exists() {
+			return true, nil
+		}
+	}
+	for {
+		version := b.version
+		listing, err := b.snapshot.List(b.ctx, dir.path, false)
+		if err != nil {
+			return false, b.fail(err)
+		}
+		var witness *pb.Entry
+		for _, e := range listing {
+			if child := dir.children[e.Name]; (child == nil || !child.changed) && (witness == nil || e.Version < witness.Version) {
+				witness = e
+			}
+		}
+		if witness == nil {
+			return false, nil
+		}
+		key := keys.Base
+		if witness.Kind == pb.Entry_DIRECTORY {
+			key = keys.Dir
+		}
+		// Recording the read may move the snapshot, to where the witness has gone.
+		if err := b.read(key(keys.Child(dir.path, witness.Name)), dir.path+"/"); err != nil || b.version == version {
+			return true, err
+		}
+	}
+}
+
+// lent stands in for the snapshot of an origin whose bytes are those of another branch's file.
+type lent struct {
+	Snapshot
+	sealedFile
+}
+
+func (l lent) ReadRange(_ context.Context, _ string, _ *pb.Entry, offset int64, length int) ([]byte, error) {
+	data := make([]byte, length)
+	_, err := l.ReadAt(data, offset)
+	return data, err
+}

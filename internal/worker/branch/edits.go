@@ -1,0 +1,271 @@
+package branch
+
+import (
+	"errors"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+)
+
+var errNoSuchLine = errors.New("the file has no such line")
+
+// policyName is what receipts call the merge policy.
+const policyName = "policy:"
+
+// guess returns what the policy says about a path without reading it. Nothing may be merged on a guess.
+func (b *Branch) guess(path string) policy.Match {
+	settings := b.pinned
+	if settings == nil {
+		settings = b.world.Settings()
+	}
+	match := settings.Policy.Lookup(path)
+	match.Rule.Checked = b.options.RunsChecks && match.Check != ""
+	return match
+}
+
+// match returns what the policy says about a path, and reads the policy if it says anything.
+// Not merging is right under every policy, so that needs no read.
+func (b *Branch) match(path string) (policy.Match, error) {
+	match := b.guess(path)
+	if b.pinned != nil || match == (policy.Match{}) {
+		return match, nil
+	}
+	if err := b.read(keys.Policy(), policyName); err != nil {
+		return policy.Match{}, err
+	}
+	b.pinned = b.world.Settings()
+	return b.guess(path), nil
+}
+
+// draftOf returns the draft that holds a regular file's content, making one if need be.
+func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
+	if f.isLink() {
+		return nil, syscall.EINVAL
+	}
+	if f.draft != nil && f.draftFor == f.entry {
+		return f.draft, nil
+	}
+	// The draft's base is the committed file at this path, if the change may merge with it.
+	e := f.entry
+	var base origin
+	var match policy.Match
+	var err error
+	if e.wasFile() && !e.replaced {
+		if match, err = b.match(e.path); err != nil {
+			return nil, err
+		}
+		base = b.originOf(e)
+	}
+	start := int64(0)
+	if base.stored != nil && f.origin.stored == base.stored && (f.own.size == 0 || match.Rule.Kind == merge.Append) {
+		start = base.size()
+	}
+	size := base.size() + f.size() - start
+	if err := b.space.chargeDraft(size); err != nil {
+		return nil, err
+	}
+	content, err := b.originRope(base)
+	if err != nil {
+		return nil, err
+	}
+	draft := merge.NewDraft(match.Rule, content)
+	own := make([]byte, f.size()-start)
+	if _, err := b.readAt(f, own, start); err != nil {
+		return nil, err
+	}
+	if start > 0 && len(own) > 0 {
+		draft.Append(own)
+	} else if start == 0 && base.size()+f.size() > 0 {
+		draft.Rewrite(own)
+	}
+	b.empty(f)
+	f.draft, f.draftFor, f.draftBytes = draft, f.entry, size
+	return draft, nil
+}
+
+// findDraft returns the draft of the file at a path, or an empty one that belongs to nothing.
+func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
+	e, err := b.findTyped(path, served)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case e.isDir():
+		return nil, nil, syscall.EISDIR
+	case !e.isFile():
+		return e, merge.NewDraft(merge.Rule{}, rope.Rope{}), nil
+	}
+	draft, err := b.draftOf(b.fileOf(e))
+	if err != nil {
+		b.dependOn(e, nil)
+	}
+	return e, draft, err
+}
+
+// dependOn records that an answer came from some entries of a file, or from all of it if there are none.
+// The keys need no reservation of their own: whatever keyToHold chose is what protects the file.
+func (b *Branch) dependOn(e *entry, names []string) {
+	switch {
+	case e.reliance == unread:
+	case names == nil:
+		b.rely(e, strict)
+	default:
+		b.record(keys.Base(e.path), e.path)
+		for _, name := range names {
+			b.record(keys.Entry(e.path, name), e.path)
+		}
+	}
+}
+
+// charge accounts for bytes that are about to enter a file's draft.
+func (b *Branch) charge(f *file, more int) error {
+	const overhead = 256 // a splice, and the rope's nodes
+	if err := checkFileSize(f.size(), more); err != nil {
+		return err
+	}
+	if err := b.space.chargeDraft(int64(more + overhead)); err != nil {
+		return err
+	}
+	f.draftBytes += int64(more + overhead)
+	return nil
+}
+
+func (b *Branch) edited(f *file) {
+	b.touch(f)
+	b.notice(f.entry.path)
+}
+
+// findToEdit returns the regular file at a path, creating it if need be.
+func (b *Branch) findToEdit(path string) (*file, error) {
+	e, err := b.findToWrite(path, served)
+	switch {
+	case err != nil:
+		return nil, err
+	case !e.isFile():
+		b.notice(path)
+		return b.create(e, defaultMode), nil
+	case b.fileOf(e).isLink():
+		b.dependOn(e, nil)
+		return nil, syscall.EINVAL
+	}
+	return e.file, nil
+}
+
+// Append implements agent.Calls.
+func (b *Branch) Append(path string, data []byte) error {
+	return b.change("append to", []string{path}, func() error {
+		f, err := b.findToEdit(path)
+		if err != nil {
+			return err
+		}
+		defer b.edited(f)
+		if kind := b.guess(path).Rule.Kind; kind != merge.Append && kind != merge.Changelog {
+			f.entry.replaced = true
+		}
+		if f.draft == nil {
+			return b.writeAt(f, data, f.size())
+		}
+		if err := b.charge(f, len(data)); err != nil {
+			return err
+		}
+		f.draft.Append(data)
+		return nil
+	})
+}
+
+// Line implements agent.Calls.
+func (b *Branch) Line(path string, number int) (text string, found bool, err error) {
+	b.sync(path)
+	err = b.do(nil, "read a line of", path, func() error {
+		e, draft, err := b.findDraft(path)
+		if err != nil {
+			return err
+		}
+		line, exists, names := draft.Line(int64(number))
+		b.dependOn(e, names)
+		text, found = string(line), exists
+		return nil
+	})
+	return text, found, err
+}
+
+// SetLine implements agent.Calls.
+func (b *Branch) SetLine(path string, number int, text string) error {
+	return b.change("set a line of", []string{path}, func() error {
+		e, draft, err := b.findDraft(path)
+		if err != nil {
+			return err
+		}
+		if !e.isFile() {
+			return syscall.ENOENT
+		}
+		if err := b.charge(e.file, len(text)); err != nil {
+			return err
+		}
+		if !draft.SetLine(int64(number), []byte(text)) {
+			b.dependOn(e, nil)
+			return withErrno(errNoSuchLine, syscall.EINVAL)
+		}
+		e.file.byEntry = true
+		b.edited(e.file)
+		return nil
+	})
+}
+
+// Entry implements agent.Calls.
+func (b *Branch) Entry(path, key string) (value string, found bool, err error) {
+	b.sync(path)
+	err = b.do(nil, "read an entry of", path, func() error {
+		e, draft, err := b.findDraft(path)
+		if err != nil {
+			return err
+		}
+		defer b.parsing(draft.Content().Len())()
+		data, exists, names, err := draft.Entry(key)
+		b.dependOn(e, names)
+		value, found = string(data), exists
+		return withErrno(err, syscall.EINVAL)
+	})
+	return value, found, err
+}
+
+// SetEntry implements agent.Calls.
+func (b *Branch) SetEntry(path, key, value string) error {
+	return b.change("set an entry of", []string{path}, func() error {
+		e, draft, err := b.findDraft(path)
+		if err != nil {
+			return err
+		}
+		if e.isFile() {
+			if err := b.charge(e.file, len(key)+len(value)); err != nil {
+				return err
+			}
+		}
+		defer b.parsing(draft.Content().Len())()
+		if err := draft.SetEntry(key, []byte(value)); err != nil {
+			b.dependOn(e, nil)
+			return withErrno(err, syscall.EINVAL)
+		}
+		if e.isFile() {
+			e.file.byEntry = true
+			b.edited(e.file)
+			return nil
+		}
+		return b.editFile(path, draft.Content().Bytes())
+	})
+}
+
+// EditFile implements agent.Calls.
+func (b *Branch) EditFile(path string, data []byte) error {
+	return b.change("edit", []string{path}, func() error { return b.editFile(path, data) })
+}
+
+func (b *Branch) editFile(path string, data []byte) error {
+	e, err := b.findToWrite(path, excusable)
+	if err == nil {
+		_, err = b.rewrite(e, data)
+	}
+	return err
+}

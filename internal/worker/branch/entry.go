@@ -1,0 +1,400 @@
+package branch
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	maxEntries    = 1 << 20  // paths that one branch may know, scratch included
+	retainedBytes = 16 << 20 // content of small files that a branch keeps at hand
+	entryBatch    = 28       // entries allocated at a time: enough for a typical run
+)
+
+// reliance is how far an attempt depends on File(path). It only rises.
+type reliance uint8
+
+const (
+	unread reliance = iota
+	// Only a typed edit has seen the file, and has recorded the entries that its answer depends on.
+	served
+	// The mount has shown it. A merge rule may excuse the read.
+	excusable
+	// The read is validated whatever the rule.
+	strict
+)
+
+// entry is all that the branch knows about one path.
+//
+// The table of entries is flat, and needs no whiteout for a removed directory: a directory can be
+// removed only when it is empty, so each committed path under it already has a changed entry.
+type entry struct {
+	path string
+
+	// What the snapshot holds. It is nil unless a recorded read proves it.
+	base *pb.Entry
+	// The reads of File, Dir and Names.
+	reliance           reliance
+	dirRead, namesRead bool
+	listing            []*pb.Entry
+	listedAt           uint64 // the version at which the listing was fetched
+
+	// Once changed is set, file and dir override the base. Until then, file may wrap it.
+	changed bool
+	dir     bool
+	file    *file
+	// A typed call replaced the file, so the change never merges.
+	replaced bool
+	// A file from the workspace has been put here, so whatever file ends up here is not scratch.
+	tracked bool
+	// The entries directly under it whose names the branch added or removed, or that lead to such entries.
+	children map[string]*entry
+	mtimeNs  int64 // when the branch last changed a directory's names
+}
+
+var (
+	missing = &pb.Entry{}
+	rootDir = &pb.Entry{Kind: pb.Entry_DIRECTORY}
+)
+
+func (e *entry) known() bool   { return e.changed || e.base != nil }
+func (e *entry) wasFile() bool { return e.base.GetKind() == pb.Entry_FILE }
+func (e *entry) exists() bool  { return e.isFile() || e.isDir() }
+
+func (e *entry) isFile() bool { return e.file != nil || (!e.changed && e.wasFile()) }
+
+func (e *entry) isDir() bool {
+	return e.dir || (!e.changed && e.base.GetKind() == pb.Entry_DIRECTORY)
+}
+
+// bare reports whether the recorded reads prove that nothing committed lies under the path.
+func (e *entry) bare() bool { return e != nil && e.base != nil && e.base.Kind != pb.Entry_DIRECTORY }
+
+func baseName(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
+
+// entryAt returns the entry for a path, adding an empty one if need be.
+func (b *Branch) entryAt(path string) *entry {
+	e := b.paths[path]
+	if e == nil {
+		b.notePause()
+		if len(b.spare) == 0 {
+			b.spare = make([]entry, entryBatch)
+		}
+		e, b.spare = &b.spare[0], b.spare[1:]
+		e.path = path
+		if path == "" {
+			e.base = rootDir
+		}
+		b.paths[path], b.entries = e, append(b.entries, e)
+	}
+	return e
+}
+
+func (b *Branch) checkRoom() error {
+	return withErrno(limits.Check("the number of paths that one attempt uses", int64(len(b.entries)), maxEntries), syscall.ENOSPC)
+}
+
+// rely records a read of File(path).
+func (b *Branch) rely(e *entry, level reliance) {
+	if e.reliance == unread {
+		b.readCount++
+	}
+	e.reliance = max(e.reliance, b.raised(level))
+}
+
+// raised returns the level at which a read is recorded. Nothing that a check is shown may be excused.
+func (b *Branch) raised(level reliance) reliance {
+	if b.checking && level == excusable {
+		return strict
+	}
+	return level
+}
+
+// learn records what a lookup found.
+func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
+	e := b.entryAt(path)
+	e.base = found
+	if found.Kind == pb.Entry_FILE {
+		b.rely(e, level)
+		b.retain(e)
+		return
+	}
+	if found.Kind == pb.Entry_MISSING {
+		b.rely(e, strict)
+	}
+	if !e.dirRead {
+		e.dirRead = true
+		b.readCount++
+	}
+}
+
+// retain accounts for the content that came with a lookup, and lets go of the oldest. A walk of the whole
+// tree reads each file soon after looking it up, and must not keep them all.
+func (b *Branch) retain(e *entry) {
+	b.space.retained += int64(len(e.base.Content))
+	for ; (b.space.retained > retainedBytes || b.space.afford(0) != nil) && b.released < len(b.entries); b.released++ {
+		old := b.entries[b.released]
+		if old == e && b.released == len(b.entries)-1 {
+			return
+		}
+		if old.changed || old == e || len(old.base.GetContent()) == 0 {
+			continue
+		}
+		b.space.retained -= int64(len(old.base.Content))
+		slim := withoutContent(old.base)
+		if old.base = slim; old.file != nil && old.file.draft == nil {
+			old.file.origin.stored = slim
+		}
+	}
+}
+
+// withoutContent shares no memory with file, whose parts may all lie in one block.
+func withoutContent(file *pb.Entry) *pb.Entry {
+	return &pb.Entry{
+		Kind: file.Kind, Version: file.Version, Mode: file.Mode, MtimeNs: file.MtimeNs, Size: file.Size,
+		Body: file.Body.CloneVT(), BaseVersion: file.BaseVersion, Edits: file.Edits,
+	}
+}
+
+// needsLookup reports whether only the snapshot can say what is at a path.
+func (b *Branch) needsLookup(path string) bool {
+	if e := b.paths[path]; path == "" || (e != nil && e.known()) {
+		return false
+	}
+	return !b.paths[keys.Parent(path)].bare()
+}
+
+// fetch looks up, in one round trip, whichever paths are not known yet.
+func (b *Branch) fetch(paths []string, level reliance) error {
+	unknown := make([]string, 0, len(paths))
+	for _, path := range paths {
+		if b.needsLookup(path) {
+			unknown = append(unknown, path)
+		}
+	}
+	if len(unknown) == 0 {
+		return nil
+	}
+	if err := b.checkRoom(); err != nil {
+		return err
+	}
+	found, err := b.admitAndLookup(unknown, b.raised(level))
+	if err != nil {
+		return err
+	}
+	for i, path := range unknown {
+		b.learn(path, found[i], level)
+	}
+	return nil
+}
+
+func (b *Branch) admitAndLookup(paths []string, level reliance) ([]*pb.Entry, error) {
+	if b.atHand(paths[0]) == nil || b.isVouchedFor(pb.Space_PATHS, paths) { // or else one check serves for all that was fetched with it
+		if found, err := b.admitCurrent(pb.Space_PATHS, paths, paths[0]); found != nil || err != nil {
+			return found, err
+		}
+	}
+	err := b.admit(len(paths), paths[0], func() (wanted []keys.Key) {
+		for _, path := range paths {
+			wanted = append(wanted, b.keyToHold(path, level))
+		}
+		return wanted
+	})
+	if err != nil {
+		return nil, err
+	}
+	return b.lookup(paths)
+}
+
+// lookup asks the snapshot. Only then can a reserving attempt know which paths are not files,
+// and so need Dir held as well. If holding those moves the snapshot, it asks again.
+func (b *Branch) lookup(paths []string) ([]*pb.Entry, error) {
+	for {
+		version := b.version
+		found, err := b.ask(paths)
+		if err != nil || !b.guard.Reserving {
+			return found, b.stored(err)
+		}
+		var wanted []keys.Key
+		for i, path := range paths {
+			if found[i].Kind != pb.Entry_FILE {
+				wanted = append(wanted, keys.File(path), keys.Dir(path))
+			}
+		}
+		if err := b.reserve(wanted, paths[0]); err != nil || b.version == version {
+			return found, err
+		}
+	}
+}
+
+// resolve is find without the checks on an agent's path.
+func (b *Branch) resolve(path string, level reliance) (*entry, error) {
+	e := b.paths[path]
+	if e == nil || !e.known() {
+		if err := b.fetch([]string{path}, level); err != nil {
+			return nil, err
+		}
+		if path == "" {
+			return b.entryAt(""), nil
+		}
+		if e = b.paths[path]; e == nil || !e.known() {
+			// Under a bare parent. A build's thousands of misses there take no room and no quota.
+			e = &entry{path: path, base: missing}
+		}
+	}
+	if e.reliance != unread {
+		b.rely(e, level)
+	}
+	delete(b.owed, path)
+	return e, nil
+}
+
+// find says what is at a path, and records the read.
+func (b *Branch) find(path string, level reliance) (*entry, error) {
+	if err := b.checkPath(path); err != nil {
+		return nil, err
+	}
+	e, err := b.resolve(path, level)
+	if err == nil && e.isFile() && !b.rules.CanRead(path) {
+		return nil, b.forbid("read", path)
+	}
+	return e, err
+}
+
+// findFile is find for a path that must be a file or link.
+func (b *Branch) findFile(path string, level reliance) (*file, error) {
+	e, err := b.find(path, level)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.isDir():
+		return nil, syscall.EISDIR
+	case !e.isFile():
+		return nil, syscall.ENOENT
+	}
+	return b.fileOf(e), nil
+}
+
+func (b *Branch) originOf(e *entry) origin { return origin{b.snapshot, e.path, e.base} }
+
+// fileOf returns the file at an entry that has one.
+func (b *Branch) fileOf(e *entry) *file {
+	if e.file == nil {
+		e.file = &file{entry: e, mode: e.base.Mode, mtimeNs: e.base.MtimeNs, origin: b.originOf(e)}
+	}
+	return e.file
+}
+
+func (b *Branch) info(e *entry) (agent.Info, error) {
+	switch {
+	case e.isDir():
+		return agent.Info{Mode: agent.ModeDir | 0o755, MtimeNs: max(b.started, e.mtimeNs)}, nil
+	case e.file != nil && e.changed:
+		return e.file.info(), nil
+	case e.isFile():
+		return storedInfo(e.base), nil
+	}
+	return agent.Info{}, syscall.ENOENT
+}
+
+func storedInfo(file *pb.Entry) agent.Info {
+	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: file.MtimeNs}
+}
+
+// names returns what is directly under a path, hidden names included, and records the read.
+func (b *Branch) names(dir string) ([]Entry, error) {
+	if err := b.checkRoom(); err != nil {
+		return nil, err
+	}
+	e := b.entryAt(dir)
+	if !e.namesRead && !e.bare() {
+		if err := b.admit(1, dir+"/", func() []keys.Key { return []keys.Key{keys.Names(dir)} }); err != nil {
+			return nil, err
+		}
+		listing, err := b.askNames(dir)
+		if err != nil {
+			return nil, b.fail(err)
+		}
+		e.listing, e.listedAt, e.namesRead = listing, b.version, true
+		b.readCount++
+	}
+	delete(b.owed, dir+"/")
+
+	names := make([]Entry, 0, len(e.listing)+len(e.children))
+	for _, stored := range e.listing {
+		if child := e.children[stored.Name]; child != nil && child.changed {
+			continue
+		}
+		kind := stored.Mode & agent.ModeType
+		if stored.Kind == pb.Entry_DIRECTORY {
+			kind = agent.ModeDir
+		}
+		names = append(names, Entry{stored.Name, kind})
+	}
+	for name, child := range e.children {
+		if child.dir {
+			names = append(names, Entry{name, agent.ModeDir})
+		} else if child.changed && child.file != nil {
+			names = append(names, Entry{name, child.file.mode & agent.ModeType})
+		}
+	}
+	if len(e.children) > 0 {
+		slices.SortFunc(names, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	}
+	return names, nil
+}
+
+// list returns the names in a directory that the tenant may see.
+func (b *Branch) list(dir string) ([]Entry, error) {
+	if err := b.checkPath(dir); err != nil {
+		return nil, err
+	}
+	names, err := b.names(dir)
+	if err != nil {
+		return nil, err
+	}
+	if len(names) == 0 {
+		e, err := b.find(dir, strict)
+		switch {
+		case err != nil:
+			return nil, err
+		case e.isFile():
+			return nil, syscall.ENOTDIR
+		case !e.isDir():
+			return nil, syscall.ENOENT
+		}
+	}
+	if !b.rules.CanRead(dir) {
+		names = slices.DeleteFunc(names, func(name Entry) bool { return !b.rules.CanSee(keys.Child(dir, name.Name)) })
+	}
+	return names, nil
+}
+
+// hollow reports whether a directory has no file under it. The mount shows such a directory, as programs
+// expect, but typed calls do not. Only a directory in which the branch has changed something can be hollow.
+func (b *Branch) hollow(dir string) (bool, error) {
+	if e := b.paths[dir]; dir == "" || e == nil || (!e.dir && len(e.children) == 0) {
+		return false, nil
+	}
+	for _, child := range b.paths[dir].children {
+		if child.file != nil {
+			return false, nil
+		}
+	}
+	names, err := b.names(dir)
+	if err != nil || slices.ContainsFunc(names, func(name Entry) bool { return name.Type != agent.ModeDir }) {
+		return false, err
+	}
+	for _, name := range names {
+		if hollow, err := b.hollow(keys.Child(dir, name.Name)); !hollow {
+			return false, err
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,177 @@
+package branch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// shortestThought is the least time without a new key that counts as thinking.
+const shortestThought = 100 * time.Millisecond
+
+// A pause is the longest time for which an attempt has needed no new key.
+type pause struct {
+	lastKey time.Time
+	length  time.Duration
+	// How many entries and other reads came before it.
+	entries, otherReads int
+}
+
+// notePause is called before each new key is recorded, and when the attempt ends.
+func (b *Branch) notePause() {
+	now := b.world.Now()
+	if p := &b.pause; now.Sub(p.lastKey) > max(p.length, shortestThought) {
+		p.length, p.entries, p.otherReads = now.Sub(p.lastKey), len(b.entries), len(b.otherReads)
+	}
+	b.pause.lastKey = now
+}
+
+// Footprint yields what a later attempt should reserve so as not to lose as this one did, and each key's name.
+// A key may come more than once. The stale keys are those on which the attempt lost.
+func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reserve.Use, name string)) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	names, lost := b.allNames(), map[keys.Key]bool{}
+	for _, s := range stale {
+		if !lost[s.Key] {
+			yield(s.Key, reserve.Lost, names[s.Key]) // before the rest, whose names may not be shown
+		}
+		lost[s.Key] = true
+	}
+	reads, mutations := b.otherReads, []*pb.Mutation(nil)
+	if b.sealed != nil {
+		reads, mutations = b.sealed.Reads, b.sealed.Mutations
+	} else {
+		b.notePause()
+	}
+	for _, key := range reads {
+		if !b.data.awaited[key] {
+			yield(key, reserve.Read, names[key])
+		}
+	}
+	late := b.lateFootprint(yield)
+	for _, m := range mutations {
+		MutationFootprint(m, late[m.Key], lost[keys.File(m.Key)], func(key keys.Key, use reserve.Use) { yield(key, use, m.Key) })
+	}
+	// Also what a lookup of each path will ask for, so that the next attempt waits once and not at each step.
+	b.eachPathHold(func(key keys.Key, name string) { yield(key, reserve.Read, name) })
+	for _, e := range b.entries {
+		if b.sealed == nil && e.changed && e.wasFile() && (e.replaced || b.guess(e.path).Rule.Kind == merge.None) {
+			yield(keys.File(e.path), reserve.Write, e.path)
+			yield(keys.Base(e.path), reserve.Write, e.path)
+		}
+	}
+}
+
+// eachPathHold yields the keys that a reserving attempt would hold for the paths that were read.
+func (b *Branch) eachPathHold(yield func(key keys.Key, name string)) {
+	for _, e := range b.entries {
+		if e.reliance != unread {
+			yield(b.keyToHold(e.path, e.reliance), e.path)
+		}
+		if e.dirRead {
+			yield(keys.File(e.path), e.path)
+			yield(keys.Dir(e.path), e.path)
+		}
+		if e.namesRead {
+			yield(keys.Names(e.path), e.path+"/")
+		}
+	}
+}
+
+// Protect asks to hold what has been read so far. The sequencer may decline, or later let a writer past. It needs a Judge.
+func (b *Branch) Protect() {
+	defer b.leave()
+	if b.enter(nil) != nil {
+		return
+	}
+	wanted := &pb.Footprint{Reads: slices.DeleteFunc(slices.Clone(b.otherReads), func(key keys.Key) bool { return b.data.awaited[key] })}
+	b.eachPathHold(func(key keys.Key, _ string) { wanted.Reads = append(wanted.Reads, key) })
+	if len(wanted.Reads) > 0 {
+		_ = b.hold(wanted) // World.Failed hears of any error
+	}
+}
+
+// lateFootprint yields the keys of the changes that the attempt began after thinking, and returns their paths.
+// There are none if it had by then seen a file that others merge into: its snapshot could not advance to them.
+func (b *Branch) lateFootprint(yield func(keys.Key, reserve.Use, string)) map[string]bool {
+	p := b.pause
+	if p.length == 0 || slices.ContainsFunc(b.entries[:p.entries], b.mayBeExcused) {
+		return nil
+	}
+	paths := map[string]bool{}
+	for _, e := range b.entries[p.entries:] {
+		if e.changed {
+			paths[e.path] = true
+			yield(keys.File(e.path), reserve.Late, "")
+			yield(keys.Base(e.path), reserve.Late, "")
+		}
+	}
+	for _, key := range b.otherReads[min(p.otherReads, len(b.otherReads)):] {
+		yield(key, reserve.Late, "")
+	}
+	return paths
+}
+
+// MutationFootprint yields the keys that a mutation uses. Its file may be one that the attempt came to late, or lost.
+func MutationFootprint(m *pb.Mutation, late, lost bool, yield func(keys.Key, reserve.Use)) {
+	keys.Changed(m, func(key keys.Key, blind bool) {
+		if blind {
+			yield(key, reserve.BlindWrite)
+		} else {
+			yield(key, reserve.Write)
+		}
+	})
+	var when reserve.Use
+	if late {
+		when = reserve.Late
+	}
+	for _, splice := range m.Edit.GetSplices() {
+		for _, name := range splice.Reads {
+			yield(keys.Entry(m.Key, name), reserve.Read|when)
+		}
+		for _, name := range splice.Writes {
+			if use := reserve.Write | when; merge.IsAnchor(name) && lost {
+				yield(keys.Entry(m.Key, name), use|reserve.Lost)
+			} else if merge.IsAnchor(name) {
+				yield(keys.Entry(m.Key, name), use)
+			}
+		}
+	}
+}
+
+// Names returns what to call each key that the branch read or changed.
+func (b *Branch) Names() map[keys.Key]string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.allNames()
+}
+
+func (b *Branch) allNames() map[keys.Key]string {
+	names := b.keyNames(2 * len(b.entries))
+	for _, e := range b.entries {
+		names[keys.File(e.path)], names[keys.Base(e.path)], names[keys.Dir(e.path)] = e.path, e.path, e.path
+	}
+	if b.sealed == nil {
+		return names
+	}
+	for _, m := range b.sealed.Mutations {
+		name := func(key keys.Key, _ bool) {
+			if names[key] == "" {
+				names[key] = m.Key
+			}
+		}
+		keys.Changed(m, name)
+		if m.Op == pb.Mutation_EDIT_FILE {
+			for entry := range edit.Reads(m.Edit) {
+				name(keys.Entry(m.Key, entry), false)
+			}
+		}
+	}
+	return names
+}

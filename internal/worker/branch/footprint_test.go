@@ -1,0 +1,104 @@
+package branch_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// lose seals a branch, and returns what its run would remember had it lost a key.
+func lose(t *testing.T, b *branch.Branch, lost keys.Key) *pb.Footprint {
+	_, err := b.Seal()
+	must(t, err)
+	var footprint reserve.Footprint
+	b.Footprint([]*pb.Stale{{Key: lost}}, footprint.Add)
+	return footprint.Encode()
+}
+
+func takesTurns(f *pb.Footprint) bool { return reserve.DefaultPolicy().Decide(1, f) == reserve.Writes }
+
+func TestALateWriteIsReservedWhenTheNextAttemptComesToIt(t *testing.T) {
+	w := workspace(t)
+	first := w.Branch(branch.Options{})
+	must(t, write("dir/one", "early")(first))
+	w.Pass(time.Second)
+	must(t, write("n", "late")(first))
+	footprint := lose(t, first, keys.File("n"))
+	plan := reserve.Plan(reserve.Writes, footprint)
+	if !takesTurns(footprint) || !slices.Contains(plan.Exclusive, keys.File("dir/one")) || !slices.Contains(plan.Later, keys.File("n")) {
+		t.Fatalf("the plan is %+v", plan)
+	}
+
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Held: reserve.NewHoldings(&pb.Start{HoldsWrites: true}, footprint)}})
+	if must(t, write("dir/one", "early")(b)); len(w.Reserved()) > 0 {
+		t.Fatal("an early write took the late ones")
+	}
+	land(t, w, write("n", "6"))
+	if got := outcome(b.ReadFile("n")); got != `"[54]"` || !slices.Equal(w.Reserved(), plan.Later) {
+		t.Fatalf("it read %s, and reserved %x", got, w.Reserved())
+	}
+}
+
+func TestAnAttemptThatLosesAKeyAgainRunsToItsEnd(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true, Unexplained: []keys.Key{keys.File("n")}}})
+	must(t, look("Read", "n")(b))
+	land(t, w, write("n", "6"))
+	b.Refresh()
+	if must(t, write("n", "7")(b)); !takesTurns(lose(t, b, keys.File("n"))) {
+		t.Fatal("the run did not learn that it writes the file")
+	}
+}
+
+func numberedLines() (lines [][]byte) {
+	for i := range 12 {
+		lines = append(lines, fmt.Appendln(nil, "line", i))
+	}
+	return lines
+}
+
+// holdsUp reports whether what one attempt would reserve, after losing a file, is in the way of another's commit.
+func holdsUp(t *testing.T, path string, loser, other func(*branch.Branch) error) bool {
+	w := workspace(t)
+	land(t, w, write(path, string(slices.Concat(numberedLines()...))))
+	a, b := w.Branch(branch.Options{}), w.Branch(branch.Options{})
+	must(t, loser(a))
+	must(t, other(b))
+	plan, touched := reserve.Plan(reserve.All, lose(t, a, keys.File(path))), false
+	effects, err := b.Seal()
+	must(t, err)
+	for _, m := range effects.Mutations {
+		keys.Changed(m, func(key keys.Key, _ bool) {
+			touched = touched || slices.Contains(slices.Concat(plan.Shared, plan.Exclusive), key)
+		})
+	}
+	return touched
+}
+
+func TestAHoldOnAFileOfLinesCoversOnlyTheLinesAtStake(t *testing.T) {
+	const path = "text"
+	typed := func(line int) func(*branch.Branch) error {
+		return func(b *branch.Branch) error { return b.SetLine(path, line, "typed") }
+	}
+	rewritten := func(line int) func(*branch.Branch) error {
+		return func(b *branch.Branch) error {
+			lines := numberedLines()
+			lines[line] = []byte("rewritten\n")
+			return b.EditFile(path, slices.Concat(lines...))
+		}
+	}
+	for name, edit := range map[string]func(int) func(*branch.Branch) error{"typed": typed, "rewritten": rewritten} {
+		if holdsUp(t, path, edit(2), edit(9)) || !holdsUp(t, path, edit(2), edit(2)) {
+			t.Errorf("%s: a hold is not on its line alone", name)
+		}
+	}
+	if !holdsUp(t, path, rewritten(2), rewritten(3)) {
+		t.Error("a rewrite does not hold the line beside its own, which conflicts with it")
+	}
+}

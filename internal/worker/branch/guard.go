@@ -1,0 +1,265 @@
+package branch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+const (
+	// freshFor is how long after a check a new key is served without another.
+	freshFor = 250 * time.Millisecond
+	// manyKeys is how many reads make it worth knowing the rest of a doomed attempt's.
+	manyKeys = 128
+)
+
+// Judge is the sequencer, as a running attempt sees it. Both calls return a head, and which of the
+// keys changed between since and that head.
+type Judge interface {
+	Check(ctx context.Context, since uint64, served []keys.Key) (head uint64, stale []*pb.Stale, err error)
+	// Reserve first waits until the attempt holds the wanted keys.
+	Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (head uint64, stale []*pb.Stale, err error)
+}
+
+// Guard says how a branch keeps its attempt able to commit. With the zero Guard it stays at one version.
+//
+// A snapshot may advance to the head when nothing that was served has changed, since the agent then cannot
+// tell that it did not start there. "Served" is wider than "validated": an excused read of a hot file
+// does not stop the commit, but it does pin the snapshot.
+//
+// An optimistic branch tries to advance before it serves a new key that may have changed, if it has not lately. A reserving
+// branch holds each key before serving it, and advances if the key changed before it was held. The token
+// holder holds all that it was served, so it can always advance, and so it can never be stale.
+type Guard struct {
+	Judge Judge
+	// StopEarly fails the branch with a *Conflict as soon as it cannot commit. A large attempt
+	// goes on while it finds new keys, so that the next can reserve them all at once.
+	StopEarly bool
+	Reserving bool
+	Token     bool
+	// Unexplained has keys whose change does not stop the attempt early. See reserve.Footprint.Unexplained.
+	Unexplained []keys.Key
+	// Held is what the attempt holds, and what it is yet to ask for.
+	Held *reserve.Holdings
+	// Handed has entries, named by path, that are true at the version where the attempt starts.
+	Handed []*pb.Entry
+}
+
+type guardState struct {
+	Guard
+	checked time.Time
+	pinned  bool // something served has changed, so the snapshot can never advance
+	settled int  // how many keys had been served at the last Refresh
+}
+
+func (g *guardState) holds(key keys.Key) bool { return g.Held.Holds(key) }
+
+func (g *guardState) noteHeld(footprint *pb.Footprint) {
+	if g.Held == nil {
+		g.Held = &reserve.Holdings{}
+	}
+	g.Held.Note(slices.Concat(footprint.Reads, footprint.Writes))
+}
+
+// Conflict is the error of an attempt that cannot commit, because what it read has changed.
+type Conflict struct{ Stale []*pb.Stale }
+
+func (*Conflict) Error() string { return "another run changed what this attempt read" }
+
+// Unwrap returns ESTALE.
+func (*Conflict) Unwrap() error { return syscall.ESTALE }
+
+// keyToHold returns the key that a reserving attempt holds before it looks up a path. Holding all of a hot
+// file would stop every merged edit, so only the token holder does, or an attempt that depends on all of it.
+func (b *Branch) keyToHold(path string, level reliance) keys.Key {
+	if b.guard.Token || level == strict || b.guess(path).Rule.Kind == merge.None {
+		return keys.File(path)
+	}
+	return keys.Base(path)
+}
+
+// admit comes before count new keys are served. It may move the snapshot.
+func (b *Branch) admit(count int, name string, wanted func() []keys.Key) error {
+	if err := b.spend(count, name); err != nil {
+		return err
+	}
+	if b.guard.Reserving || b.guard.Held.Pending() {
+		if err := b.reserve(wanted(), name); err != nil {
+			return err
+		}
+	}
+	if b.shouldAdvance() {
+		return b.check()
+	}
+	return nil
+}
+
+func (b *Branch) shouldAdvance() bool {
+	g := &b.guard
+	return g.Judge != nil && !g.Reserving && !g.pinned && b.world.Now().Sub(g.checked) > freshFor
+}
+
+// admitCurrent stands in for admit and a lookup, unless it returns nothing. It spares a call to the sequencer,
+// because a snapshot need not advance for names that the stores know to be unchanged.
+func (b *Branch) admitCurrent(space pb.Space, names []string, name string) ([]*pb.Entry, error) {
+	if !b.shouldAdvance() || b.guard.Held.Pending() {
+		return nil, nil
+	} else if err := b.spend(len(names), name); err != nil {
+		return nil, err
+	}
+	if b.isVouchedFor(space, names) {
+		return b.ask(names)
+	}
+	found, err := b.snapshot.Current(b.ctx, space, names)
+	return found, b.stored(err)
+}
+
+// reserve holds what must be held before the wanted keys are served.
+func (b *Branch) reserve(wanted []keys.Key, name string) error {
+	g := &b.guard
+	footprint := &pb.Footprint{Writes: g.Held.Due(wanted), Names: []string{name}}
+	if g.Reserving {
+		footprint.Reads = slices.DeleteFunc(wanted, g.holds)
+	}
+	if len(footprint.Reads)+len(footprint.Writes) == 0 {
+		return nil
+	}
+	g.noteHeld(footprint)
+	return b.hold(footprint)
+}
+
+func (b *Branch) hold(footprint *pb.Footprint) error {
+	g := &b.guard
+	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
+	if err != nil {
+		return b.judgeFailed(err)
+	}
+	if g.checked = b.world.Now(); len(stale) == 0 && g.Reserving {
+		return nil
+	}
+	if stale, err = b.judgeSearches(head, stale); err != nil {
+		return err
+	}
+	served := b.keyNames(0)
+	return b.react(head, slices.DeleteFunc(stale, func(s *pb.Stale) bool { return served[s.Key] == "" }))
+}
+
+func (b *Branch) check() error {
+	head, stale, err := b.guard.Judge.Check(b.ctx, b.version, b.servedKeys())
+	if err != nil {
+		return b.judgeFailed(err)
+	}
+	if stale, err = b.judgeSearches(head, stale); err != nil {
+		return err
+	}
+	b.guard.checked = b.world.Now()
+	return b.react(head, stale)
+}
+
+// judgeFailed takes a Judge's error. A conflict says that a commit overrode what the attempt held, and nothing about its
+// other keys. Work that is worth finishing then goes on at its snapshot, and meets the conflict when it is submitted.
+func (b *Branch) judgeFailed(err error) error {
+	if _, overridden := errors.AsType[*Conflict](err); !overridden || b.guard.StopEarly {
+		return b.fail(err)
+	}
+	b.guard.pinned = true
+	return nil
+}
+
+// react acts on the news that, of all that was served, only the stale keys changed up to head.
+func (b *Branch) react(head uint64, stale []*pb.Stale) error {
+	g := &b.guard
+	if g.pinned = g.pinned || len(stale) > 0; !g.pinned {
+		if head > b.version {
+			b.moveTo(head)
+		}
+		return nil
+	}
+	if !g.StopEarly || b.readCount >= manyKeys && b.readCount > g.settled && !g.Reserving {
+		return nil
+	}
+	if slices.ContainsFunc(stale, b.mayRival) && !g.Reserving {
+		g.StopEarly = false
+		return nil
+	}
+	forgivable := map[keys.Key]bool{}
+	for _, e := range b.entries {
+		if b.mayBeExcused(e) {
+			forgivable[keys.File(e.path)] = true
+		}
+	}
+	if stale = slices.DeleteFunc(stale, func(s *pb.Stale) bool { return forgivable[s.Key] }); len(stale) > 0 {
+		return b.fail(&Conflict{stale})
+	}
+	return nil
+}
+
+// mayRival reports whether the attempt might go on to change a key that its run keeps losing. Nobody changes a search.
+func (b *Branch) mayRival(lost *pb.Stale) bool {
+	return slices.Contains(b.guard.Unexplained, lost.Key) && !slices.ContainsFunc(b.searches, func(s *recordedSearch) bool { return s.key == lost.Key })
+}
+
+// mayBeExcused reports whether a rule might yet spare a file's read from validation.
+func (b *Branch) mayBeExcused(e *entry) bool {
+	return e.wasFile() && e.reliance < strict && b.guess(e.path).Rule.Kind != merge.None
+}
+
+// Refresh checks the branch against the head: it advances if it can, and stops early if it must.
+// It needs a Judge.
+func (b *Branch) Refresh() {
+	defer b.leave()
+	if b.enter(nil) == nil {
+		_ = b.check() // World.Failed hears of any error
+		b.guard.settled = b.readCount
+	}
+}
+
+// KeepGoing turns early stop off, for an agent that will repair.
+func (b *Branch) KeepGoing() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.guard.StopEarly = false
+}
+
+// eachServed yields every key that has been served, and what to call it.
+func (b *Branch) eachServed(yield func(key keys.Key, name string, isDir bool)) {
+	for _, e := range b.entries {
+		if e.reliance != unread {
+			yield(keys.File(e.path), e.path, false)
+		}
+		if e.dirRead {
+			yield(keys.Dir(e.path), e.path, false)
+		}
+		if e.namesRead {
+			yield(keys.Names(e.path), e.path, true)
+		}
+	}
+	for _, key := range b.otherReads {
+		yield(key, b.otherNames[key], false)
+	}
+}
+
+func (b *Branch) servedKeys() []keys.Key {
+	served := make([]keys.Key, 0, b.readCount)
+	b.eachServed(func(key keys.Key, _ string, _ bool) { served = append(served, key) })
+	return append(served, b.scopeKeys()...)
+}
+
+// keyNames names every served key, in a map with room for more. A listing is its directory with a final slash.
+func (b *Branch) keyNames(room int) map[keys.Key]string {
+	names := make(map[keys.Key]string, b.readCount+room)
+	b.eachServed(func(key keys.Key, name string, isDir bool) {
+		if isDir {
+			name += "/"
+		}
+		names[key] = name
+	})
+	return names
+}

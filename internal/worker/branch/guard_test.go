@@ -1,0 +1,35 @@
+package branch_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// overridden is the judge of an attempt whose hold on the file "a" a commit has passed.
+type overridden struct{}
+
+func (overridden) Check(context.Context, uint64, []keys.Key) (uint64, []*pb.Stale, error) {
+	return 0, nil, &branch.Conflict{Stale: []*pb.Stale{{Key: keys.File("a"), Run: "rival"}}}
+}
+
+func (o overridden) Reserve(ctx context.Context, _ *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	return o.Check(ctx, since, served)
+}
+
+func TestAnOverriddenHoldStopsOnlyWorkThatIsNotKept(t *testing.T) {
+	for _, guard := range []branch.Guard{{}, {Reserving: true}, {StopEarly: true}, {StopEarly: true, Reserving: true}} {
+		guard.Judge = overridden{}
+		b := branchtest.New(t, map[string]string{"a": "1"}).Branch(branch.Options{Guard: guard})
+		_ = b.ContextPut("work", []byte("done")) // Seal reports any failure
+		_, _, _ = b.ContextGet("key")
+		b.Refresh()
+		if effects, err := b.Seal(); (err != nil) != guard.StopEarly || err == nil && len(effects.Mutations) != 1 {
+			t.Errorf("under %+v the branch sealed with %v, %v", guard, effects, err)
+		}
+	}
+}

@@ -1,0 +1,153 @@
+package branch
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// These bound what a branch holds unasked: prefetched entries and listings, and those of them that have entries too.
+const maxAhead, maxPrefetchedDirs, maxDirsWithEntries = 512, 32, 6
+
+// Prefetch fetches, in one round trip, paths that are likely to be looked up soon. It serves nothing and
+// records nothing: each is admitted and recorded if it is asked for, like any other. The branch goes on meanwhile.
+func (f FS) Prefetch(paths []string) {
+	b := f.Branch
+	b.mu.Lock()
+	version, snapshot := b.version, b.snapshot
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !b.wouldAsk(path) })
+	b.mu.Unlock()
+	if len(paths) == 0 {
+		return
+	}
+	found, err := snapshot.Lookup(b.ctx, paths, true) // whoever needs one of the entries will meet an error again
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err == nil && b.version == version {
+		b.keepAhead(paths, found)
+	}
+}
+
+// StatWouldAsk reports whether a Stat would wait for the stores.
+func (f FS) StatWouldAsk(path string) bool {
+	f.Branch.mu.Lock()
+	defer f.Branch.mu.Unlock()
+	return f.Branch.wouldAsk(path)
+}
+
+func (b *Branch) wouldAsk(path string) bool {
+	return b.failure == nil && b.needsLookup(path) && b.atHand(path) == nil && b.checkPath(path) == nil
+}
+
+// ListWouldAsk reports whether a List would wait for the stores.
+func (f FS) ListWouldAsk(dir string) bool {
+	b := f.Branch
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	e := b.paths[dir]
+	return b.failure == nil && (e == nil || !e.namesRead && !e.bare()) && b.findPrefetchedDir(dir) < 0
+}
+
+func (b *Branch) keepAhead(paths []string, found []*pb.Entry) {
+	if b.ahead == nil || len(b.ahead)+len(found) > maxAhead {
+		b.ahead = make(map[string]*pb.Entry, len(found))
+	}
+	for i, entry := range found {
+		b.ahead[paths[i]] = entry
+	}
+}
+
+// atHand returns what the snapshot would say of a path, if that takes no round trip. It records nothing.
+func (b *Branch) atHand(path string) *pb.Entry {
+	if found := b.ahead[path]; found != nil {
+		return found
+	}
+	// A file may have changed since an older listing, which is a read only of its name.
+	dir := b.paths[keys.Parent(path)]
+	if dir == nil || !dir.namesRead || dir.listedAt != b.version {
+		return nil
+	}
+	at, listed := slices.BinarySearchFunc(dir.listing, baseName(path), func(e *pb.Entry, name string) int { return strings.Compare(e.Name, name) })
+	if !listed {
+		return missing
+	}
+	return b.snapshot.Listed(path, dir.listing[at])
+}
+
+// prefetchedDir is a directory that was fetched at the branch's version, and not yet served.
+type prefetchedDir struct {
+	dir     string
+	listing []*pb.Entry
+	paths   []string
+	found   []*pb.Entry
+}
+
+// PrefetchDir is Prefetch for a directory's listing, and up to this many of its first entries. It also gives up when ctx ends.
+func (f FS) PrefetchDir(ctx context.Context, dir string, entries int) {
+	b := f.Branch
+	b.mu.Lock()
+	version, snapshot := b.version, b.snapshot
+	b.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(b.ctx, cancel)()
+	listing, err := snapshot.List(ctx, dir, false)
+	result := prefetchedDir{dir: dir, listing: listing}
+	for _, entry := range listing[:min(len(listing), entries)] {
+		if path := keys.Child(dir, entry.Name); snapshot.Listed(path, entry) == nil {
+			result.paths = append(result.paths, path)
+		}
+	}
+	if err == nil && len(result.paths) > 0 {
+		result.found, err = snapshot.Lookup(ctx, result.paths, true)
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err != nil || b.version != version {
+		return
+	}
+	b.dirsAhead = append(slices.Delete(b.dirsAhead, 0, max(0, len(b.dirsAhead)+1-maxPrefetchedDirs)), result)
+	if old := len(b.dirsAhead) - 1 - maxDirsWithEntries; old >= 0 {
+		b.dirsAhead[old].paths, b.dirsAhead[old].found = nil, nil
+	}
+}
+
+func (b *Branch) findPrefetchedDir(dir string) int {
+	return slices.IndexFunc(b.dirsAhead, func(s prefetchedDir) bool { return s.dir == dir })
+}
+
+// askNames asks the snapshot for a listing, unless it was prefetched.
+func (b *Branch) askNames(dir string) ([]*pb.Entry, error) {
+	at := b.findPrefetchedDir(dir)
+	if at < 0 {
+		return b.snapshot.List(b.ctx, dir, false)
+	}
+	result := b.dirsAhead[at]
+	b.dirsAhead = slices.Delete(b.dirsAhead, at, at+1)
+	b.keepAhead(result.paths, result.found)
+	return result.listing, nil
+}
+
+// takeHanded treats the entries that came with the attempt's start as prefetched.
+func (b *Branch) takeHanded() {
+	for _, entry := range b.guard.Handed {
+		if b.ahead == nil {
+			b.ahead = map[string]*pb.Entry{}
+		}
+		b.ahead[entry.Name] = entry
+	}
+}
+
+// ask asks the snapshot about paths, unless it is one that is at hand.
+func (b *Branch) ask(paths []string) ([]*pb.Entry, error) {
+	if len(paths) == 1 {
+		if entry := b.atHand(paths[0]); entry != nil {
+			delete(b.ahead, paths[0])
+			return []*pb.Entry{entry}, nil
+		}
+	}
+	return b.snapshot.Lookup(b.ctx, paths, true)
+}

@@ -1,0 +1,65 @@
+package branch
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// Ignored describes the new files that are scratch.
+type Ignored struct {
+	Files int
+	// Names is sorted. A directory that is ignored whole stands for the files under it, and ends in a slash.
+	Names []string
+}
+
+// isTracked reports whether the file at an entry counts as one that was in the workspace, and so is never scratch.
+func (e *entry) isTracked() bool { return e.tracked || e.wasFile() }
+
+// checkTrackable refuses to move a file from the workspace into .git, where it could neither land nor be dropped.
+func checkTrackable(source, target *entry) error {
+	if source.isTracked() && gitignore.InGitDir(target.path) && !gitignore.InGitDir(source.path) {
+		return withErrno(fmt.Errorf("%q is in the workspace, and would be lost under .git", source.path), syscall.EPERM)
+	}
+	return nil
+}
+
+// findScratch returns the new files that the branch's .gitignore files ignore, and records the reads of those.
+func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err error) {
+	defer b.liftQuota()()
+	var matcher *gitignore.Matcher
+	ignored = Ignored{b.leftOut.Files, slices.Clone(b.leftOut.Names)}
+	for _, e := range b.entries {
+		if e.file == nil || e.isTracked() {
+			continue
+		}
+		if matcher == nil {
+			matcher, scratch = gitignore.New(b.readIgnoreFile), map[*entry]bool{}
+		}
+		name, err := matcher.Ignores(e.path)
+		if err != nil {
+			return nil, Ignored{}, err
+		}
+		if name != "" {
+			scratch[e] = true
+			ignored.Names = append(ignored.Names, name)
+		}
+	}
+	slices.Sort(ignored.Names)
+	return scratch, Ignored{ignored.Files + len(scratch), slices.Compact(ignored.Names)}, nil
+}
+
+func (b *Branch) readIgnoreFile(path string) ([]byte, error) {
+	// Its read is excused if the rule says so, like that of any file which git would open in the mount.
+	e, err := b.resolve(path, excusable)
+	if err != nil || !e.isFile() || b.fileOf(e).isLink() {
+		return nil, err
+	}
+	if err := limits.Check(fmt.Sprintf("the size of %q", path), e.file.size(), gitignore.MaxFileSize); err != nil {
+		return nil, withErrno(err, syscall.EFBIG)
+	}
+	return b.content(e)
+}

@@ -1,0 +1,231 @@
+package branch
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// ErrDiverged means that a file is no longer what a change was made to, and that no rule merges the two.
+var ErrDiverged = errors.New("it has changed since, and the changes do not merge")
+
+// Blob is a file or link apart from any branch. The zero Blob is no file at all.
+type Blob struct{ file }
+
+// Stored returns the Blob for what a lookup found. Its content is fetched in pieces, and only if it is needed.
+func Stored(snapshot Snapshot, path string, found *pb.Entry) Blob {
+	if found.Kind != pb.Entry_FILE {
+		return Blob{}
+	}
+	return Blob{file{mode: found.Mode, origin: origin{snapshot, path, found}}}
+}
+
+// Bytes returns a Blob with this content.
+func Bytes(mode uint32, data []byte) Blob {
+	return Blob{file{mode: mode, own: buffer{size: int64(len(data)), memory: data}}}
+}
+
+// Transplant makes a change that was made elsewhere: from before to after. The path must hold before,
+// or else something with which the change merges under the path's rule. What it leaves there is never scratch.
+// It uses up no read quota, since the change was bounded where it was made.
+func (b *Branch) Transplant(path string, before, after Blob) error {
+	return b.change("change", []string{path}, func() error { return b.transplant(path, &before.file, &after.file) })
+}
+
+// TransplantEdit is Transplant for a change that is known as an edit.
+func (b *Branch) TransplantEdit(path string, before Blob, change *pb.Edit) error {
+	return b.change("change", []string{path}, func() error {
+		if err := b.space.afford(before.size() + int64(edit.Size(change))); err != nil {
+			return err
+		}
+		old, err := b.readAll(&before.file)
+		if err != nil {
+			return err
+		}
+		edited, err := edit.Apply(rope.New(old), change)
+		if err != nil {
+			return err
+		}
+		after := Bytes(before.mode, edited.Bytes())
+		return b.transplant(path, &before.file, &after.file)
+	})
+}
+
+// Replace puts a Blob in place of whatever file is at a path, as a change that never merges.
+func (b *Branch) Replace(path string, blob Blob) error {
+	return b.change("change", []string{path}, func() error {
+		defer b.liftQuota()()
+		b.entryAt(path).replaced = true
+		return b.place(path, &blob.file)
+	})
+}
+
+func (b *Branch) transplant(path string, before, after *file) error {
+	defer b.liftQuota()()
+	e, err := b.findTyped(path, excusable)
+	if err != nil {
+		return err
+	}
+	now := &file{}
+	if e.isFile() {
+		now = b.fileOf(e)
+	}
+	if e.isDir() || now.mode != before.mode {
+		return ErrDiverged
+	}
+	if now.size() == before.size() {
+		if same, err := b.hasPrefix(now, before); err != nil {
+			return err
+		} else if same {
+			return b.place(path, after)
+		}
+	}
+	if now.mode != after.mode || now.mode&agent.ModeType != agent.ModeFile {
+		return ErrDiverged
+	}
+	match, err := b.match(path)
+	switch {
+	case err != nil:
+		return err
+	case match.Rule.Kind == merge.None, match.Check != "" && !match.Rule.Checked:
+		return ErrDiverged
+	case match.Rule.Kind == merge.Append:
+		return b.transplantUnderAppend(e, before, after)
+	}
+	return b.transplantByMerging(e, match.Rule, before, after)
+}
+
+// transplantUnderAppend holds no whole file in memory, since a log may be long.
+func (b *Branch) transplantUnderAppend(e *entry, before, after *file) error {
+	now := e.file
+	if grown, err := b.hasPrefix(now, before); err != nil {
+		return err
+	} else if !grown {
+		return ErrDiverged
+	}
+	if appends, err := b.hasPrefix(after, before); err != nil {
+		return err
+	} else if appends {
+		return b.appendFrom(now, after, before.size())
+	}
+	// The rule cannot express taking text out, but what was appended since does not depend on it.
+	f, err := b.fileFrom(after)
+	if err == nil {
+		err = b.appendFrom(f, now, before.size())
+	}
+	if err == nil {
+		b.set(e, f, false)
+		b.notice(e.path)
+	}
+	return err
+}
+
+func (b *Branch) transplantByMerging(e *entry, rule merge.Rule, before, after *file) error {
+	size := before.size() + after.size() + e.file.size()
+	if err := b.space.chargeDraft(size); err != nil {
+		return err
+	}
+	defer func() { b.space.drafts -= size }()
+	base, err := b.readAll(before)
+	if err != nil {
+		return err
+	}
+	ours, err := b.readAll(after)
+	if err != nil {
+		return err
+	}
+	if merged, err := b.mergeInto(e, rule, base, ours); merged || err != nil {
+		return err
+	}
+	return ErrDiverged
+}
+
+// appendFrom adds to a file what another has from an offset on.
+func (b *Branch) appendFrom(to, from *file, offset int64) error {
+	for step := make([]byte, min(from.size()-offset, copyStep)); offset < from.size(); offset += copyStep {
+		n, err := b.readAt(from, step, offset)
+		if err == nil {
+			err = b.writeAt(to, step[:n], to.size())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasPrefix reports whether a file starts with all of another's content.
+func (b *Branch) hasPrefix(f, prefix *file) (bool, error) {
+	size := prefix.size()
+	switch o, p := f.origin, prefix.origin; {
+	case f.size() < size:
+		return false, nil
+	case size == p.size() && size == o.size() && o.path == p.path && o.stored.GetVersion() == p.stored.GetVersion():
+		return true, nil
+	}
+	ours, theirs := make([]byte, min(size, copyStep)), make([]byte, min(size, copyStep))
+	for offset := int64(0); offset < size; offset += copyStep {
+		n, err := b.readAt(prefix, theirs, offset)
+		if err == nil {
+			_, err = b.readAt(f, ours[:n], offset)
+		}
+		if err != nil || !bytes.Equal(ours[:n], theirs[:n]) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// fileFrom returns a file of the branch's own, at no path yet, with a Blob's content.
+func (b *Branch) fileFrom(blob *file) (*file, error) {
+	f := &file{mode: blob.mode, origin: blob.origin}
+	// Content that came with the lookup saves a round trip for each file, for as long as there is room to spare.
+	if size := int64(len(f.origin.stored.GetContent())); b.space.drafts+size <= draftMemory/2 && b.space.chargeDraft(size) == nil {
+		f.draftBytes = size
+	} else if f.origin.stored.GetHasContent() {
+		f.origin.stored = withoutContent(f.origin.stored)
+	}
+	return f, b.appendFrom(f, blob, blob.origin.size())
+}
+
+func (b *Branch) place(path string, blob *file) error {
+	e, err := b.findToWrite(path, excusable)
+	if errors.Is(err, syscall.ENOTDIR) {
+		return ErrDiverged
+	} else if err != nil {
+		return err
+	}
+	var f *file
+	if blob.mode != 0 {
+		if f, err = b.fileFrom(blob); err != nil {
+			return err
+		}
+	}
+	b.set(e, f, false).tracked = true
+	b.notice(path)
+	return nil
+}
+
+// StoredVersion reads all of a file, as far as validation goes, and returns the version that last changed it:
+// 0 if there is no file, and the greatest number if the branch has changed it. It uses up no read quota.
+func (b *Branch) StoredVersion(path string) (uint64, error) {
+	return call(b, nil, "read", path, func() (uint64, error) {
+		defer b.liftQuota()()
+		switch e, err := b.find(path, strict); {
+		case err != nil:
+			return 0, err
+		case e.changed:
+			return math.MaxUint64, nil
+		case e.wasFile():
+			return e.base.Version, nil
+		}
+		return 0, nil
+	})
+}

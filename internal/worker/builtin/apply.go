@@ -1,0 +1,188 @@
+package builtin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/rope"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// KeptFormat is the version of pb.Kept that this build writes and reads.
+const KeptFormat = 1
+
+// Apply makes the changes that an ended run kept. Each file must be as that run found it, or merge under
+// its rule, and whatever matches the patterns in Depends must not have changed since that run's fork.
+func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
+	if !j.Tenant.AllowApply && !j.Operator {
+		return fmt.Errorf("%w: apply lands changes whose reads were not validated, and tenant %s may not; "+
+			"the operator can allow it with `branchyard tenant set %[2]s --allow-apply`", branch.ErrForbidden, j.Tenant.Name)
+	}
+	end, err := j.ended(ctx, apply.Run)
+	if err != nil {
+		return err
+	}
+	if owner := end.Receipt.Tenant; owner != j.Tenant.Name {
+		return fmt.Errorf("the changes of run %q land as tenant %s; ask again, and name no other", apply.Run, owner)
+	}
+	if err := j.claim(appliedMarker(end), "applied the changes of run "+apply.Run); err != nil {
+		return err
+	}
+	kept, err := j.kept(ctx, end)
+	if err != nil {
+		return err
+	}
+	j.Message = end.Receipt.Message
+	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
+	then := j.Fork(kept.Fork)
+	defer then.Close()
+
+	var diverged Diverged
+	for _, pattern := range apply.Depends {
+		changed, err := changedMatches(then, j.Branch, pattern)
+		if err != nil {
+			return err
+		}
+		diverged.Names = append(diverged.Names, changed...)
+	}
+	fork := j.History.At(j.Tenant.Name, kept.Fork)
+	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
+	projects := j.newProjects(ctx, fork)
+	for _, m := range files {
+		projects.add(m, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
+	}
+	if err := projects.judge(&diverged); err != nil {
+		return err
+	}
+	for group := range slices.Chunk(files, lookupGroup) {
+		if err := j.redoFiles(ctx, fork, group, &diverged); err != nil {
+			return err
+		}
+	}
+	for _, m := range kept.Mutations {
+		if err := diverged.note("context:"+m.Key, j.redoValue(m)); err != nil {
+			return err
+		}
+	}
+	return diverged.orNil()
+}
+
+// contentAfter returns what a kept change makes of a file, or nil if it removes it.
+func contentAfter(m *pb.Mutation, base []byte) ([]byte, error) {
+	switch m.Op {
+	case pb.Mutation_DELETE_FILE:
+		return nil, nil
+	case pb.Mutation_PUT_FILE:
+		return append([]byte{}, m.Body.GetInline()...), nil
+	}
+	edited, err := edit.Apply(rope.New(base), m.Edit)
+	return edited.Bytes(), err
+}
+
+func (j *Job) kept(ctx context.Context, end *pb.End) (*pb.Kept, error) {
+	run := end.Receipt.Id
+	if end.Collected && end.Receipt.ChangesKept {
+		return nil, fmt.Errorf("run %q is older than the history that the cluster retains, so its changes are gone", run)
+	} else if end.KeptChanges == nil {
+		return nil, fmt.Errorf("run %q kept no changes: only a dry run does, or one that made some and then exited non-zero, failed a check or lost to conflicts", run)
+	}
+	if err := j.Borrow(2 * int64(end.KeptChanges.Size)); err != nil { // encoded, and decoded
+		return nil, err
+	}
+	encoded, err := j.History.RunBody(ctx, j.Tenant.Name, run, end.KeptChanges)
+	if err != nil {
+		return nil, err
+	}
+	kept := &pb.Kept{}
+	if err := kept.UnmarshalVT(encoded); err != nil || kept.Format != KeptFormat {
+		return nil, fmt.Errorf("the changes of run %q are in a format that this worker cannot read", run)
+	}
+	return kept, nil
+}
+
+// changedMatches returns the matching files that were added, changed or removed between two branches.
+func changedMatches(then, now *branch.Branch, pattern string) (changed []string, err error) {
+	before, err := then.Glob(pattern)
+	if err != nil {
+		return nil, err
+	}
+	after, err := now.Glob(pattern)
+	if err != nil {
+		return nil, err
+	}
+	versions := make(map[string]uint64, len(before))
+	for _, match := range before {
+		versions[match.Path] = match.Version
+	}
+	for _, match := range after {
+		if versions[match.Path] != match.Version {
+			changed = append(changed, match.Path)
+		}
+		delete(versions, match.Path)
+	}
+	for _, match := range before {
+		if _, removed := versions[match.Path]; removed {
+			changed = append(changed, match.Path)
+		}
+	}
+	return changed, nil
+}
+
+func (j *Job) redoValue(m *pb.Mutation) error {
+	if isMarker(m) {
+		return j.redoMarker(m)
+	}
+	switch m.Op {
+	case pb.Mutation_PUT_CONTEXT:
+		return j.Branch.ContextPut(m.Key, m.Value)
+	case pb.Mutation_DELETE_CONTEXT:
+		return j.Branch.ContextDelete(m.Key)
+	case pb.Mutation_ADD_COUNTER:
+		return j.Branch.CounterAdd(m.Key, m.Amount)
+	case pb.Mutation_SEND:
+		return j.Branch.Send(api.FullMailbox+m.Key, m.Value)
+	case pb.Mutation_RECEIVE:
+		return fmt.Errorf("the run received from the mailbox %q, and its messages may have gone to another run since; run it again", m.Key)
+	}
+	return nil
+}
+
+// redoMarker carries a marker over from an apply or a revert that was itself kept, which must not land a second time this way.
+func (j *Job) redoMarker(m *pb.Mutation) error {
+	if m.Op == pb.Mutation_PUT_CONTEXT {
+		return j.claim(m.Key, "made the same changes")
+	}
+	if by, err := j.Branch.Marker(m.Key); err != nil {
+		return err
+	} else if by == "" {
+		return branch.ErrDiverged
+	}
+	return j.Branch.SetMarker(m.Key, "")
+}
+
+func (j *Job) redoFiles(ctx context.Context, fork branch.Snapshot, group []*pb.Mutation, diverged *Diverged) error {
+	paths := make([]string, len(group))
+	for i, m := range group {
+		paths[i] = m.Key
+	}
+	found, err := fork.Lookup(ctx, paths, true)
+	if err != nil {
+		return err
+	}
+	branch.FS{Branch: j.Branch}.Prefetch(paths)
+	for i, m := range group {
+		if before := branch.Stored(fork, m.Key, found[i]); m.Op == pb.Mutation_EDIT_FILE {
+			err = j.Branch.TransplantEdit(m.Key, before, m.Edit)
+		} else {
+			err = j.Branch.Transplant(m.Key, before, branch.Bytes(m.Mode, m.Body.GetInline()))
+		}
+		if err := diverged.note(m.Key, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}

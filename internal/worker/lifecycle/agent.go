@@ -1,0 +1,104 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
+)
+
+// runAgent returns nil if the agent wants its changes to land, or has landed them.
+func (s *session) runAgent() error {
+	s.ownMessage.Store("")
+	switch {
+	case s.script != nil:
+		s.stopAgent = func() {} // a script returns by itself once it has submitted
+		code, err := s.script.Run(socket{s.branch, s}, meteredClock{s.machine.ScriptClock(s.ctx), &s.tally}, s.Output.stream(false))
+		if s.submitting.Swap(false) {
+			return s.verdict
+		}
+		if err != nil || code == 0 {
+			return s.agentFailed(err)
+		}
+		return exited(code)
+	case len(s.spec.Command) > 0:
+		code, err := s.runCommand(s.spec.Command, s.spec.Env, s.spec.Stdin, true)
+		if err != nil || code == 0 {
+			return err
+		}
+		return exited(code)
+	}
+	return s.agentFailed(s.runBuiltin())
+}
+
+// agentFailed turns the error of an agent that runs inside the worker into the run's ending.
+func (s *session) agentFailed(err error) error {
+	if err == nil || s.ctx.Err() != nil {
+		return err
+	}
+	if diverged, ok := errors.AsType[*builtin.Diverged](err); ok {
+		return s.diverged(diverged)
+	}
+	return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonExit, exitCode: 1, detail: sentence(err)})
+}
+
+// runCommand runs a program in a sandbox, and returns its exit code.
+func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
+	command := &Command{
+		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Socket: socket{s.branch, s},
+		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true),
+		Env: slices.Concat(env, s.tenant.Secrets, []string{
+			agent.RunVariable + "=" + s.spec.Id,
+			agent.TenantVariable + "=" + s.spec.Tenant,
+			agent.AttemptVariable + "=" + strconv.Itoa(int(s.attempt.Load().Attempt)),
+		}),
+	}
+	if !isAgent {
+		command.Socket = checkSocket{socket{s.branch, s}}
+	} else if s.spec.SocketOnly {
+		command.Mount = nil
+	}
+	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
+		command.Open, command.Socket = &Open{s}, checkSocket{socket{s.branch, s}}
+	}
+	if len(s.spec.Effects) > 0 {
+		command.Stdout = command.Stderr // standard output is for the messages received
+	}
+	ctx, stopAgent := context.WithCancel(s.ctx)
+	defer stopAgent()
+	s.stopAgent = stopAgent
+	command.Metered = func(used func() time.Duration) { s.agentCPU = used }
+	command.Limited = func(outOfMemory func() (bool, error)) { s.agentOOM = outOfMemory }
+	command.Streaming = s.Output.setCatchUp
+	exit, err := s.machine.Run(ctx, command)
+	s.agentCPU, s.agentOOM = nil, nil
+	s.tally.cpu.Add(int64(exit.CPU))
+	s.Output.flush()
+	switch {
+	case s.submitting.Swap(false):
+		return 0, s.verdict
+	case s.ctx.Err() != nil:
+		return 0, context.Cause(s.ctx)
+	case exit.Evicted:
+		return 0, errEvicted
+	case exit.OutOfMemory:
+		return 0, errOutOfMemory
+	case errors.Is(err, ErrCannotStart):
+		return 0, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, exitCode: 127, detail: sentence(err)}
+	}
+	return exit.Code, err
+}
+
+// outOfMemory reports whether the running program has lost a process for memory. Its exit will then say so.
+func (s *session) outOfMemory() bool {
+	if s.agentOOM == nil {
+		return false
+	}
+	passed, _ := s.agentOOM() // the sandbox reports an error when it ends
+	return passed
+}

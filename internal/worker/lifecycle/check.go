@@ -1,0 +1,166 @@
+package lifecycle
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Checks
+//
+// A check passes on what lands. So it does not run on the agent's branch, which has scratch in it and may be
+// behind on files that merge. It runs in a session of its own, on the agent's effects merged into the head, and that
+// is the branch which commits. The agent's branch stays sealed meanwhile: when only a check's reads go stale,
+// the next attempt starts from it again, and the agent's work is not repeated.
+
+// A check is a command that must exit 0 before a run lands.
+type check struct {
+	what      string // begins a sentence
+	argv, env []string
+	// ofRule is the command as a merge rule names it, if it is one of those.
+	ofRule string
+}
+
+// checksToRun returns the checks that the branch must pass, in order.
+func (s *session) checksToRun() ([]check, error) {
+	commands, err := s.branch.RuleChecks()
+	var checks []check
+	for _, command := range commands {
+		checks = append(checks, check{what: "A merge rule's check", argv: []string{"sh", "-c", command}, ofRule: command})
+	}
+	own, required := s.checks()
+	return slices.DeleteFunc(append(checks,
+		check{what: "The check", argv: own, env: s.spec.Env},
+		// It runs last and without the caller's environment, so that the caller can neither undo nor sway it.
+		check{what: "The tenant's required check", argv: required},
+	), func(c check) bool { return len(c.argv) == 0 }), err
+}
+
+// land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
+func (s *session) land(staged func()) error {
+	for {
+		if owed := s.branch.Owed(); len(owed) > 0 {
+			return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
+		}
+		if err := s.seal(); err != nil {
+			return err
+		}
+		checks, err := s.checksToRun()
+		if err != nil {
+			return err
+		}
+		if len(checks) == 0 {
+			return s.submit(staged)
+		}
+		if err := s.checkAndSubmit(s, checks, staged); !errors.Is(err, errCheckAgain) {
+			return err
+		}
+		if err := s.resumeAfterCheck(); err != nil {
+			return err
+		}
+	}
+}
+
+// errCheckAgain means that a conflict over a check's reads has been counted, and that the next attempt has begun.
+var errCheckAgain = errors.New("the checks run again")
+
+// checkAndSubmit runs the first of the checks on what the session before would land, then the rest, and submits the result.
+func (s *session) checkAndSubmit(before *session, checks []check, staged func()) error {
+	defer before.watch.pause()()
+	c := &session{Run: s.Run, watch: before.watch.paused()}
+	c.ctx, c.stop = context.WithCancelCause(s.ctx)
+	defer c.stop(nil)
+	guard := c.guard()
+	guard.Judge = judge{c}
+	c.watch.start(c)
+	defer c.watch.end()
+	var err error
+	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard); err != nil {
+		return c.because(err)
+	}
+	defer c.branch.Close()
+	c.watch.resume()
+
+	if err = c.runCheck(checks[0]); err == nil {
+		err = c.seal()
+	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
+		err = cmp.Or(s.blameMerge(c.branch.MergedUnder(checks[0].ofRule)), err)
+	}
+	if err == nil && len(checks) > 1 {
+		err = s.checkAndSubmit(c, checks[1:], staged)
+	} else if err == nil {
+		err = c.submit(staged)
+	}
+	conflict, lost := errors.AsType[*branch.Conflict](c.because(err))
+	if !lost || s.ctx.Err() != nil {
+		return c.because(err)
+	}
+	s.remember(c.branch, nil)
+	if stale := among(conflict.Stale, s.effects.Reads); len(stale) > 0 {
+		return &branch.Conflict{Stale: stale}
+	}
+	s.leaveSlot()
+	s.remember(s.branch, nil)
+	s.watch.restart()
+	c.effects = s.effects // what is kept if this was the last attempt
+	if err := c.retry(conflict, true); err != nil {
+		return err
+	}
+	return errCheckAgain
+}
+
+// blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,
+// unless one has been counted since the agent began.
+func (s *session) blameMerge(merged []*pb.Stale) error {
+	switch {
+	case len(merged) == 0:
+		return nil
+	case s.attempt.Load().Attempt == s.began:
+		return &branch.Conflict{Stale: merged}
+	default:
+		return s.rerun("a merge rule's check failed on the merged files")
+	}
+}
+
+// resumeAfterCheck brings the agent's branch into the attempt that follows a check's conflict. If the agent's own
+// reads have gone stale by now, it is repaired or run again in that same attempt.
+func (s *session) resumeAfterCheck() error {
+	s.effects = nil
+	if err := s.reenterSlot(); err != nil {
+		return err
+	}
+	switch stale, err := s.refresh(); {
+	case err != nil || len(stale) == 0:
+		return err
+	case len(s.spec.RepairCommand) == 0:
+		return s.rerun(fmt.Sprintf("%q has changed as well", stale[0].Path))
+	default:
+		s.repairs++
+		return s.repairWithCommand(stale)
+	}
+}
+
+// among returns those of the stale keys that were read.
+func among(stale []*pb.Stale, reads []keys.Key) []*pb.Stale {
+	sorted := slices.Sorted(slices.Values(reads))
+	return slices.DeleteFunc(slices.Clone(stale), func(s *pb.Stale) bool {
+		_, found := slices.BinarySearch(sorted, s.Key)
+		return !found
+	})
+}
+
+func (s *session) runCheck(c check) error {
+	code, err := s.runCommand(c.argv, c.env, nil, false)
+	if err != nil || code == 0 {
+		return err
+	}
+	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code, detail: fmt.Sprintf(
+		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", c.what, shellWords(c.argv), code, s.spec.Id)}
+}

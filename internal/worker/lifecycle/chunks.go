@@ -1,0 +1,76 @@
+package lifecycle
+
+import (
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Chunks
+//
+// A revert may be too large for one commit, and is then logged in chunks that its commit publishes. A chunk cannot be
+// taken back, so the attempt that logs one is the run's last. It therefore first reserves all that it depends on and
+// finds that current. Until then it loses and is retried like any other, and from then on rivals wait for it.
+
+// logChunks logs whatever the commit cannot carry, and returns the effects that are left for it.
+func (s *session) logChunks(effects *branch.Effects) (*branch.Effects, error) {
+	var chunks []*branch.Effects
+	rest := effects
+	if effects.CheckSize() != nil {
+		chunks, rest = effects.Split()
+	} else if s.logBulk == nil {
+		return effects, nil
+	}
+	if err := rest.CheckSize(); err != nil {
+		return nil, err
+	}
+	if _, stale, err := (judge{s}).Reserve(s.ctx, footprintOf(effects), effects.Fork, nil); err != nil {
+		return nil, err
+	} else if len(stale) > 0 {
+		return nil, &branch.Conflict{Stale: stale}
+	}
+	for _, chunk := range chunks {
+		if err := s.logChunk(chunk); err != nil {
+			return nil, err
+		}
+	}
+	if s.logBulk != nil {
+		return rest, s.logBulk(s.logChunk)
+	}
+	return rest, nil
+}
+
+// footprintOf holds all of an edited file, since nothing else keeps its edit merging.
+func footprintOf(effects *branch.Effects) *pb.Footprint {
+	footprint, written := &pb.Footprint{}, map[keys.Key]bool{}
+	for _, m := range effects.Mutations {
+		if key := keys.File(m.Key); m.Op <= pb.Mutation_DELETE_FILE {
+			footprint.Writes, written[key] = append(footprint.Writes, key), true
+		}
+	}
+	footprint.Reads = slices.DeleteFunc(slices.Clone(effects.Reads), func(key keys.Key) bool { return written[key] })
+	return footprint
+}
+
+// hold reserves keys that no branch has been served, and returns a version since which they have not changed.
+func (s *session) hold(wanted *pb.Footprint, since uint64) (uint64, error) {
+	head, _, err := judge{s}.Reserve(s.ctx, wanted, since, nil)
+	return max(head, since), err
+}
+
+func (s *session) logChunk(effects *branch.Effects) error {
+	uploads, err := s.placeContents(effects, false)
+	if err != nil {
+		return err
+	}
+	// It counts from here, since the call may take effect even if its answer is never heard.
+	chunk := &pb.AddChunk{Number: s.chunks.Add(1) - 1, Fork: effects.Fork, Mutations: effects.Mutations}
+	response, err := s.stageAndCall(s.ctx, uploads, &chunk.Proofs, func() {}, &pb.Request{Call: &pb.Request_AddChunk{AddChunk: chunk}})
+	s.staged = staging{} // those bodies are the chunk's now, even if others have the same bytes
+	if err == nil && response.Status == pb.Response_CONFLICT {
+		return &branch.Conflict{Stale: response.Stale}
+	}
+	return err
+}

@@ -1,0 +1,60 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// finish gets a run that did not commit its receipt. why is the reason that it ended.
+func (r *Run) finish(why error) error {
+	switch {
+	case r.concluded(why) == nil:
+		return nil // the sequencer has ended it
+	case r.lease.Err() != nil:
+		return errFenced
+	case r.ctx.Err() != nil:
+		why = context.Cause(r.ctx)
+	}
+	if err := r.sendFinish(endingOf(why, broken(why))); r.end == nil {
+		return errors.Join(errFenced, err)
+	}
+	return nil
+}
+
+// fetchReceipt reads the receipt from the stores, if the sequencer only said that there is one.
+// If the run has started again on another worker, they have none or that one's, which this output does not belong to.
+func (r *Run) fetchReceipt() error {
+	if r.end.receipt != nil {
+		return nil
+	}
+	stored, _, err := r.host.Stores.Receipt(r.lease, r.spec.Tenant, r.spec.Id, r.end.index)
+	if stored.GetSerial() != r.serial {
+		return errors.Join(errFenced, err)
+	}
+	r.end = &over{stored.Receipt, r.end.index}
+	return nil
+}
+
+func (r *Run) sendFinish(e *ending) error {
+	receipt := r.newReceipt()
+	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
+	receipt.Detail, receipt.Conflicts = r.Output.secrets.mask(e.detail), e.conflicts
+	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
+	finish := &pb.Finish{Receipt: receipt}
+	var uploads []snapshot.Upload
+	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
+	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
+	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}
+	_, err := r.stageAndCall(r.lease, uploads, &finish.Proofs, func() {}, request)
+	if err = r.concluded(err); r.end != nil || len(uploads) == 0 {
+		return err
+	}
+	// Nobody else will end a run whose worker lives, so it gets its receipt even if the stores take nothing.
+	receipt.Detail += " Its output and changes could not be stored."
+	finish.Output, finish.KeptChanges, finish.Proofs, finish.OutputLost = nil, nil, nil, finish.Output != nil
+	_, err = r.call(r.lease, request)
+	return r.concluded(err)
+}

@@ -1,0 +1,43 @@
+package lifecycle
+
+import (
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/lookback"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+var _ agent.History = socket{}
+
+func (k socket) past() lookback.Past {
+	s := k.session
+	return lookback.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant}, Head: k.Origin()}
+}
+
+func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {
+	return k.past().Log(k.session.ctx, newest, limit, paths)
+}
+
+func (k socket) Changed(version uint64) ([]string, error) {
+	if version == agent.Uncommitted {
+		return k.ChangedFiles()
+	}
+	return k.past().Changed(k.session.ctx, version)
+}
+
+func (k socket) Sides(version uint64, path string) (before, after agent.Side, err error) {
+	if version == agent.Uncommitted {
+		return k.ChangedFile(path)
+	}
+	return k.past().Sides(k.session.ctx, version, path)
+}
+
+func (k socket) SetMessage(message string) error {
+	if err := limits.Check("a commit message's size", int64(len(message)), limits.MessageText); err != nil {
+		return err
+	}
+	k.session.ownMessage.Store(strings.ToValidUTF8(message, "\uFFFD"))
+	return nil
+}

@@ -1,0 +1,17 @@
+package lifecycle
+
+import (
+	"context"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// announceMailbox keeps a name for the run's tenant, should a tenant of that name be made before the run commits.
+func (r *Run) announceMailbox(ctx context.Context, name string) error {
+	_, err := r.call(ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{OwnMailboxes: []string{name}}}})
+	return err
+}
+
+func (k socket) Poll(mailbox string) ([]byte, bool, error) {
+	return k.Branch.Poll(judge{k.session}, mailbox)
+}

@@ -1,0 +1,70 @@
+package lifecycle
+
+import (
+	"io"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// drain returns all the text of an output, which it closes.
+func drain(o *Output) string {
+	o.flush()
+	o.close()
+	var text strings.Builder
+	for from, done := 0, false; !done; {
+		part := o.Frames(from, nil)
+		for _, frame := range part.Frames {
+			text.Write(frame.Data)
+		}
+		from, done = from+len(part.Frames), part.Done
+	}
+	return text.String()
+}
+
+func TestSecretsAreMaskedHoweverTheyAreSplit(t *testing.T) {
+	hidden := secretsOf(&api.Tenant{Secrets: []string{"A=abab", "B=abc", "C=bca", "EMPTY="}})
+	rapid.Check(t, func(t *rapid.T) {
+		pieces := rapid.SliceOf(rapid.StringMatching("[abcx]{0,5}")).Draw(t, "pieces")
+		o := &Output{secrets: hidden}
+		for _, piece := range pieces {
+			_, _ = io.WriteString(o.stream(false), piece)
+		}
+		got, whole := drain(o), strings.Join(pieces, "")
+		for _, secret := range hidden {
+			if strings.Contains(got, string(secret)) {
+				t.Fatalf("%q became %q, which shows %q", whole, got, secret)
+			}
+		}
+		if strings.Count(got, "x") != strings.Count(whole, "x") || (hidden.mask(whole) == whole && got != whole) {
+			t.Fatalf("%q became %q, which has lost more than secrets", whole, got)
+		}
+	})
+}
+
+func TestOutputIsBounded(t *testing.T) {
+	o := &Output{}
+	for i := range limits.OutputSize / 16 {
+		_, _ = io.WriteString(o.stream(i%2 == 0), "x")
+	}
+	if text := drain(o); len(o.encode(nil)) > limits.OutputSize || !strings.HasSuffix(text, "the rest is dropped\n") {
+		t.Fatalf("it stores %d bytes, and ends %q", len(o.encode(nil)), text[len(text)-40:])
+	}
+}
+
+func TestAFrameThatWasSeenNeverGrows(t *testing.T) {
+	o, woken := &Output{}, 0
+	_, _ = io.WriteString(o.stream(false), "one")
+	first := o.Frames(0, nil)
+	if more := o.Frames(1, func() { woken++ }); more != nil {
+		t.Fatalf("there is more: %v", more)
+	}
+	_, _ = io.WriteString(o.stream(false), "two")
+	if second := o.Frames(1, nil); woken != 1 || string(first.Frames[0].Data) != "one" || string(second.Frames[0].Data) != "two" {
+		t.Fatalf("woken %d times, with %v and %v", woken, first, second)
+	}
+}

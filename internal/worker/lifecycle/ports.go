@@ -1,0 +1,127 @@
+// Package lifecycle carries one run from its acceptance to its receipt.
+//
+//	accept -> [ slot -> agent -> checks -> seal -> stage -> submit ] -> receipt
+//	             ^------------ retry, or repair <-- conflict --'
+//
+// The sequencer owns the truth about a run: its attempt number, its abort count and its one receipt.
+// This package only proposes, and every call that it makes may be repeated. So losing a sequencer, a store
+// or a gateway makes a call slow and nothing else, and a worker that was given up for lost cannot commit.
+//
+// The code is straight-line and blocks in its ports. It starts no goroutine and has no channel, timer or
+// clock of its own, so a simulation can run it as a coroutine.
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/script"
+)
+
+// Host is the worker, as its runs see it.
+type Host struct {
+	// Name is the worker's.
+	Name string
+	// InlineBytes is the size up to which a body travels in the log.
+	InlineBytes int
+	// Memory is what branches borrow from. Nil means no bound.
+	Memory *memory.Pool
+	// Charge, if set, hears of the CPU time that the worker spends on the run's files.
+	Charge func(time.Duration)
+
+	Sequencer Sequencer
+	Stores    Stores
+	Clock     Clock
+	// Invalidations spares attempts their polls. Without it, they poll.
+	Invalidations Invalidations
+	// Without Searches, the search call fails.
+	Searches Searches
+}
+
+// Sequencer reaches the leader.
+type Sequencer interface {
+	// Call sends a request, again if need be, until a leader answers it or ctx ends.
+	Call(ctx context.Context, request *pb.Request) (*pb.Response, error)
+	// Settings waits for a configuration with this epoch or a later one. It never waits for epoch 0.
+	Settings(ctx context.Context, epoch uint64) (*branch.Settings, error)
+}
+
+// Stores reads and stages. Its calls ride out the loss of a replica.
+type Stores interface {
+	builtin.History
+	Shards() int
+	Stage(ctx context.Context, tenant string, uploads []snapshot.Upload) ([]*pb.StageProof, error)
+}
+
+// Clock tells the time, and schedules.
+type Clock interface {
+	Now() time.Time
+	// AfterFunc calls f later, on a goroutine or coroutine of its own, unless stop is called first.
+	AfterFunc(d time.Duration, f func()) (stop func() bool)
+	// NewLock returns a lock that may be held while a port blocks.
+	NewLock() sync.Locker
+}
+
+// Machine runs the agents of one run.
+type Machine interface {
+	// Enter waits for a slot, which leave gives back. An urgent attempt holds reservations, so others wait for it.
+	Enter(ctx context.Context, urgent bool) (leave func(), err error)
+	// Run runs a command in a sandbox. It returns once the command has ended and its calls have returned.
+	// Ending ctx kills it.
+	Run(ctx context.Context, command *Command) (Exit, error)
+	// ScriptClock passes time for an inline script.
+	ScriptClock(ctx context.Context) script.Clock
+	// NewSpill returns an empty temporary file.
+	NewSpill() (branch.Spill, error)
+}
+
+// ErrCannotStart marks an error of Machine.Run for a command that never ran.
+var ErrCannotStart = errors.New("cannot start")
+
+// Command is a program to run on a branch.
+type Command struct {
+	Argv           []string
+	Env            []string
+	Stdin          []byte
+	Stdout, Stderr io.Writer
+	Tenant         *api.Tenant
+	// Mount is nil if the program needs only the socket.
+	Mount  *branch.Branch
+	Socket Socket
+	// Open is set if the program is the supervisor of an open branch.
+	Open *Open
+	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.
+	Metered func(used func() time.Duration)
+	// Limited is given, likewise, a way to ask whether one of the program's processes has been ended for memory.
+	Limited func(outOfMemory func() (bool, error))
+	// Streaming is given, likewise, a way to have Stdout and Stderr catch up with what the program has written.
+	Streaming func(catchUp func())
+}
+
+// Socket is what a command may call.
+type Socket interface {
+	agent.Calls
+	agent.Repairer
+	// Stale returns what the current repair has to fix.
+	Stale() ([]agent.Stale, error)
+	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
+	Poll(mailbox string) (message []byte, found bool, err error)
+}
+
+// Exit says how a command ended.
+type Exit struct {
+	Code        int
+	OutOfMemory bool
+	Evicted     bool // to leave memory for others
+	CPU         time.Duration
+}

@@ -1,0 +1,184 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+)
+
+const (
+	// staleVariable lists a repair command's stale paths, one to a line, as far as staleVariableSize allows.
+	staleVariable     = "BRANCHYARD_STALE"
+	staleVariableSize = 64 << 10
+	// namedWinners bounds the commits whose run a repair looks up.
+	namedWinners = 64
+)
+
+// rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
+func (s *session) rerun(why string) error {
+	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
+	same := *s.attempt.Load()
+	same.head, same.handed = max(same.head, s.branch.Version()), nil
+	s.attempt.Store(&same)
+	return errAgain
+}
+
+// moveOn takes the branch to the head, for the attempt that repairs it.
+func (s *session) moveOn() ([]agent.Stale, error) {
+	stale, err := s.refresh()
+	if err == nil {
+		s.repairs++
+	}
+	return stale, err
+}
+
+// refresh takes the branch to the head, and returns what it had to forget.
+func (s *session) refresh() ([]agent.Stale, error) {
+	defer s.watch.pause()()
+	guard := s.guard()
+	guard.Judge = judge{s}
+	stale, err := s.branch.Repair(guard)
+	if errors.Is(err, branch.ErrCannotRepair) {
+		return nil, s.rerun(err.Error())
+	}
+	if err != nil {
+		return nil, err
+	}
+	winners := map[uint64]string{}
+	for i := range stale {
+		if stale[i].Run = winners[stale[i].Version]; len(winners) < namedWinners {
+			if stale[i].Run, err = s.winnerOf(stale[i].Version, winners); err != nil {
+				return nil, err
+			}
+		}
+	}
+	s.stale.Store(&stale)
+	return stale, nil
+}
+
+func (s *session) reenterSlot() error {
+	defer s.watch.pause()()
+	_, err := s.enterSlot()
+	return err
+}
+
+// repairByCommand is the repairer of a session whose agent has exited. Without a repair command, the session ends.
+func (s *session) repairByCommand(conflict *branch.Conflict) (handOver bool, err error) {
+	s.leaveSlot()
+	repairs := len(s.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
+	if err := s.retry(conflict, repairs); err != nil || !repairs {
+		return true, cmp.Or(err, errAgain)
+	}
+	if err := s.reenterSlot(); err != nil {
+		return false, err
+	}
+	stale, err := s.moveOn()
+	if err != nil || len(stale) == 0 {
+		return false, err
+	}
+	return false, s.repairWithCommand(stale)
+}
+
+// repairWithCommand runs the repair command. Its standard input tells it what changed.
+func (s *session) repairWithCommand(stale []agent.Stale) error {
+	var paths, report strings.Builder
+	for _, item := range stale {
+		path := api.QuotePath(item.Path)
+		if paths.Len()+len(path) < staleVariableSize {
+			fmt.Fprintln(&paths, path)
+		}
+		fmt.Fprintf(&report, "# %s was changed at version %d by run %s\n%s", path, item.Version, item.Run, item.Diff)
+	}
+	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.spec.Env...)
+	code, err := s.runCommand(s.spec.RepairCommand, env, []byte(report.String()), true)
+	if err != nil || code == 0 {
+		return err
+	}
+	return s.rerun(fmt.Sprintf("the repair command exited with code %d", code))
+}
+
+// socket is the branch, with the calls that repair it.
+type socket struct {
+	*branch.Branch
+	session *session
+}
+
+func (k socket) ExpectRepair() error {
+	k.session.willRepair.Store(true)
+	k.KeepGoing()
+	return nil
+}
+
+func (k socket) Stale() ([]agent.Stale, error) {
+	if stale := k.session.stale.Load(); stale != nil {
+		return *stale, nil
+	}
+	return nil, nil
+}
+
+func (k socket) Submit() (stale []agent.Stale, err error) {
+	_, err = k.session.submitFromAgent(func() (bool, error) {
+		stale, err = k.session.moveOn()
+		return len(stale) > 0, err
+	})
+	return stale, err
+}
+
+func (k socket) SubmitOrRestart() (bool, error) {
+	s := k.session
+	return s.submitFromAgent(func() (bool, error) {
+		s.repairs++
+		s.branch.Restart(s.attempt.Load().head, s.guard())
+		return true, nil
+	})
+}
+
+var errSubmitting = fmt.Errorf("the branch is being submitted already: %w", syscall.EINVAL)
+
+// submitFromAgent submits while the agent is still running. After a conflict, repair readies the branch for
+// the next attempt and says whether the agent has work to do. In every other case the agent is stopped,
+// and whoever plays the session takes over.
+func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, err error) {
+	if s.outOfMemory() {
+		s.stopAgent()
+		return false, nil
+	}
+	if !s.submitting.CompareAndSwap(false, true) {
+		return false, errSubmitting
+	}
+	if checks, err := s.checksToRun(); len(checks) > 0 || err != nil {
+		// An agent that was still running could change the branch behind the check's back.
+		s.stopAgent()
+		return false, err
+	}
+	s.willRepair.Store(true)
+	s.verdict = s.landOrRepair(nil, func() {}, func(conflict *branch.Conflict) (handOver bool, err error) {
+		if s.ctx.Err() != nil {
+			return true, conflict
+		}
+		if err = s.retry(conflict, true); err == nil {
+			repairing, err = repair()
+		}
+		return repairing || err != nil, err
+	})
+	if repairing = repairing && s.verdict == nil; repairing {
+		s.submitting.Store(false)
+	} else {
+		s.stopAgent()
+	}
+	return repairing, nil
+}
+
+// checkSocket is the socket of a check, or of an open branch's commands, which may not end the attempt.
+type checkSocket struct{ socket }
+
+var errCheckSubmits = fmt.Errorf("neither a check nor a command in an open branch can submit: %w", syscall.EINVAL)
+
+func (checkSocket) Submit() ([]agent.Stale, error) { return nil, errCheckSubmits }
+func (checkSocket) SubmitOrRestart() (bool, error) { return false, errCheckSubmits }

@@ -1,0 +1,164 @@
+package lifecycle
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// namedConflicts is how many of one attempt's conflicts its receipt names.
+const namedConflicts = 16
+
+// prepare readies the first attempt on this worker. An acceptance starts it, unless the run reserves files or restarts.
+func (r *Run) prepare() error {
+	reserves := len(r.spec.Reserve) > 0 && !r.spec.DryRun
+	if reserves {
+		if err := r.nameReserved(); err != nil {
+			return err
+		}
+	} else if !r.request.Restart {
+		return nil
+	}
+	err := r.sendRetry(&pb.Retry{})
+	if r.request.Restart {
+		fmt.Fprintf(r.Output.stream(true), "branchyard: starting again, because %s was lost\n", r.attempt.Load().LostWorker)
+	}
+	return err
+}
+
+// nameReserved puts the files that the caller named in the footprint.
+func (r *Run) nameReserved() error {
+	b := r.look(r.ctx, r.attempt.Load().head)
+	defer b.Close()
+	write := func(file string) { r.footprint.Add(keys.File(file), reserve.Write, r.Output.secrets.mask(file)) }
+	for _, pattern := range r.spec.Reserve {
+		matches, err := b.Glob(pattern)
+		if err != nil {
+			return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonCannotStart, detail: sentence(fmt.Errorf("--reserve: %w", err))})
+		}
+		if len(matches) == 0 && branch.IsLiteral(pattern) {
+			write(path.Clean(pattern)) // the run may create it
+		}
+		for _, match := range matches {
+			write(match.Path)
+		}
+	}
+	r.remember(b, nil)
+	return nil
+}
+
+func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
+	b.Footprint(stale, func(key keys.Key, use reserve.Use, name string) {
+		r.footprint.Add(key, use, r.Output.secrets.mask(name))
+	})
+}
+
+// retry reports a conflict, and waits until the next attempt may start. After the last one it returns the run's ending.
+func (s *session) retry(conflict *branch.Conflict, repair bool) error {
+	defer s.watch.pause()()
+	s.watch.restart()
+	names := s.branch.Names()
+	conflicts, err := s.nameConflicts(conflict.Stale, names)
+	if err != nil {
+		return err
+	}
+	if s.lastAttempt() {
+		return s.noteFork(s.outOfAttempts(conflicts))
+	}
+	s.remember(s.branch, conflict.Stale)
+	s.Output.flush()
+	s.effects = nil
+	return s.sendRetry(&pb.Retry{Conflicts: conflicts, Repair: repair})
+}
+
+func (r *Run) sendRetry(retry *pb.Retry) error {
+	if !r.spec.PlainRetry || len(retry.Conflicts) == 0 {
+		retry.Footprint = r.footprint.Encode()
+	}
+	response, err := r.wait(r.ctx, &pb.Request{Call: &pb.Request_Retry{Retry: retry}})
+	if err == nil {
+		r.begin(response, retry.Footprint)
+	}
+	return err
+}
+
+func (s *session) outOfAttempts(conflicts []*api.Conflict) error {
+	e := &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: fmt.Sprintf("Its last attempt lost %q to %s.", conflicts[0].Path, winner(conflicts[0]))}
+	if s.effects != nil {
+		if err := s.keeping(e); errors.Is(err, e) {
+			e.detail += " " + s.applyHint()
+		}
+	}
+	return e
+}
+
+func winner(conflict *api.Conflict) string {
+	if conflict.Run == "" {
+		return "another run"
+	}
+	return "run " + conflict.Run
+}
+
+// nameConflicts says which path each stale key stands for, and which run changed it.
+func (r *Run) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (conflicts []*api.Conflict, err error) {
+	winners := map[uint64]string{0: ""}
+	for _, s := range stale {
+		path := r.shown([]string{cmp.Or(names[s.Key], "(reserved for an earlier attempt)")})[0]
+		if len(conflicts) == namedConflicts || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.Path == path }) {
+			continue
+		}
+		conflict := &api.Conflict{Path: path, Version: s.Version, Run: cmp.Or(s.Run, s.Winner)}
+		if conflict.Run == "" {
+			if conflict.Run, err = r.winnerOf(s.Version, winners); err != nil {
+				return nil, err
+			}
+		}
+		conflicts = append(conflicts, conflict)
+	}
+	if len(conflicts) == 0 { // a Retry without one would not count as an abort
+		conflicts = []*api.Conflict{{Path: "(unknown)"}}
+	}
+	return conflicts, nil
+}
+
+// winnerOf returns the run that made a version, or "" if the history no longer says. It fails only if the run must stop.
+func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) {
+	if _, found := known[version]; !found {
+		known[version] = ""
+		for end, err := range r.host.Stores.Commits(r.ctx, r.spec.Tenant, version, version) {
+			if err == nil {
+				known[version] = end.Receipt.GetId()
+			}
+		}
+	}
+	return known[version], r.ctx.Err()
+}
+
+// diverged is the ending of an apply or a revert that no longer fits. Another attempt would fare no better.
+func (s *session) diverged(d *builtin.Diverged) error {
+	names := d.Names[:min(len(d.Names), namedConflicts)]
+	found, err := s.host.Stores.At(s.spec.Tenant, s.branch.Version()).Lookup(s.ctx, names, false)
+	if err != nil {
+		return err
+	}
+	stale, byKey := make([]*pb.Stale, len(names)), map[keys.Key]string{}
+	for i, name := range names {
+		stale[i], byKey[keys.File(name)] = &pb.Stale{Key: keys.File(name), Version: found[i].Version}, name
+	}
+	conflicts, err := s.nameConflicts(stale, byKey)
+	if err != nil {
+		return err
+	}
+	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: sentence(d) + " Nothing was committed. Make the change again on the current files."}
+}

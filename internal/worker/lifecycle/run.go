@@ -1,0 +1,281 @@
+package lifecycle
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/accept"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/script"
+)
+
+// Run is one run on one worker.
+type Run struct {
+	host    *Host
+	machine Machine
+	request *pb.Execute
+	spec    *api.RunSpec
+	script  *script.Script
+
+	// lease ends when the worker is given up for lost. ctx also ends when the run is killed.
+	lease, ctx  context.Context
+	kill        context.CancelCauseFunc
+	incarnation uint64
+
+	// Output is what the run's programs have printed.
+	Output Output
+
+	serial  uint64
+	tenant  *api.Tenant
+	tenants map[string]*api.Tenant // as of its acceptance
+	attempt atomic.Pointer[attempt]
+	tally   tally
+	chunks  atomic.Uint32 // logged so far
+
+	// Only whoever drives the run uses the rest.
+	footprint reserve.Footprint
+	repairs   uint32 // of the current branch
+	ordinal   uint32 // of the last body staged
+	staged    staging
+	fork      uint64 // what the last attempt saw
+	// What a built-in agent printed, such as a received message. It is output only if that attempt commits.
+	result   bytes.Buffer
+	end      *over // set once the run has its receipt
+	commitUs uint64
+	borrowed int64 // from the worker's memory
+	// The message of the run whose changes this one applies.
+	inheritedMessage string
+	ownMessage       atomic.Value // the string that the agent gave
+}
+
+// tally adds up over all attempts.
+type tally struct{ waited, cpu atomic.Int64 }
+
+// attempt is what the sequencer said when it let an attempt start.
+type attempt struct {
+	*pb.Start
+	head, index uint64
+	footprint   *pb.Footprint // for which it was started
+	handed      []*pb.Entry   // true at head
+}
+
+// holds reports whether others may be waiting for the attempt.
+func (a *attempt) holds() bool { return a.Reserving || a.HoldsWrites }
+
+// New returns a run that has not been accepted yet. lease ends when this incarnation is given up for lost.
+// The error says what is wrong with the request.
+func New(lease context.Context, incarnation uint64, host *Host, machine Machine, request *pb.Execute) (*Run, error) {
+	r := &Run{host: host, machine: machine, request: request, spec: request.Spec, lease: lease, incarnation: incarnation}
+	if len(r.spec.InlineScript) > 0 {
+		var err error
+		if r.script, err = script.Parse(r.spec.InlineScript); err != nil {
+			return nil, err
+		}
+	}
+	r.ctx, r.kill = context.WithCancelCause(lease)
+	return r, nil
+}
+
+// Kill ends the run as killed, unless it commits first. It may be called at any time, and does not wait.
+func (r *Run) Kill() { r.kill(errKilled) }
+
+// AddWait counts time that the run waited before it was accepted.
+func (r *Run) AddWait(d time.Duration) { r.tally.waited.Add(int64(d)) }
+
+// Execute has the run accepted, calls accepted, and carries the run to its receipt. nonce is random.
+func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
+	defer r.kill(nil)
+	defer r.Output.close()
+	defer r.repay()
+	if answer := r.accept(nonce, false); answer != nil {
+		return answer
+	}
+	accepted()
+
+	err := r.prepare()
+	if err == nil {
+		err = r.play()
+	}
+	for errors.Is(err, errAgain) {
+		err = r.play()
+	}
+	if err != nil {
+		err = r.finish(err)
+	}
+	if err == nil {
+		err = r.fetchReceipt()
+	}
+	if err != nil {
+		return fenced(err)
+	}
+	if r.end.receipt.Outcome == api.Committed {
+		_, _ = r.result.WriteTo(r.Output.stream(false)) // it takes everything
+		r.Output.flush()
+	}
+	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.end.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
+}
+
+// Cancel takes the place of Execute. It has the run accepted and killed in one step, which leaves a receipt.
+func (r *Run) Cancel(nonce uint64) *pb.Executed {
+	defer r.kill(nil)
+	return r.accept(nonce, true)
+}
+
+// fenced is the answer of a worker that cannot say how a run ends.
+func fenced(err error) *pb.Executed {
+	return &pb.Executed{Status: pb.Response_FENCED, Error: err.Error()}
+}
+
+// accept returns nil once the run is live and this worker's. A kill does not interrupt it: nobody would end that run.
+func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
+	r.tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
+	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, &pb.Accept{
+		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
+		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
+		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
+	})
+	if err != nil {
+		return fenced(err)
+	} else if verdict.Status != pb.Response_OK {
+		return &pb.Executed{Status: verdict.Status, Receipt: verdict.Receipt, Refusal: verdict.Refusal, Error: verdict.Error}
+	}
+	settings, err := r.host.Sequencer.Settings(r.lease, verdict.ConfigEpoch)
+	if err != nil {
+		return fenced(err)
+	}
+	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
+	r.tenants = settings.Tenants
+	r.Output.hide(secretsOf(r.tenant))
+	r.begin(verdict, nil)
+	return nil
+}
+
+func (r *Run) begin(response *pb.Response, footprint *pb.Footprint) {
+	next := &attempt{Start: response.Start, head: response.Head, index: response.Index, footprint: footprint, handed: response.Start.Files}
+	r.attempt.Store(next)
+	r.Output.begin(next.Attempt)
+}
+
+func (r *Run) timeLimit() time.Duration {
+	limit := cmp.Or(time.Duration(r.spec.TimeoutMs)*time.Millisecond, limits.DefaultTimeout)
+	return min(limit, limits.MaxTimeout, cmp.Or(time.Duration(r.tenant.GetMaxTimeoutMs())*time.Millisecond, limit))
+}
+
+// fewerAttempts returns the caller's limit on attempts, or zero if it is not below the usual one.
+func (r *Run) fewerAttempts() uint32 {
+	if r.spec.MaxAttempts < limits.Attempts {
+		return r.spec.MaxAttempts
+	}
+	return 0
+}
+
+// lastAttempt reports whether a conflict would end the run.
+func (r *Run) lastAttempt() bool {
+	usual := uint32(limits.Attempts)
+	if r.request.Restart {
+		usual++
+	}
+	return r.chunks.Load() > 0 || r.attempt.Load().Attempt >= cmp.Or(r.fewerAttempts(), usual)
+}
+
+// over says that the run has its receipt. It is the error of any call that did not ask for one.
+type over struct {
+	receipt *api.Receipt // nil if it is only in the stores
+	index   uint64
+}
+
+func (*over) Error() string { return "the run has ended" }
+
+// errFenced means that the sequencer no longer hears this attempt.
+var errFenced = errors.New("the cluster gave this worker up for lost")
+
+// call speaks for the current attempt, for as long as the answer is to wait.
+// A response's status is OK, CONFLICT, STAGE_AGAIN or SEARCH_AGAIN, and any other is an error.
+func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	request.Tenant = r.spec.Tenant
+	request.Attempt = &pb.Attempt{Run: r.spec.Id, Serial: r.serial, Number: r.attempt.Load().Attempt, Incarnation: r.incarnation}
+	for {
+		response, err := r.host.Sequencer.Call(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		switch response.Status {
+		case pb.Response_WAITING:
+		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_STAGE_AGAIN, pb.Response_SEARCH_AGAIN:
+			// The policy that a branch merges by must be no older than its snapshot.
+			_, err := r.host.Sequencer.Settings(ctx, response.ConfigEpoch)
+			return response, err
+		case pb.Response_ENDED:
+			return nil, &over{response.Receipt, response.Index}
+		case pb.Response_FENCED:
+			return nil, errFenced
+		default:
+			return nil, fmt.Errorf("%w: %s", limits.ErrExceeded, cmp.Or(response.Error, response.Refusal.GetDetail()))
+		}
+	}
+}
+
+// concluded takes the error of a call that asks for the run's receipt, and returns nil if there is one.
+func (r *Run) concluded(err error) error {
+	if end, ended := errors.AsType[*over](err); ended {
+		r.end = end
+		return nil
+	}
+	return err
+}
+
+// wait is call for a request that waits for other runs.
+func (r *Run) wait(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	defer r.waitedSince(r.host.Clock.Now())
+	return r.call(ctx, request)
+}
+
+func (r *Run) waitedSince(start time.Time) { r.tally.waited.Add(int64(r.host.Clock.Now().Sub(start))) }
+
+// world is what a branch of this run sees.
+type world struct {
+	*Run
+	failed func(error)
+}
+
+func (w world) At(version uint64) branch.Snapshot { return w.host.Stores.At(w.spec.Tenant, version) }
+func (w world) Now() time.Time                    { return w.host.Clock.Now() }
+func (w world) NewLock() sync.Locker              { return w.host.Clock.NewLock() }
+func (w world) NewSpill() (branch.Spill, error)   { return w.machine.NewSpill() }
+func (w world) Failed(cause error)                { w.failed(cause) }
+
+func (w world) Settings() *branch.Settings {
+	settings, _ := w.host.Sequencer.Settings(w.lease, 0) // it does not wait, so it cannot fail
+	return settings
+}
+
+func (r *Run) branchOptions(version uint64) branch.Options {
+	// The operator's check may well run an agent's code, so no program gets a branch that has the operator's rights.
+	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.request.Operator && !r.NeedsSandbox()}
+	options.RunsChecks = r.NeedsSandbox() && !r.spec.DryRun
+	if len(r.spec.Command) > 0 { // other runs are too short to need it
+		options.UsesMailbox = r.announceMailbox
+	}
+	options.Oversize = r.spec.Revert != nil && !r.spec.DryRun
+	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
+	options.Searches = r.searchSource()
+	if options.DryRun = r.spec.DryRun; !options.DryRun {
+		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
+	}
+	return options
+}
+
+// look returns a branch that is only looked at, and never submitted.
+func (r *Run) look(ctx context.Context, version uint64) *branch.Branch {
+	return branch.New(ctx, world{r, func(error) {}}, r.branchOptions(version))
+}

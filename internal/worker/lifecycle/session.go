@@ -1,0 +1,175 @@
+package lifecycle
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reserve"
+)
+
+// errAgain ends a session whose run goes on with a new branch.
+var errAgain = errors.New("the run starts again on a new branch")
+
+// A session is the life of one branch: one attempt, and any more that repair it.
+type session struct {
+	*Run
+	// ctx ends, with the reason as its cause, when the session's agent must stop.
+	ctx    context.Context
+	stop   context.CancelCauseFunc
+	branch *branch.Branch
+	watch  watch
+	leave  func() // gives the slot back
+
+	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
+	stopAgent context.CancelFunc
+	verdict   error
+	agentCPU  func() time.Duration // of the program that is running, if one is
+	agentOOM  func() (bool, error) // likewise
+
+	effects    *branch.Effects // set once the current attempt is sealed
+	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
+	stale      atomic.Pointer[[]agent.Stale]
+	willRepair atomic.Bool // the agent has said that it will repair
+	began      uint32      // the attempt in which the agent started
+
+	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
+}
+
+// play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
+func (r *Run) play() error {
+	s := &session{Run: r, began: r.attempt.Load().Attempt}
+	r.repairs = 0 // nothing that an earlier session kept is in this one
+	s.ctx, s.stop = context.WithCancelCause(r.ctx)
+	defer s.stop(nil)
+	defer s.leaveSlot()
+
+	version, err := s.enterSlot()
+	if err != nil {
+		return s.because(err)
+	}
+	options := r.branchOptions(version)
+	options.Guard = s.guard()
+	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
+	defer s.branch.Close()
+	s.watch.start(s)
+	defer s.watch.end()
+
+	// The slot is kept until the bodies are staged. Otherwise a tenant whose shard has stalled
+	// would pile up finished runs, and commit them all at once past its share.
+	return s.noteFork(s.salvage(s.landOrRepair(s.runAgent(), s.leaveSlot, s.repairByCommand)))
+}
+
+// A repairer is given each conflict of a session. It has the next attempt begun, and brings the branch into it.
+// Its error is as an agent's. If it returns true, the session's caller takes over with that error.
+type repairer func(conflict *branch.Conflict) (handOver bool, err error)
+
+// landOrRepair takes the outcome of an agent's work. It lands the branch, and has it repaired after each conflict.
+func (s *session) landOrRepair(err error, staged func(), repair repairer) error {
+	for s.end == nil {
+		if err == nil {
+			err = s.land(staged)
+		}
+		conflict, lost := errors.AsType[*branch.Conflict](s.because(err))
+		if !lost {
+			return s.because(err)
+		}
+		var handOver bool
+		if handOver, err = repair(conflict); handOver {
+			return err
+		}
+	}
+	return nil
+}
+
+// because returns why the session was stopped, if it was, and otherwise err. A receipt outranks both.
+func (s *session) because(err error) error {
+	if _, ended := errors.AsType[*over](err); ended || s.end != nil || s.ctx.Err() == nil {
+		return err
+	}
+	return context.Cause(s.ctx)
+}
+
+// noteFork has the receipt of an ending say which snapshot the attempt saw.
+func (s *session) noteFork(err error) error {
+	s.fork = s.branch.Version()
+	return err
+}
+
+// enterSlot waits for a slot, and returns the version to start from.
+func (s *session) enterSlot() (version uint64, err error) {
+	attempt, start := s.attempt.Load(), s.host.Clock.Now()
+	if s.leave, err = s.machine.Enter(s.ctx, attempt.holds()); err != nil {
+		return 0, err
+	}
+	s.waitedSince(start)
+	if attempt.holds() || s.host.Clock.Now().Sub(start) < longWait {
+		return attempt.head, nil
+	}
+	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
+	return max(attempt.head, response.GetHead()), err // a deposed leader may answer a check as of an older version
+}
+
+// After a wait for a slot of this length, the attempt asks for a newer fork.
+const longWait = 50 * time.Millisecond
+
+func (s *session) leaveSlot() {
+	if s.leave != nil {
+		s.leave()
+		s.leave = nil
+	}
+}
+
+// optimized reports whether the run may advance its snapshot and be stopped early.
+func (r *Run) optimized() bool { return !r.spec.PlainRetry && !r.spec.DryRun }
+
+func (s *session) guard() branch.Guard {
+	attempt := s.attempt.Load()
+	if !s.optimized() && !attempt.Reserving {
+		return branch.Guard{}
+	}
+	// Work that will be repaired or kept is worth finishing.
+	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
+	return branch.Guard{
+		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token,
+		Held: reserve.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,
+	}
+}
+
+// judge asks the sequencer on a branch's behalf. The time that takes is not the agent's.
+type judge struct{ *session }
+
+func (j judge) Check(ctx context.Context, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	defer j.watch.pause()()
+	response, err := j.call(ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: since, Keys: served}}})
+	if err == nil && slices.ContainsFunc(response.Stale, func(stale *pb.Stale) bool { return stale.Run != "" }) {
+		err = &branch.Conflict{Stale: response.Stale} // a reservation was overridden, so the other keys were not checked
+	}
+	return response.GetHead(), response.GetStale(), err
+}
+
+func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	defer j.watch.pause()()
+	response, err := j.wait(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})
+	if response.GetStatus() == pb.Response_CONFLICT {
+		err = &branch.Conflict{Stale: response.Stale}
+	}
+	return response.GetHead(), response.GetStale(), err
+}
+
+func (r *Run) rules() access.Rules {
+	return access.Rules{Tenant: r.tenant, Operator: r.request.Operator}
+}
+
+// checks returns the commands that must pass in the branch before it lands.
+func (r *Run) checks() (own, required []string) { return r.rules().Checks(r.spec) }
+
+// NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
+func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) }

@@ -1,0 +1,177 @@
+package lifecycle
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"io"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// Output of up to this size always travels in the log, which spares most runs a shard to stage on.
+	inlineOutput = 256
+	// So do the files of a reserving attempt, up to this size in all: others wait for it, and staging costs a sync.
+	inlineReserved = 32 << 10
+	// namedPaths bounds each list of paths in a receipt.
+	namedPaths = 1000
+	// hashStep is how much of a large file is read at a time to hash it.
+	hashStep = 1 << 20
+	// byteCost is about the CPU time that it takes to hash a byte and send it to three replicas.
+	byteCost = 3 * time.Nanosecond
+)
+
+// seal works out the branch's effects, unless that has been done.
+func (s *session) seal() (err error) {
+	if s.effects == nil {
+		defer s.watch.pause()()
+		s.effects, err = s.branch.Seal()
+	}
+	return err
+}
+
+// submit seals the branch and asks to commit it, calling staged just before. It returns nil once the run has its receipt.
+func (s *session) submit(staged func()) error {
+	defer s.watch.pause()()
+	exited := s.host.Clock.Now()
+	if err := s.seal(); err != nil {
+		return err
+	}
+	effects := s.effects
+	if s.spec.DryRun {
+		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
+	}
+	if s.limitedSinceStart() {
+		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
+	}
+
+	rest, err := s.logChunks(effects)
+	if err != nil {
+		return err
+	}
+	uploads, err := s.placeContents(rest, true)
+	if err != nil {
+		return err
+	}
+	receipt := s.newReceipt()
+	if s.agentCPU != nil {
+		receipt.CpuUs += uint64(s.agentCPU().Microseconds())
+	}
+	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
+	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
+	submit.OwnMailboxes = effects.OwnMailboxes
+	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
+
+	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
+		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
+	})
+	if err != nil {
+		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
+		return s.concluded(err)
+	}
+	return &branch.Conflict{Stale: response.Stale}
+}
+
+// placeContents is place for each file of some effects. A chunk can hold no deltas.
+func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads []snapshot.Upload, err error) {
+	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
+	if s.attempt.Load().holds() && effects.FileBytes <= inlineReserved {
+		largest = inlineReserved
+	}
+	for _, content := range effects.Contents {
+		body := content.Mutation.Body
+		inline := body.Size == 0 || int64(body.Size) <= min(largest, room)
+		if deltas && (!inline || body.Size > 0 && !s.isHot(content)) {
+			logged, err := placeRewrite(content, room)
+			if room -= logged; err != nil {
+				return nil, err
+			} else if logged > 0 {
+				continue
+			}
+		}
+		if inline {
+			room -= int64(body.Size)
+		}
+		shard := keys.ShardOfPath(content.Mutation.Key, s.host.Stores.Shards())
+		if uploads, err = s.place(uploads, snapshot.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
+			return nil, err
+		}
+	}
+	return uploads, nil
+}
+
+// limitedSinceStart reports whether the tenant was limited to dry runs after the gateway let this run in.
+// An apply that began under the limit is the operator's. Of one that restarts, that is not known.
+func (r *Run) limitedSinceStart() bool {
+	rules := r.rules()
+	rules.Tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
+	return rules.MustDryRun() && (r.spec.Apply == nil || !r.tenant.DryRunsOnly || r.request.Restart)
+}
+
+// place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
+func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bool) ([]snapshot.Upload, error) {
+	body := upload.Body
+	body.Delta = nil
+	if r.host.Charge != nil {
+		r.host.Charge(time.Duration(body.Size) * byteCost)
+	}
+	if upload.Source == nil {
+		sum := sha256.Sum256(upload.Data)
+		body.Sha256 = sum[:]
+	} else {
+		hash := sha256.New()
+		var kept bytes.Buffer
+		to := io.Writer(hash)
+		if inline {
+			kept.Grow(int(body.Size))
+			to = io.MultiWriter(hash, &kept)
+		}
+		if _, err := io.CopyBuffer(to, io.NewSectionReader(upload.Source, 0, int64(body.Size)), make([]byte, min(body.Size+1, hashStep))); err != nil {
+			return nil, err
+		}
+		body.Sha256, upload.Data = hash.Sum(nil), kept.Bytes()
+	}
+	if inline {
+		body.Serial, body.Ordinal, body.Inline = 0, 0, upload.Data
+		return uploads, nil
+	}
+	r.ordinal++
+	body.Serial, body.Ordinal = r.serial, r.ordinal
+	return append(uploads, upload), nil
+}
+
+// runBody is place for bytes that live with the run's receipt. No bytes make no body.
+func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snapshot.Upload) {
+	if len(data) == 0 {
+		return nil, uploads
+	}
+	upload := snapshot.Upload{Shard: keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), Body: &pb.Body{Size: uint64(len(data))}, Data: data}
+	uploads, _ = r.place(uploads, upload, len(data) <= max(r.host.InlineBytes, inlineOutput)) // only a Source can fail
+	return upload.Body, uploads
+}
+
+// newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
+func (r *Run) newReceipt() *api.Receipt {
+	own, _ := r.ownMessage.Load().(string)
+	return &api.Receipt{
+		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
+		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
+		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
+	}
+}
+
+// shown returns paths as a receipt gives them.
+func (r *Run) shown(paths []string) (texts []string) {
+	for _, path := range paths[:min(len(paths), namedPaths)] {
+		texts = append(texts, api.QuotePath(r.Output.secrets.mask(path)))
+	}
+	return texts
+}

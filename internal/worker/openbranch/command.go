@@ -1,0 +1,224 @@
+package openbranch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
+)
+
+const (
+	// maxPiped bounds the commands that run at once, with those that left a process which holds their output open.
+	maxPiped = 64
+	// killedCode is the exit code of a command that was killed, or that ended with its sandbox.
+	killedCode = 128 + int32(syscall.SIGKILL)
+)
+
+var errRestarted = errors.New("the branch has lost its work to a conflict, and is a fresh one: ask it to commit to learn more, then start again")
+
+// A command is what its caller sees of one program. Its fields are guarded by Branch.mu.
+type command struct {
+	process  *process // nil once it has exited
+	exitCode int32
+	output   backlog
+}
+
+// A process is a command that is running.
+type process struct {
+	pipes *sandbox.Pipes
+	// Guarded by Branch.mu.
+	code   *int32
+	killed bool
+
+	feeding     sync.Mutex
+	taken       uint64
+	inputClosed bool
+}
+
+func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.BranchReply) error {
+	ready := func() bool { return b.commands[request.Call] != nil || b.link != nil && b.pending == nil && !b.closed }
+	if !b.await(ctx, ready) {
+		return nil
+	}
+	if b.commands[request.Call] == nil {
+		if err := b.start(request); err != nil {
+			return err
+		}
+	}
+	c := b.commands[request.Call]
+	if c.process != nil && c.output.holds(request.Received) {
+		c.output.dropTo(request.Received)
+		b.notify()
+	}
+	b.await(ctx, func() bool { return c.process == nil || c.output.end != request.Received })
+	if !c.output.holds(request.Received) {
+		return fmt.Errorf("the branch has the command's output from byte %d to %d, not from %d", c.output.start, c.output.end, request.Received)
+	}
+	if reply.Output = c.output.from(request.Received); c.process == nil {
+		reply.ExitCode = new(c.exitCode)
+	}
+	return nil
+}
+
+func (b *Branch) start(request *api.ExecRequest) error {
+	switch {
+	case len(request.Command) == 0:
+		return errors.New("there is no command to start")
+	case b.untold:
+		return errRestarted
+	case len(b.commands) >= maxCalls:
+		return fmt.Errorf("a branch runs %d commands at most", maxCalls)
+	case b.link.piped == maxPiped:
+		return fmt.Errorf("%d commands are running, or have left a process that holds their output open: end one first", maxPiped)
+	}
+	l, c := b.link, &command{}
+	streams := [2]*stream{b.newStream(l, c, false), b.newStream(l, c, true)}
+	pipes, err := sandbox.OpenPipes(request.HasInput, streams[0], streams[1])
+	if err != nil {
+		return fmt.Errorf("the worker cannot open the command's streams: %w", err)
+	}
+	p := &process{pipes: pipes}
+	c.process, b.commands[request.Call], b.worked, b.unrepaired = p, c, true, false
+	l.piped++
+	l.working.Go(func() {
+		defer b.update(func() { l.piped-- })
+		defer pipes.Close()
+		b.follow(l, request, p)
+		pipes.CatchUp()
+		streams[0].flush()
+		streams[1].flush()
+		b.update(func() { b.exit(c) })
+		if pipes.Input != nil {
+			pipes.Input.Close()
+		}
+		// What it left running writes to the run's log, and must not die of a closed pipe.
+		defer context.AfterFunc(l.ctx, pipes.Close)()
+		pipes.Wait()
+		streams[0].flush()
+		streams[1].flush()
+	})
+	return nil
+}
+
+// follow has the supervisor start a command, and returns when it has exited.
+func (b *Branch) follow(l *link, request *api.ExecRequest, p *process) {
+	verb := supervisor.Start
+	if request.HasInput {
+		verb = supervisor.StartWithInput
+	}
+	l.send(p.pipes, append([]string{verb, request.Call}, request.Command...)...)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.await(l.ctx, func() bool { return p.code != nil || p.killed }) && p.code == nil {
+		b.unlocked(func() { l.send(nil, supervisor.Kill, request.Call) })
+		b.await(l.ctx, func() bool { return p.code != nil })
+	}
+}
+
+// exit keeps a command's last output in case a reply is lost, at the cost of the oldest that is kept.
+func (b *Branch) exit(c *command) {
+	if c.exitCode = killedCode; c.process.code != nil {
+		c.exitCode = *c.process.code
+	}
+	c.process = nil
+	b.exited, b.unread = append(b.exited, c), b.unread+c.output.size()
+	for b.unread > maxPiped*window {
+		oldest := &b.exited[0].output
+		b.exited, b.unread = b.exited[1:], b.unread-oldest.size()
+		oldest.dropTo(oldest.end)
+	}
+}
+
+func (b *Branch) input(ctx context.Context, request *api.ExecInputRequest, reply *api.BranchReply) (err error) {
+	if request.Kill && b.commands[request.Call] == nil && len(b.commands) < maxCalls {
+		b.commands[request.Call] = &command{exitCode: killedCode} // its start may yet arrive
+		b.notify()
+	}
+	if !b.await(ctx, func() bool { return b.commands[request.Call] != nil }) {
+		return nil
+	}
+	switch p := b.commands[request.Call].process; {
+	case p == nil:
+		reply.InputClosed = true
+	case request.Kill:
+		p.killed, reply.InputClosed = true, true
+		b.notify()
+	case p.pipes.Input == nil:
+		err = errors.New("the command was started without has_input")
+	default:
+		deadline, _ := ctx.Deadline()
+		b.unlocked(func() { err = p.feed(request, deadline, reply) })
+	}
+	return err
+}
+
+// feed writes the part of a request's input that the process has not had, as far as it takes it in time.
+func (p *process) feed(request *api.ExecInputRequest, deadline time.Time, reply *api.BranchReply) error {
+	p.feeding.Lock()
+	defer p.feeding.Unlock()
+	if request.Offset > p.taken {
+		return fmt.Errorf("the command has had %d bytes of input, so the next cannot be at %d", p.taken, request.Offset)
+	}
+	if had := p.taken - request.Offset; !p.inputClosed && had <= uint64(len(request.Data)) {
+		pipe := p.pipes.Input
+		_ = pipe.SetWriteDeadline(deadline) // the write fails too
+		written, err := pipe.Write(request.Data[had:])
+		p.taken += uint64(written)
+		if p.inputClosed = !errors.Is(err, os.ErrDeadlineExceeded) && (err != nil || request.Last); p.inputClosed {
+			pipe.Close()
+		}
+	}
+	reply.InputTaken, reply.InputClosed = p.taken, p.inputClosed
+	return nil
+}
+
+// A stream is a command's standard output or error, on its way to the caller and to the run's log.
+type stream struct {
+	mu     sync.Mutex
+	masked io.WriteCloser
+}
+
+type writerFunc func([]byte)
+
+func (f writerFunc) Write(p []byte) (int, error) {
+	f(p)
+	return len(p), nil
+}
+
+func (b *Branch) newStream(l *link, c *command, stderr bool) *stream {
+	log := l.log[0]
+	if stderr {
+		log = l.log[1]
+	}
+	return &stream{masked: l.open.Masking(writerFunc(func(data []byte) {
+		_, _ = log.Write(data) // it takes everything
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		// A command goes no faster than its caller reads. The caller of one that was killed has gone.
+		b.await(l.ctx, func() bool { return c.process == nil || c.process.killed || c.output.size() < window })
+		if c.process != nil && !c.process.killed && len(data) > 0 {
+			c.output.add(stderr, data)
+			b.notify()
+		}
+	}))}
+}
+
+func (s *stream) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.masked.Write(p)
+}
+
+func (s *stream) flush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.masked.Close()
+}

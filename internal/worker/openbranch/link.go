@@ -1,0 +1,152 @@
+package openbranch
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/supervisor"
+)
+
+// maxReport bounds a frame from the supervisor.
+const maxReport = 256
+
+// Run runs a command in a sandbox.
+type Run = func(context.Context, *sandbox.Command) (sandbox.Result, error)
+
+// A link is the connection to one supervisor. A run has another after each sandbox that it loses.
+type link struct {
+	open *lifecycle.Open
+	log  [2]io.Writer // the run's standard output and error
+	conn *net.UnixConn
+	// stop ends the sandbox.
+	stop func()
+	// ctx ends when the supervisor does.
+	ctx     context.Context
+	sending sync.Mutex
+	working sync.WaitGroup
+	piped   int // commands whose pipes are open. Guarded by Branch.mu
+}
+
+// Supervising returns run, for a command that is the branch's supervisor.
+func (b *Branch) Supervising(open *lifecycle.Open, run Run) Run {
+	return func(ctx context.Context, command *sandbox.Command) (sandbox.Result, error) {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		var linked, closed atomic.Bool
+		typedCalls := command.Socket
+		command.Socket = func(conn net.Conn) {
+			// Nothing else runs in the sandbox until the supervisor has connected.
+			if linked.Swap(true) {
+				typedCalls(conn)
+				return
+			}
+			l := &link{open: open, log: [2]io.Writer{command.Stdout, command.Stderr}, conn: conn.(*net.UnixConn), stop: stop}
+			closed.Store(b.serve(ctx, l))
+		}
+		result, err := run(ctx, command)
+		if closed.Load() {
+			return result, lifecycle.ErrClosed
+		}
+		result.ExitCode = max(result.ExitCode, 1) // only the caller may commit
+		return result, err
+	}
+}
+
+// serve makes the commits that are asked for until the supervisor ends, and reports whether the caller closed the branch.
+func (b *Branch) serve(ctx context.Context, l *link) (closed bool) {
+	var hangUp context.CancelFunc
+	l.ctx, hangUp = context.WithCancel(ctx)
+	l.working.Go(func() {
+		defer hangUp()
+		b.listen(l)
+	})
+	defer func() {
+		b.update(func() { b.link = nil })
+		l.conn.Close()
+		l.working.Wait()
+	}()
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if conflict := l.open.Inherited(); conflict != nil {
+		b.lose(conflict)
+	} else if b.worked {
+		b.lose(&api.BranchConflict{Restarted: true})
+	}
+	b.link = l
+	b.notify()
+	for b.await(l.ctx, func() bool { return b.pending != nil || b.closed }) && l.ctx.Err() == nil && !l.enforceMemory() {
+		if b.pending == nil {
+			l.stop()
+			return true
+		}
+		// A caller that missed the news of a conflict, and asks again, must not land what is left of its work.
+		conflict, message := b.conflict, b.pending.message
+		if !b.unrepaired {
+			b.unlocked(func() { conflict = l.open.Commit(message) })
+		}
+		if conflict == nil {
+			b.await(l.ctx, func() bool { return false })
+			break
+		}
+		b.lose(conflict)
+	}
+	return false
+}
+
+// enforceMemory ends a sandbox that has passed its memory limit, as any run's would be, and reports whether it did.
+func (l *link) enforceMemory() bool {
+	passed := l.open.OutOfMemory()
+	if passed {
+		l.stop()
+	}
+	return passed
+}
+
+// listen hears of commands' exits, until the connection ends or has anything else.
+func (b *Branch) listen(l *link) {
+	for reports := bufio.NewReader(l.conn); ; {
+		report, err := agent.ReadFrame(reports, 3, maxReport)
+		if err != nil || len(report) != 3 || string(report[0]) != supervisor.Exited {
+			return
+		}
+		l.enforceMemory()
+		code, _ := strconv.ParseUint(string(report[2]), 10, 8) // it is the sandbox's word anyway
+		b.update(func() {
+			if c := b.commands[string(report[1])]; c != nil && c.process != nil && c.process.code == nil {
+				c.process.code = new(int32(code))
+			}
+		})
+	}
+}
+
+// send gives the supervisor an order, and with it the pipes, if any.
+func (l *link) send(pipes *sandbox.Pipes, order ...string) {
+	fields := make([][]byte, len(order))
+	for i := range order {
+		fields[i] = []byte(order[i])
+	}
+	var frame bytes.Buffer
+	_ = agent.WriteFrame(bufio.NewWriter(&frame), fields) // a buffer takes everything
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	var err error
+	if pipes != nil {
+		err = pipes.Send(l.conn, frame.Bytes())
+	} else {
+		_, err = l.conn.Write(frame.Bytes())
+	}
+	if err != nil {
+		l.conn.Close() // which ends the supervisor, and so the attempt
+	}
+}

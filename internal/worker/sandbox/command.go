@@ -1,0 +1,76 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/worker/branch"
+)
+
+// Command is one program to run, and everything that it may reach.
+type Command struct {
+	// Argv[0] is looked up on the sandbox's PATH unless it has a slash.
+	Argv []string
+	// Env holds NAME=VALUE pairs, which override the sandbox's own. Nothing comes from the worker's environment.
+	Env []string
+	// Stdin comes through a pipe. Nil gives /dev/null, which tells programs such as rg that there is no input.
+	Stdin []byte
+	// Stdout and Stderr are written from two goroutines, and never after Run returns. Nil discards.
+	Stdout, Stderr io.Writer
+	// Streaming, if set, is called before the program starts. catchUp returns once those have all that it has written so far.
+	Streaming func(catchUp func())
+
+	// Branch is mounted at /workspace. If it is nil, /workspace is an empty read-only folder.
+	Branch *branch.Branch
+	// Socket serves one connection to $BRANCHYARD_SOCKET, on a goroutine of its own. The sandbox bounds
+	// the connections, closes them when the program ends, and waits for every call to return.
+	Socket func(net.Conn)
+	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
+	Proxy func(context.Context, net.Conn)
+
+	// Started, if set, is called as the command is handed to its sandbox. Until the command ends, runnable
+	// reports whether any of its threads wants a CPU. Without cgroups it always says no.
+	Started func(runnable func() bool)
+	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
+	Metered func(used func() time.Duration)
+	// Limited, if set, is called then too. Until the command ends, outOfMemory says what its Result would.
+	Limited func(outOfMemory func() (bool, error))
+
+	// Tenant names the CPU group and the build cache.
+	Tenant string
+	// Weight is the tenant's, for when commands wait for sandboxes. Zero means 1.
+	Weight uint32
+	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.
+	Rootfs string
+	Limits Limits
+}
+
+// Limits bounds one command. A zero field means its default in package limits.
+type Limits struct {
+	// MemoryBytes covers all of the command's processes and its scratch files.
+	MemoryBytes uint64
+	// Processes counts threads too.
+	Processes uint32
+	// ScratchBytes covers /tmp, HOME and /dev/shm together.
+	ScratchBytes uint64
+}
+
+// Result says how a command ended.
+type Result struct {
+	// ExitCode is 128 plus the signal's number if a signal ended the program.
+	ExitCode int
+	// Killed is true if the command was ended because its context was.
+	Killed bool
+	// OutOfMemory is true if the kernel ended one of its processes for passing the memory limit.
+	OutOfMemory bool
+	// Evicted is true, along with OutOfMemory, if the worker ended it to leave memory for others.
+	Evicted bool
+	// CPU is what its processes used.
+	CPU time.Duration
+}
+
+// ErrCannotStart marks a command that never ran, because there is no such program or no sandbox.
+var ErrCannotStart = errors.New("cannot start")

@@ -1,0 +1,88 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/pause"
+)
+
+// Check is one thing that a worker needs from its machine.
+type Check struct {
+	Name string `json:"name"`
+	OK   bool   `json:"ok"`
+	// Required is false if a worker can run some agents without it.
+	Required bool `json:"required"`
+	// Problem says what is missing and how to get it.
+	Problem string `json:"problem,omitempty"`
+}
+
+// The names of the checks.
+const (
+	CheckSandbox = "sandbox"
+	CheckMount   = "workspace mount"
+	CheckPause   = "pausing"
+	CheckCgroups = "cgroups"
+)
+
+// Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
+func Doctor(context.Context) []Check {
+	return []Check{
+		newCheck(CheckSandbox, true, trySandbox(false, nil)),
+		newCheck(CheckMount, false, trySandbox(true, nil)),
+		newCheck(CheckPause, false, trySandbox(false, tryPause)),
+		newCheck(CheckCgroups, false, tryCgroups()),
+	}
+}
+
+func newCheck(name string, required bool, problem error) Check {
+	check := Check{Name: name, OK: problem == nil, Required: required}
+	if problem != nil {
+		check.Problem = problem.Error()
+	}
+	return check
+}
+
+// trySandbox makes a sandbox, and passes its init to inspect unless that is nil.
+func trySandbox(mount bool, inspect func(init int) error) error {
+	dir, err := os.MkdirTemp("", "branchyard-doctor-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	runner, err := NewRunner(Options{Dir: dir, NoCgroups: true})
+	if err != nil {
+		return err
+	}
+	shape := shapeOf(&Command{})
+	shape.mount = mount
+	s, err := runner.create(shape)
+	if err != nil {
+		return errors.Join(err, runner.Close())
+	}
+	if inspect != nil {
+		err = inspect(s.initPID)
+	}
+	return errors.Join(err, s.destroy(), runner.Close())
+}
+
+func tryPause(init int) error {
+	if err := pause.Allowed(init); err != nil {
+		return fmt.Errorf("%w. Repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
+	}
+	return nil
+}
+
+func tryCgroups() error {
+	if cgroup.WorkerPrefix() != nil {
+		return nil // systemd gives each worker a group, and has just given one
+	}
+	groups, err := cgroup.New()
+	if err != nil {
+		return err
+	}
+	return groups.Close()
+}

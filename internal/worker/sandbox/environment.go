@@ -1,0 +1,74 @@
+package sandbox
+
+import (
+	"path"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+var defaultEnvironment = []string{
+	"PATH=" + confine.BinaryDir + ":/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin:/usr/local/go/bin",
+	"HOME=" + confine.Home,
+	"PWD=" + confine.Workspace,
+	"USER=agent",
+	"LANG=C.UTF-8",
+	agent.SocketVariable + "=" + confine.SocketPath,
+	"XDG_CACHE_HOME=" + confine.Cache,
+	"GOCACHE=" + confine.Cache + "/go-build",
+	"GOMODCACHE=" + confine.Cache + "/go-mod",
+	"PYTHONPATH=" + confine.PythonDir,
+	// Otherwise importing a module would write bytecode into the workspace.
+	// A cache in /tmp would hide the standard library's, which every run would then compile again.
+	"PYTHONDONTWRITEBYTECODE=1",
+	// Otherwise Claude Code would search with an rg, a grep and a find of its own, which read every file.
+	"USE_BUILTIN_RIPGREP=0",
+	"CLAUDE_ENV_FILE=" + confine.UnshadowScript,
+}
+
+// ownHosts are the names of the sandbox's own loopback. Only some programs understand a range, so the usual address is also spelt out.
+const ownHosts = "localhost,.localhost,sandbox,127.0.0.1,127.0.0.0/8,0.0.0.0,::1"
+
+var proxyEnvironment = []string{
+	"HTTPS_PROXY=http://" + confine.ProxyAddress, "https_proxy=http://" + confine.ProxyAddress,
+	"NO_PROXY=" + ownHosts, "no_proxy=" + ownHosts,
+	"NODE_USE_ENV_PROXY=1", // otherwise Node's fetch ignores the rest
+}
+
+// environment returns the program's variables, each name once with its last value.
+func environment(command *Command) []string {
+	lists := [][]string{defaultEnvironment, nil, command.Env}
+	if command.Proxy != nil {
+		lists[1] = proxyEnvironment
+	}
+	var pairs []string
+	positions := map[string]int{}
+	for _, list := range lists {
+		for _, pair := range list {
+			name, _, _ := strings.Cut(pair, "=")
+			if at, ok := positions[name]; ok {
+				pairs[at] = pair
+			} else {
+				positions[name], pairs = len(pairs), append(pairs, pair)
+			}
+		}
+	}
+	return pairs
+}
+
+// searchPath returns the PATH in env, and where it says to look for a program. Relative entries start at the workspace.
+func searchPath(name string, env []string) (search string, programs []string) {
+	for _, pair := range env {
+		if value, ok := strings.CutPrefix(pair, "PATH="); ok {
+			search = value
+		}
+	}
+	for folder := range strings.SplitSeq(search, ":") {
+		if !path.IsAbs(folder) {
+			folder = path.Join(confine.Workspace, folder)
+		}
+		programs = append(programs, path.Join(folder, name))
+	}
+	return search, programs
+}

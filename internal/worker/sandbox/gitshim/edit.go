@@ -1,0 +1,231 @@
+package gitshim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// marker stands, in a throwaway repository, for the unchanged files of a directory that a command names.
+const marker = ".branchyard-unchanged"
+
+// An edit is a command that may change the index, the commits or the files. The real git carries it out in a throwaway
+// repository that holds the changed files, and then whatever it did there is done here.
+type edit struct {
+	scratch
+	// unchanged has made-up files for the other paths that the command names, so that git finds them.
+	unchanged tree
+	working   tree
+	base      string // the id of the commit below the agent's
+}
+
+// edits returns the command of that name.
+func edits(name string) func(*shim, []string) error {
+	return func(s *shim, args []string) error { return s.edit(append([]string{name}, args...), args) }
+}
+
+func (s *shim) edit(args, named []string) error {
+	return s.withScratch(func(r scratch) error {
+		e := &edit{scratch: r, unchanged: tree{marker: {Mode: agent.ModeFile}}, working: tree{}}
+		dir, err := e.build(named)
+		if err != nil {
+			return err
+		}
+		var printed bytes.Buffer
+		outcome := r.printTo(&printed, dir, args)
+		if err := e.takeOver(dir); err != nil {
+			return err
+		}
+		text := printed.String()
+		if rest, committed := strings.CutPrefix(text, "["+branchName+" "); committed {
+			text = "[" + branchName + " " + id(s.local.Base+uint64(len(s.local.Commits)), shortID) + rest[max(0, strings.Index(rest, "]")):]
+		}
+		fmt.Print(text)
+		return outcome
+	})
+}
+
+// build makes the repository, and returns its work tree.
+func (e *edit) build(named []string) (dir string, err error) {
+	l := e.local
+	if len(l.Commits) == 0 {
+		if l.Base, err = e.version("HEAD"); err != nil {
+			return "", err
+		}
+	}
+	paths, err := l.Changed(agent.Uncommitted)
+	if err != nil {
+		return "", err
+	}
+	for _, path := range paths {
+		before, after, err := l.Sides(agent.Uncommitted, path)
+		if err != nil {
+			return "", err
+		}
+		if _, known := l.Original[path]; !known {
+			l.Original[path] = before
+		}
+		e.working[path] = after
+	}
+	for _, word := range named {
+		e.standFor(word)
+	}
+	for count := range len(l.Commits) + 1 {
+		message := "before"
+		if count > 0 {
+			message = string(l.Commits[count-1].Message)
+		}
+		if err := e.commit(e.filesAfter(count, nil), message); err != nil {
+			return "", err
+		}
+	}
+	if e.base, err = e.prepare(e.root, "rev-list", "--max-parents=0", "HEAD"); err != nil {
+		return "", err
+	}
+	if err := e.stage(e.filesAfter(len(l.Commits), l.Staged)); err != nil {
+		return "", err
+	}
+	return e.newTree(e.filesAfter(0, e.working))
+}
+
+// standFor makes up a file for an argument that names something unchanged. Looking for it is a read of that one path.
+func (e *edit) standFor(word string) {
+	path, err := e.workspacePath(word)
+	if _, known := e.local.Original[path]; err != nil || known || path == "" || strings.HasPrefix(word, "-") || isPattern(word) {
+		return
+	}
+	info, err := os.Lstat(filepath.Join(confine.Workspace, path))
+	if err != nil {
+		return
+	} else if info.IsDir() {
+		path += "/" + marker
+	}
+	for known := range e.local.Original {
+		if within(path, known) { // a file that gave way to this directory
+			return
+		}
+	}
+	e.unchanged[path] = agent.Side{Mode: agent.ModeFile}
+}
+
+// filesAfter returns all files after some of the agent's commits, with others in place of some.
+func (e *edit) filesAfter(commits int, instead tree) tree {
+	files := maps.Clone(e.unchanged)
+	for path := range e.local.Original {
+		files[path] = e.local.after(commits, path)
+	}
+	maps.Copy(files, instead)
+	return files
+}
+
+// differences returns those of the changed paths that differ from what they are after some of the agent's commits.
+func (e *edit) differences(files tree, commits int) tree {
+	different := tree{}
+	for path := range e.local.Original {
+		if !sameFile(path, files[path], e.local.after(commits, path)) {
+			different[path] = files[path]
+		}
+	}
+	return different
+}
+
+// takeOver does what git did in the throwaway repository.
+func (e *edit) takeOver(dir string) error {
+	l, message := e.local, e.local.message()
+	index, err := e.staged()
+	if err != nil {
+		return err
+	}
+	if l.Commits, err = e.readCommits(); err != nil {
+		return err
+	}
+	l.Staged = e.differences(index, len(l.Commits))
+	if err := e.writeBack(dir); err != nil {
+		return err
+	}
+	if l.message() != message {
+		if err := l.SetMessage(l.message()); err != nil {
+			return err
+		}
+	}
+	return l.save()
+}
+
+func (e *edit) readCommits() (commits []localCommit, err error) {
+	log, err := e.prepare(e.root, "log", "--reverse", "-z", "--format=%H %B")
+	if err != nil {
+		return nil, err
+	}
+	for i, record := range strings.Split(strings.TrimSuffix(log, "\x00"), "\x00") {
+		hash, message, _ := strings.Cut(record, " ")
+		if i == 0 && hash != e.base {
+			return nil, errors.New("a commit that has landed cannot be amended: make a new one")
+		} else if i == 0 {
+			continue
+		}
+		if _, err := e.prepare(e.root, "read-tree", hash); err != nil {
+			return nil, err
+		}
+		files, err := e.staged()
+		if err != nil {
+			return nil, err
+		}
+		commit := localCommit{[]byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
+		if i <= len(e.local.Commits) {
+			commit.UnixNs = e.local.Commits[i-1].UnixNs
+		}
+		commits = append(commits, commit)
+	}
+	return commits, nil
+}
+
+// writeBack changes the workspace's files as git changed those of its work tree.
+func (e *edit) writeBack(dir string) error {
+	files, err := readTree(dir)
+	if err != nil {
+		return err
+	}
+	changed := slices.DeleteFunc(slices.Sorted(maps.Keys(e.working)), func(path string) bool { return sameFile(path, files[path], e.working[path]) })
+	for _, path := range changed {
+		if bytes.HasPrefix(files[path].Data, []byte(standIn)) {
+			return fmt.Errorf("%q is over %d bytes, too large to restore", path, agent.MaxSideSize)
+		}
+	}
+	for _, path := range changed {
+		if e.working[path].Mode != 0 {
+			if err := removeFile(path); err != nil {
+				return err
+			}
+		}
+	}
+	for _, path := range changed {
+		side := files[path]
+		if original := e.local.Original[path]; sameFile(path, side, original) {
+			side = original // with all the bits of its mode
+		}
+		if err := writeSide(confine.Workspace, path, side); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeFile also removes the directories that this leaves empty, as git does, but for the command's own.
+func removeFile(path string) error {
+	err := os.Remove(filepath.Join(confine.Workspace, path))
+	own, _ := syscall.Getwd() // if it fails, that directory is gone already
+	for dir := filepath.Dir(filepath.Join(confine.Workspace, path)); err == nil && dir != confine.Workspace && dir != own && os.Remove(dir) == nil; {
+		dir = filepath.Dir(dir)
+	}
+	return err
+}

@@ -1,0 +1,233 @@
+package gitshim
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// The commands in this file need more than the changed files, and so work on the workspace itself.
+
+// listed returns the files that pathspecs match, less the ignored ones, relative to the workspace.
+func (s *shim) listed(pathspecs ...string) (paths []string, err error) {
+	var printed bytes.Buffer
+	err = s.withScratch(func(r scratch) error {
+		return r.printTo(&printed, confine.Workspace, append([]string{"ls-files", "-z", "--full-name", "--others", "--exclude-standard", "--"}, pathspecs...))
+	})
+	return strings.FieldsFunc(printed.String(), func(r rune) bool { return r == 0 }), err
+}
+
+// stageAll stages whatever has happened to some paths.
+func (s *shim) stageAll(paths []string) error {
+	changed, err := s.local.Changed(agent.Uncommitted)
+	changed = slices.DeleteFunc(changed, func(path string) bool { return !arguments{paths: paths}.mayMatch(path) })
+	if err != nil || len(changed) == 0 {
+		return err
+	}
+	args := []string{"update-index", "--add", "--remove", "--replace", "--"}
+	s.dir = ""
+	return s.edit(append(args, changed...), nil)
+}
+
+func (s *shim) add(args []string) error {
+	forced := slices.Contains(args, "-f") || slices.Contains(args, "--force")
+	if !forced {
+		return edits("add")(s, args)
+	}
+	changed, err := s.local.Changed(agent.Uncommitted)
+	if err != nil {
+		return err
+	}
+	for _, word := range args {
+		path, err := s.workspacePath(word)
+		if err != nil || strings.HasPrefix(word, "-") || slices.ContainsFunc(changed, arguments{paths: []string{path}}.mayMatch) {
+			continue
+		}
+		if listed, err := s.listed(word); err == nil && len(listed) == 0 {
+			return fmt.Errorf("%q is ignored or missing. An ignored file never lands, even with --force: except it in .gitignore", word)
+		}
+	}
+	return edits("add")(s, args)
+}
+
+func (s *shim) remove(args []string) error {
+	flags := pflag.NewFlagSet("git rm", pflag.ContinueOnError)
+	recursive, force, quiet := flags.BoolP("recursive", "r", false, ""), flags.BoolP("force", "f", false, ""), flags.BoolP("quiet", "q", false, "")
+	dry, lenient := flags.BoolP("dry-run", "n", false, ""), flags.Bool("ignore-unmatch", false, "")
+	if slices.Contains(args, "--cached") {
+		return errors.New("git rm --cached would change nothing: what lands is the files as they are. Remove the file itself")
+	} else if err := flags.Parse(args); err != nil {
+		return err
+	}
+	changed, err := s.local.Changed(agent.Uncommitted)
+	if err != nil {
+		return err
+	}
+	var present, named []string
+	for _, word := range flags.Args() {
+		path, err := s.workspacePath(word)
+		if err != nil {
+			return err
+		}
+		listed, err := s.listed(word)
+		switch {
+		case err != nil:
+			return err
+		case len(listed) == 0 && !*lenient && !slices.Contains(changed, path):
+			return fmt.Errorf("pathspec '%s' did not match any files", word)
+		case !*recursive && !isPattern(word) && len(listed) > 0 && listed[0] != path:
+			return fmt.Errorf("not removing '%s' recursively without -r", word)
+		}
+		present, named = append(present, listed...), append(named, path)
+	}
+	slices.Sort(present)
+	present = slices.Compact(present)
+	if !*force {
+		if err := s.checkUnmodified(present, changed); err != nil {
+			return err
+		}
+	}
+	for _, path := range present {
+		if !*quiet {
+			fmt.Printf("rm '%s'\n", path)
+		}
+		if !*dry {
+			if err := removeFile(path); err != nil {
+				return err
+			}
+		}
+	}
+	if *dry || len(named) == 0 {
+		return nil
+	}
+	return s.stageAll(append(present, slices.DeleteFunc(named, isPattern)...))
+}
+
+// checkUnmodified keeps work that no commit has from being removed by mistake.
+func (s *shim) checkUnmodified(paths, changed []string) error {
+	for _, path := range paths {
+		if _, found := slices.BinarySearch(changed, path); !found {
+			continue
+		}
+		before, after, err := s.local.Sides(agent.Uncommitted, path)
+		if err != nil {
+			return err
+		} else if !sameFile(path, before, after) {
+			return fmt.Errorf("'%s' has local modifications (use -f to force removal)", path)
+		}
+	}
+	return nil
+}
+
+func (s *shim) move(args []string) error {
+	flags := pflag.NewFlagSet("git mv", pflag.ContinueOnError)
+	force, skip := flags.BoolP("force", "f", false, ""), flags.BoolP("skip", "k", false, "")
+	verbose, dry := flags.BoolP("verbose", "v", false, ""), flags.BoolP("dry-run", "n", false, "")
+	if err := flags.Parse(args); err != nil {
+		return err
+	} else if flags.NArg() < 2 {
+		return errors.New("git mv needs a source and a destination")
+	}
+	paths := make([]string, flags.NArg())
+	for i, word := range flags.Args() {
+		var err error
+		if paths[i], err = s.workspacePath(word); err != nil {
+			return err
+		}
+	}
+	moves, err := planMoves(paths[:len(paths)-1], paths[len(paths)-1], *force, *skip)
+	if err != nil {
+		return err
+	}
+	var moved []string
+	for _, move := range moves {
+		if *verbose || *dry {
+			fmt.Println("Renaming", move[0], "to", move[1])
+		}
+		if *dry {
+			continue
+		}
+		if err := os.Rename(filepath.Join(confine.Workspace, move[0]), filepath.Join(confine.Workspace, move[1])); err != nil {
+			return err
+		}
+		moved = append(moved, move[:]...)
+	}
+	if len(moved) == 0 {
+		return nil
+	}
+	return s.stageAll(moved)
+}
+
+// planMoves returns each source and where it goes.
+func planMoves(sources []string, destination string, force, skip bool) (moves [][2]string, err error) {
+	look := func(path string) (exists, isDir bool) {
+		info, err := os.Lstat(filepath.Join(confine.Workspace, path))
+		return err == nil, err == nil && info.IsDir()
+	}
+	_, into := look(destination)
+	if !into && len(sources) > 1 {
+		return nil, fmt.Errorf("destination '%s' is not a directory", destination)
+	}
+	for _, source := range sources {
+		target, problem := destination, ""
+		if into {
+			target = filepath.Join(destination, filepath.Base(source))
+		}
+		found, _ := look(source)
+		switch taken, isDir := look(target); {
+		case !found:
+			problem = "bad source"
+		case taken && (isDir || !force), slices.ContainsFunc(moves, func(move [2]string) bool { return move[1] == target }):
+			problem = "destination exists"
+		default:
+			moves = append(moves, [2]string{source, target})
+		}
+		if problem != "" && !skip {
+			return nil, fmt.Errorf("%s, source=%s, destination=%s", problem, source, target)
+		}
+	}
+	return moves, nil
+}
+
+// listFiles reads the directories that it lists, as find would, unless it lists only changed files.
+func (s *shim) listFiles(args []string) error {
+	flags := pflag.NewFlagSet("git ls-files", pflag.ContinueOnError)
+	cached, others := flags.BoolP("cached", "c", false, ""), flags.BoolP("others", "o", false, "")
+	modified, deleted := flags.BoolP("modified", "m", false, ""), flags.BoolP("deleted", "d", false, "")
+	zero, full := flags.BoolP("zero", "z", false, ""), flags.Bool("full-name", false, "")
+	flags.Bool("exclude-standard", false, "")
+	flags.Bool("deduplicate", false, "")
+	if err := flags.Parse(args); err != nil {
+		return unsupported("git ls-files with an " + err.Error())
+	}
+	if !*cached && (*others || *modified || *deleted) {
+		return s.edit(append([]string{"ls-files"}, args...), nil)
+	}
+	all := []string{"ls-files", "--others", "--exclude-standard"}
+	if *zero {
+		all = append(all, "-z")
+	}
+	if *full {
+		all = append(all, "--full-name")
+	}
+	return s.withScratch(func(r scratch) error {
+		return r.print(confine.Workspace, slices.Concat(all, []string{"--"}, flags.Args()))
+	})
+}
+
+// checkout takes files back. There are no branches to switch between.
+func (s *shim) checkout(args []string) error {
+	if slices.ContainsFunc(args, func(word string) bool { return slices.Contains([]string{"-b", "-B", "--orphan", "--detach"}, word) }) {
+		return unsupported("git checkout of a branch")
+	}
+	return edits("checkout")(s, args)
+}

@@ -1,0 +1,201 @@
+package gitshim
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/base/lazy"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// commits yields, newest first, the commits in (after, newest] that changed one of the paths.
+func (s *shim) commits(after, newest uint64, paths []string) iter.Seq2[agent.Commit, error] {
+	return func(yield func(agent.Commit, error) bool) {
+		for limit := 16; newest > after; limit = 256 {
+			page, next, err := s.local.Log(newest, limit, paths)
+			if err != nil {
+				yield(agent.Commit{}, err)
+				return
+			}
+			for _, commit := range page {
+				if commit.Version <= after || !yield(commit, nil) {
+					return
+				}
+			}
+			newest = next
+		}
+	}
+}
+
+// logOptions say which commits to print, and how.
+type logOptions struct {
+	count, skip  int
+	single       bool // a revision stands for itself, and not for its ancestors too
+	reverse      bool
+	grep, author *regexp.Regexp
+	style        style
+	diff         []string // options for each commit's diff, if it is wanted
+}
+
+var (
+	countPattern = lazy.Regexp(`^(?:-n?|--max-count=)(\d+)$`)
+	diffPattern  = lazy.Regexp(`^(-p|--patch|--stat(=.*)?|--shortstat|--numstat|--name-only|--name-status|--summary|-U\d+|--unified=\d+)$`)
+	// The history is one straight line with no other names, so these change nothing.
+	idleOptions = []string{
+		"--all", "--graph", "--decorate", "--no-decorate", "--no-merges", "--first-parent", "--no-color", "--color",
+		"--follow", "--abbrev-commit", "--no-show-signature", "--no-ext-diff",
+	}
+)
+
+func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
+	quiet, ownDiff := false, []string(nil)
+	for _, word := range words {
+		switch name, value, _ := strings.Cut(word, "="); {
+		case countPattern().MatchString(word):
+			o.count, err = strconv.Atoi(countPattern().FindStringSubmatch(word)[1])
+			o.single = false
+		case name == "--skip":
+			o.skip, err = strconv.Atoi(value)
+		case name == "--grep":
+			o.grep, err = regexp.Compile("(?m)" + value)
+		case name == "--author":
+			o.author, err = regexp.Compile(value)
+		case word == "--reverse":
+			o.reverse = true
+		case word == "--oneline":
+			o.style.format, o.style.oneline = "%h %s", true
+		case name == "--format" || name == "--pretty":
+			err = o.style.setFormat(value)
+		case name == "--date":
+			err = o.style.setDate(value)
+		case word == "-s" || word == "--no-patch":
+			quiet = true
+		case diffPattern().MatchString(word):
+			ownDiff = append(ownDiff, word)
+		case !slices.Contains(idleOptions, name):
+			return o, fmt.Errorf("%s is not among the options that git log and git show have in a Branchyard run: "+
+				"-n, --skip, --reverse, --grep, --author, --oneline, --format, --date, -p, --stat, --name-only and --name-status", name)
+		}
+		if err != nil {
+			return o, fmt.Errorf("%s: %w", word, err)
+		}
+	}
+	if quiet || ownDiff != nil {
+		o.diff = ownDiff
+	}
+	return o, nil
+}
+
+func (s *shim) log(args []string) error { return s.printLog(args, logOptions{count: math.MaxInt}) }
+
+func (s *shim) show(args []string) error {
+	if len(args) == 1 && strings.HasPrefix(args[0], "HEAD:") {
+		return s.showOriginal(strings.TrimPrefix(args[0], "HEAD:"))
+	}
+	if i := slices.IndexFunc(args, func(word string) bool {
+		revision, _, found := strings.Cut(word, ":")
+		return found && revisionPattern().MatchString(revision)
+	}); i >= 0 {
+		return unsupported("git show " + args[i])
+	}
+	return s.printLog(args, logOptions{count: math.MaxInt, single: true, diff: []string{"--patch"}})
+}
+
+// showOriginal prints a file as it was before the branch changed it. An unchanged file is read as cat would.
+func (s *shim) showOriginal(path string) (err error) {
+	if strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../") {
+		if path, err = s.workspacePath(path); err != nil {
+			return err
+		}
+	}
+	changed, err := s.local.Changed(agent.Uncommitted)
+	if err != nil {
+		return err
+	}
+	var side agent.Side
+	if !slices.Contains(changed, path) {
+		side.Data, err = os.ReadFile(confine.Workspace + "/" + path)
+	} else if side, _, err = s.local.Sides(agent.Uncommitted, path); err == nil && side.Mode == 0 {
+		err = fmt.Errorf("path %q exists on disk, but not in HEAD", path)
+	} else if side.Size > int64(len(side.Data)) {
+		err = fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)
+	}
+	if err == nil {
+		_, err = os.Stdout.Write(side.Data)
+	}
+	return err
+}
+
+func (s *shim) printLog(args []string, defaults logOptions) error {
+	a, err := s.parse(args)
+	if err != nil {
+		return err
+	}
+	o, err := parseLogOptions(a.options, defaults)
+	if err != nil {
+		return err
+	}
+	printed := 0
+	printCommit := func(commit agent.Commit) error {
+		printed++
+		if err := o.style.print(commit, printed == 1, o.diff != nil); err != nil || o.diff == nil {
+			return err
+		}
+		return s.compare("diff", []uint64{commit.Version}, arguments{options: o.diff, paths: a.paths})
+	}
+	if !o.reverse {
+		return s.choose(a, o, printCommit)
+	}
+	var chosen []agent.Commit
+	err = s.choose(a, o, func(commit agent.Commit) error {
+		chosen = append(chosen, commit)
+		return nil
+	})
+	for i := len(chosen) - 1; i >= 0 && err == nil; i-- {
+		err = printCommit(chosen[i])
+	}
+	return err
+}
+
+// choose visits the commits that the arguments ask for, newest first.
+func (s *shim) choose(a arguments, o logOptions, visit func(agent.Commit) error) error {
+	if i := slices.IndexFunc(a.paths, isPattern); i >= 0 {
+		return fmt.Errorf("git log takes files and directories in a Branchyard run, and not patterns such as %q", a.paths[i])
+	}
+	if len(a.revisions) > 1 {
+		return unsupported("A log of several revisions")
+	}
+	ends, err := s.versions([]string{cmp.Or(append(a.revisions, "HEAD")...)})
+	if err != nil || o.count == 0 {
+		return err
+	}
+	after, newest := uint64(0), ends[len(ends)-1]
+	if len(ends) == 2 {
+		after = ends[0]
+	} else if o.single {
+		after = max(newest, 1) - 1
+	}
+	for commit, err := range s.commits(after, newest, a.paths) {
+		switch {
+		case err != nil:
+			return err
+		case o.grep != nil && !o.grep.MatchString(commit.Message), o.author != nil && !o.author.MatchString(commit.Tenant):
+		case o.skip > 0:
+			o.skip--
+		default:
+			o.count--
+			if err := visit(commit); err != nil || o.count == 0 {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+// launcher is the worker's handle on its launcher process, which is started on first use and after its death.
+type launcher struct {
+	mu      sync.Mutex
+	process *os.Process
+	control confine.Channel
+	ended   chan struct{}
+}
+
+// launch asks for a new init, and returns the channel on which the answer will come.
+func (l *launcher) launch(setup *confine.Setup) (confine.Channel, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.process != nil {
+		if control, err := l.request(setup); !errors.Is(err, syscall.EPIPE) {
+			return control, err
+		}
+		l.reap()
+	}
+	if err := l.start(); err != nil {
+		return confine.Channel{}, fmt.Errorf("start the launcher: %w", err)
+	}
+	return l.request(setup)
+}
+
+func (l *launcher) request(setup *confine.Setup) (confine.Channel, error) {
+	control, remote, err := confine.NewChannel()
+	if err != nil {
+		return control, err
+	}
+	if err = l.control.Launch(setup, remote); err != nil {
+		control.Close()
+	}
+	return control, err
+}
+
+func (l *launcher) start() error {
+	control, remote, err := confine.NewChannel()
+	if err != nil {
+		return err
+	}
+	inherited := os.NewFile(uintptr(remote), "control")
+	defer inherited.Close()
+	var process *os.Process
+	started, ended := make(chan error), make(chan struct{})
+	go func() {
+		defer close(ended)
+		runtime.LockOSThread() // the launcher ends with this thread
+		var err error
+		process, err = confine.StartLauncher(inherited)
+		if started <- err; err == nil {
+			_, _ = process.Wait() // it has already printed any complaint
+		}
+	}()
+	if err := <-started; err != nil {
+		control.Close()
+		return err
+	}
+	l.process, l.control, l.ended = process, control, ended
+	return nil
+}
+
+// stop ends the launcher, and with it every sandbox.
+func (l *launcher) stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.process != nil {
+		l.reap()
+	}
+}
+
+func (l *launcher) reap() {
+	l.control.Close()
+	_ = l.process.Kill() // it may be dead already
+	<-l.ended
+	l.process = nil
+}

@@ -1,0 +1,104 @@
+package mount
+
+import (
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+const (
+	permissionBits = 0o777
+	blockBytes     = 4096
+)
+
+func (m *Mount) entry(n *node, info agent.Info) fuse.EntryOut {
+	return fuse.EntryOut{NodeId: n.kernelID(), EntryValid: forever, AttrValid: forever, Attr: m.attributes(n, info)}
+}
+
+func (m *Mount) attributes(n *node, info agent.Info) fuse.Attr {
+	if n.kind == agent.ModeDir {
+		info.MtimeNs = max(info.MtimeNs, m.nodes.changedNs(n))
+	}
+	attributes := fuse.Attr{
+		Ino: n.id, Mode: info.Mode, Size: uint64(info.Size), Blocks: uint64(info.Size+511) / 512, Blksize: blockBytes,
+		Nlink: 1, // on a directory this tells find that subdirectories are not counted
+		Owner: m.device.owner(),
+	}
+	modified := time.Unix(0, info.MtimeNs)
+	attributes.SetTimes(&modified, &modified, &modified)
+	return attributes
+}
+
+func (m *Mount) describe(r request, out *fuse.AttrOut) error {
+	r.node.pushBytes = 0                          // with its attributes, the kernel can open the file
+	info := agent.Info{Mode: r.node.kind | 0o755} // all that is left of a removed directory or link
+	if !r.removed || r.node.kind == agent.ModeFile {
+		file, err := m.content(r)
+		if err != nil {
+			return err
+		}
+		if info, err = file.Stat(); err != nil {
+			return err
+		}
+	}
+	if info.Mode&agent.ModeType != r.node.kind {
+		return syscall.ESTALE
+	}
+	*out = fuse.AttrOut{AttrValid: forever, Attr: m.attributes(r.node, info)}
+	if r.removed {
+		out.Nlink = 0
+	}
+	return nil
+}
+
+// GetAttr describes a node.
+func (m *Mount) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return m.dispatch(&in.InHeader, func(r request) error {
+		if r.node.pushBytes > 0 && !r.removed {
+			m.push(r, nil)
+		}
+		return m.describe(r, out)
+	})
+}
+
+// SetAttr changes a node's size, mode or modification time. The kernel has refused any change of owner.
+func (m *Mount) SetAttr(_ <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return m.dispatch(&in.InHeader, func(r request) error {
+		size, resized := in.GetSize()
+		if resized {
+			file, err := m.content(r)
+			if err == nil {
+				err = file.Truncate(int64(size))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if mode, ok := in.GetMode(); ok && !r.removed {
+			if err := r.fs.Chmod(r.path, mode&permissionBits); err != nil {
+				return err
+			}
+		}
+		// The branch has already timed a truncation, and it knows better than the kernel's "now".
+		if modified, ok := in.GetMTime(); ok && !r.removed && !resized {
+			if err := r.fs.SetMtime(r.path, modified.UnixNano()); err != nil {
+				return err
+			}
+		}
+		return m.describe(r, out)
+	})
+}
+
+// StatFs describes a file system with room for one commit.
+func (m *Mount) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	const blocks = limits.CommitBytes / blockBytes
+	*out = fuse.StatfsOut{
+		Blocks: blocks, Bfree: blocks, Bavail: blocks, Bsize: blockBytes, Frsize: blockBytes,
+		Files: limits.CommitPaths, Ffree: limits.CommitPaths, NameLen: limits.NameLength,
+	}
+	return fuse.OK
+}

@@ -1,0 +1,159 @@
+package mount
+
+import (
+	"errors"
+	"math"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+const (
+	// transferBytes is the size of the largest read or write.
+	transferBytes = 128 << 10
+	// messageBytes leaves room for the headers too.
+	messageBytes = transferBytes + 4096
+	// mostWrites is how many requests it takes to write the largest file.
+	mostWrites = limits.FileSize / transferBytes
+)
+
+// buffers are held only while a mount is busy.
+type buffers struct{ request, reply [messageBytes]byte }
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
+
+// connection answers the kernel's requests, one at a time. A branch serves one call at a time anyway.
+// An idle connection holds no thread and no buffer.
+type connection struct {
+	device   *os.File
+	raw      syscall.RawConn
+	protocol *fuse.ProtocolServer
+	closing  atomic.Bool
+	done     chan struct{}
+
+	// answering is held while requests are answered, and guards the rest.
+	answering sync.Mutex
+	// wanted counts those who wait for that lock, to whom the server gives way.
+	wanted atomic.Int32
+	poller busyPoller
+	// afterReply, if the request in progress sets it, runs once its reply is on its way.
+	afterReply func()
+	// shortcut, if the last request set it, is offered the next one, and reports whether it has answered it.
+	shortcut func(device int, request []byte) bool
+	batch    batch
+}
+
+func newConnection(device int, protocol *fuse.ProtocolServer, charge func(time.Duration)) (*connection, error) {
+	if err := syscall.SetNonblock(device, true); err != nil {
+		return nil, errors.Join(err, syscall.Close(device))
+	}
+	c := &connection{device: os.NewFile(uintptr(device), "/dev/fuse"), protocol: protocol, poller: newBusyPoller(charge, startingRequests), done: make(chan struct{})}
+	c.raw, _ = c.device.SyscallConn() // fails only for a nil file
+	return c, nil
+}
+
+// serve returns when the connection is closed or the file system is unmounted.
+func (c *connection) serve() {
+	defer close(c.done)
+	defer c.device.Close()                     // whatever ended the loop, no process may wait for an answer
+	_ = c.raw.Read(func(device uintptr) bool { // an error means that it was closed
+		for {
+			c.answering.Lock()
+			more := true
+			ended := c.answerAll(int(device), func() bool { more = c.wanted.Load() == 0 && !c.closing.Load(); return more })
+			c.answering.Unlock()
+			// The poller tells only of new requests, so the server sleeps only once it has found none.
+			if ended = ended || c.closing.Load(); ended || more {
+				return ended
+			}
+			runtime.Gosched()
+		}
+	})
+}
+
+// between answers the requests that are queued, and makes a change before any other is read.
+//
+// A process can be gone while the writes of its mapped pages are still queued. The kernel lets the
+// next one through during each reply, so an empty queue means that all have arrived.
+func (c *connection) between(change func()) { c.answerQueued(math.MaxInt, change) }
+
+// catchUp waits for those writes too, while programs still run and may never leave the queue empty.
+func (c *connection) catchUp() { c.answerQueued(mostWrites, func() {}) }
+
+func (c *connection) answerQueued(most int, change func()) {
+	c.wanted.Add(1)
+	c.answering.Lock()
+	defer c.answering.Unlock()
+	c.wanted.Add(-1)
+	c.poller = newBusyPoller(c.poller.charge, math.MaxInt)
+	more := func() bool { most--; return most >= 0 }
+	_ = c.raw.Control(func(device uintptr) { c.answerAll(int(device), more) }) // an ended connection has no requests
+	c.poller, c.shortcut = newBusyPoller(c.poller.charge, startingRequests), nil
+	change()
+}
+
+// answerAll answers requests until there are none or more says no, and reports whether the connection has ended.
+func (c *connection) answerAll(device int, more func() bool) bool {
+	b := spareBuffers.Get().(*buffers)
+	defer spareBuffers.Put(b)
+	defer c.answerPostponed(device, b)
+	for more() {
+		switch size, errno := transfer(syscall.SYS_READ, device, b.request[:]); {
+		case errno == 0:
+			if c.answer(device, b, b.request[:size]); c.batch.overdue() {
+				c.answerPostponed(device, b)
+			}
+			c.poller.answered()
+		case errno == syscall.EINTR, errno == syscall.ENOENT: // ENOENT is a withdrawn request
+		case errno != syscall.EAGAIN:
+			return true
+		case len(c.batch.requests) > 0:
+			c.answerPostponed(device, b)
+			c.poller.startOver()
+		case !c.poller.stay():
+			return false
+		}
+	}
+	return false
+}
+
+func (c *connection) answerPostponed(device int, b *buffers) {
+	c.batch.finish(func(request []byte) { c.answer(device, b, request) })
+}
+
+func (c *connection) answer(device int, b *buffers, request []byte) {
+	if shortcut := c.shortcut; shortcut != nil {
+		if c.shortcut = nil; shortcut(device, request) {
+			return
+		}
+	}
+	size, status := c.protocol.HandleRequest([][]byte{request}, [][]byte{b.reply[:]})
+	if c.batch.take(request) {
+		return
+	}
+	if !status.Ok() {
+		size = copy(b.reply[:], encodeMessage(int32(status), struct{}{}, 0))
+		copy(unique(b.reply[:]), unique(request))
+	}
+	if size > 0 {
+		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
+	}
+	if after := c.afterReply; after != nil {
+		c.afterReply = nil
+		after()
+	}
+}
+
+// close ends the connection.
+func (c *connection) close() {
+	c.closing.Store(true)
+	c.device.Close()
+	<-c.done
+}

@@ -1,0 +1,196 @@
+// Package sandbox runs untrusted programs in Linux namespaces.
+//
+// A sandbox belongs to one tenant and runs one command at a time. Its namespaces, root and cgroups are made
+// once and kept in a pool. Each command gets new inodes for its workspace, and ends with every process dead. If it
+// changed its scratch space, the next gets a new one. A sandbox whose network was used, that has IPC objects left, or that ran
+// out of memory or still holds much, is thrown away. Package confine holds the half that runs inside; docs/security.md
+// has the threat model.
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+)
+
+const (
+	// lifetime is the age after which a sandbox gets no more commands.
+	lifetime      = 10 * time.Minute
+	sweepInterval = 250 * time.Millisecond
+)
+
+// Options configures a Runner.
+type Options struct {
+	// Dir is a folder of the worker's own, for the tenants' build caches.
+	Dir string
+	// CacheBytes bounds each tenant's build cache. Zero means DefaultCacheBytes.
+	CacheBytes int64
+	// NoCgroups leaves CPU unweighted, and memory and processes bounded only by rlimits.
+	NoCgroups bool
+	Log       *slog.Logger
+}
+
+// Runner runs commands in sandboxes. It is safe for concurrent use.
+type Runner struct {
+	log      *slog.Logger
+	spare    string
+	groups   *cgroup.Tree
+	caches   *caches
+	launcher launcher
+	pool     pool
+
+	// ctx ends when the runner is closed.
+	ctx     context.Context
+	close   context.CancelFunc
+	sweeper sync.WaitGroup
+	// mu keeps a command from starting while the runner is closed.
+	mu sync.Mutex
+}
+
+// NewRunner prepares to run commands. If the kernel gives no sandboxes, each Run says what is missing.
+// If it gives no cgroups, NewRunner logs a warning and carries on as with NoCgroups.
+func NewRunner(options Options) (*Runner, error) {
+	r := &Runner{log: cmp.Or(options.Log, slog.Default()), groups: &cgroup.Tree{}}
+	var err error
+	r.caches, err = openCaches(filepath.Join(options.Dir, "caches"), cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkPrivate(r.caches.dir, confine.SystemFolders...); err != nil {
+		return nil, err
+	}
+	r.spare = filepath.Join(filepath.Dir(r.caches.dir), "launcher")
+	if err := os.MkdirAll(r.spare, 0o700); err != nil {
+		return nil, err
+	}
+	if !options.NoCgroups {
+		if groups, err := cgroup.New(); err != nil {
+			r.log.Warn("tenants' CPU is not weighted, and memory is limited only per process", "error", err)
+		} else {
+			r.groups = groups
+		}
+	}
+	r.pool.create, r.pool.discard, r.pool.queues = r.create, r.discard, map[shape]*queue{}
+	r.ctx, r.close = context.WithCancel(context.Background())
+	r.sweeper.Go(r.sweep)
+	return r, nil
+}
+
+// Run runs a command until it and all that it started have ended. Ending ctx kills it; the caller must
+// then stop the branch too, since a process that waits for the mount cannot die until it is answered.
+// An error that is not ErrCannotStart means that the sandbox broke while the command ran.
+func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
+	if len(command.Argv) == 0 {
+		return Result{}, fmt.Errorf("%w: the command is empty", ErrCannotStart)
+	}
+	if ctx.Err() != nil {
+		return killed, nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(r.ctx, cancel)()
+	s, err := r.acquire(ctx, command)
+	switch {
+	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+		return killed, nil
+	case errors.Is(err, syscall.ENOMEM):
+		return Result{ExitCode: killed.ExitCode, OutOfMemory: true}, nil
+	case err != nil:
+		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
+	}
+
+	if command.Started != nil {
+		command.Started(s.group.Runnable)
+	}
+	if command.Limited != nil {
+		command.Limited(s.group.OutOfMemory)
+	}
+	if command.Metered != nil {
+		command.Metered(s.cpuSoFar)
+	}
+	result, err := s.run(ctx, command)
+	if !r.groups.Enabled() {
+		s.tenant.Charge(result.CPU)
+	}
+	go r.release(s, err == nil && !result.OutOfMemory)
+	return result, err
+}
+
+// Groups returns the tenants' CPU groups, for weights and usage.
+func (r *Runner) Groups() *cgroup.Tree { return r.groups }
+
+// Close kills every sandbox and removes the cgroups.
+func (r *Runner) Close() error {
+	r.mu.Lock()
+	r.close()
+	r.mu.Unlock()
+	r.sweeper.Wait()
+	r.pool.busy.Wait()
+	r.pool.evict(func(*sandbox) bool { return true })
+	r.launcher.stop()
+	return r.groups.Close()
+}
+
+// acquire returns a sandbox that is ready for a command. The caller must release it.
+func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error) {
+	r.mu.Lock()
+	if r.ctx.Err() != nil {
+		r.mu.Unlock()
+		return nil, errors.New("the worker is stopping")
+	}
+	r.pool.busy.Add(1)
+	r.mu.Unlock()
+	for {
+		s, err := r.pool.take(ctx, shapeOf(command), int(max(1, command.Weight)))
+		if err != nil {
+			r.pool.busy.Done()
+			return nil, err
+		}
+		if s.alive() {
+			return s, nil
+		}
+		r.pool.giveBack(s, func() bool { return false })
+	}
+}
+
+// release puts a sandbox back in the pool once it is clean.
+func (r *Runner) release(s *sandbox, reusable bool) {
+	defer r.pool.busy.Done()
+	r.pool.giveBack(s, func() bool {
+		return reusable && !s.expired(time.Now()) && s.clean() == nil && !s.group.HoldsMemory()
+	})
+}
+
+func (r *Runner) discard(s *sandbox) {
+	if err := s.destroy(); err != nil {
+		r.log.Warn("a sandbox left something behind", "tenant", s.shape.tenant, "error", err)
+	}
+}
+
+// sweep keeps the pool and the build caches small.
+func (r *Runner) sweep() {
+	ticker := time.NewTicker(sweepInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return
+		case now := <-ticker.C:
+			r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
+			r.pool.fade()
+			if err := r.caches.trimIfGrown(now); err != nil {
+				r.log.Warn("cannot trim a build cache", "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,242 @@
+package sandbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/pause"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// shape is everything about a command that is fixed when its sandbox is made.
+type shape struct {
+	tenant, rootfs string
+	limits         Limits
+	mount, proxy   bool
+}
+
+func shapeOf(command *Command) shape {
+	return shape{
+		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
+		limits: Limits{
+			MemoryBytes:  cmp.Or(command.Limits.MemoryBytes, limits.DefaultMemoryBytes),
+			Processes:    cmp.Or(command.Limits.Processes, limits.DefaultProcesses),
+			ScratchBytes: cmp.Or(command.Limits.ScratchBytes, limits.DefaultScratchBytes),
+		},
+	}
+}
+
+// sandbox is the worker's handle on one init.
+type sandbox struct {
+	shape   shape
+	setup   confine.Setup
+	tenant  *cgroup.Tenant
+	group   *cgroup.Sandbox
+	control confine.Channel
+	initPID int
+	init    *process
+	// device is nil in a sandbox that has no mount.
+	device    *mount.Device
+	arguments arguments
+	// heldCalls is nil until a program has called fallocate.
+	heldCalls *os.File
+	pace      *allocationPace
+	// sockets are in the order of the Ready message.
+	sockets   []listeningSocket
+	createdAt time.Time
+	// exited is how the last command ended.
+	exited confine.Report
+}
+
+// create makes a sandbox and waits until it is ready. The error is ENOMEM if its tenant has no room for one.
+func (r *Runner) create(shape shape) (*sandbox, error) {
+	setup := confine.Setup{Spare: r.spare, Features: confine.Features{
+		Mount: shape.mount, Proxy: shape.proxy, HoldAllocations: confine.CanHoldCalls(),
+		ScratchBytes: shape.limits.ScratchBytes,
+		FileBytes:    max(shape.limits.ScratchBytes, limits.FileSize) + 1, // those limits give the clearer errors
+		Processes:    uint64(shape.limits.Processes) + 1,                  // init
+	}}
+	if !r.groups.Enabled() {
+		setup.DataBytes = shape.limits.MemoryBytes
+	}
+	var err error
+	if shape.rootfs != "" {
+		if setup.Rootfs, err = r.resolveRootfs(shape.rootfs); err != nil {
+			return nil, fmt.Errorf("the tenant's root file system: %w", err)
+		}
+	}
+	if setup.Cache, err = r.caches.folder(shape.tenant); err != nil {
+		return nil, err
+	}
+	s := &sandbox{shape: shape, setup: setup, pace: r.caches.pace(shape.tenant), createdAt: time.Now()}
+	if s.tenant, err = r.groups.Tenant(shape.tenant); err != nil {
+		return nil, err
+	}
+	if s.group, err = s.tenant.NewSandbox(shape.limits.MemoryBytes, setup.Processes); err != nil {
+		return nil, err
+	}
+	s.setup.JoinFiles, s.setup.Group = s.group.JoinFiles(), s.group.Folder()
+	// A launcher that dies takes the requests in its queue with it. The next request starts another.
+	if err = s.launch(&r.launcher); errors.Is(err, io.EOF) {
+		err = s.launch(&r.launcher)
+	}
+	if err != nil {
+		return nil, errors.Join(s.explain(err), s.group.Remove())
+	}
+	if err := s.setUp(); err != nil {
+		defer r.discard(s)
+		return nil, s.explain(err)
+	}
+	return s, nil
+}
+
+// explain returns ENOMEM in place of an error, if init was killed for memory.
+func (s *sandbox) explain(err error) error {
+	if starved, _ := s.group.OutOfMemory(); starved { // if that cannot be read, the error stands
+		return syscall.ENOMEM
+	}
+	return err
+}
+
+func (r *Runner) resolveRootfs(rootfs string) (string, error) {
+	if !filepath.IsAbs(rootfs) {
+		return "", fmt.Errorf("%q is not an absolute path", rootfs)
+	}
+	resolved, err := filepath.EvalSymlinks(rootfs)
+	if err != nil {
+		return "", err
+	}
+	return resolved, checkPrivate(r.caches.dir, resolved)
+}
+
+// checkPrivate fails if one of the folders that sandboxes see holds the worker's own.
+func checkPrivate(private string, exposed ...string) error {
+	for _, folder := range exposed {
+		if below, err := filepath.Rel(folder, private); err == nil && filepath.IsLocal(below) {
+			return fmt.Errorf("agents can read %s, so it must not hold the worker's folder %s", folder, filepath.Dir(private))
+		}
+	}
+	return nil
+}
+
+func (s *sandbox) launch(launcher *launcher) (err error) {
+	if s.control, err = launcher.launch(&s.setup); err != nil {
+		return err
+	}
+	_, fds, err := s.control.Receive(1)
+	if err != nil {
+		s.control.Close()
+		return err
+	}
+	s.init = openProcess(fds[0])
+	s.group.EvictWith(s.init.kill)
+	return nil
+}
+
+func (s *sandbox) setUp() (err error) {
+	if s.initPID, err = s.init.id(); err != nil {
+		return err
+	}
+	s.arguments.initPID = s.initPID
+	if err = s.control.Proceed(); err != nil {
+		return err
+	}
+	_, devices, err := s.control.Receive(s.setup.Devices())
+	if len(devices) > 0 {
+		s.device, err = mount.Open(devices[0], mount.Options{
+			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
+			Pause: pause.Under(s.initPID, s.tenant.Charge).During,
+		})
+	}
+	if err != nil {
+		return err
+	}
+	_, opened, err := s.control.Receive(s.setup.Devices())
+	if err != nil {
+		return err
+	}
+	if s.setup.Mount {
+		s.device.KeepTop(opened[0])
+	}
+	return s.awaitReady()
+}
+
+// clean makes a used sandbox ready again.
+func (s *sandbox) clean() (err error) {
+	if s.exited.UsedNamespaces {
+		return errors.New("the sandbox's network or IPC namespace was used")
+	}
+	if s.device != nil {
+		if err := s.device.Sweep(); err != nil {
+			return err
+		}
+	}
+	if !s.exited.UsedScratch {
+		for _, socket := range s.sockets {
+			err = errors.Join(err, makeReady(socket))
+		}
+		return err
+	}
+	s.closeSockets()
+	if err := s.control.Proceed(); err != nil {
+		return err
+	}
+	return s.awaitReady()
+}
+
+func (s *sandbox) awaitReady() error {
+	_, fds, err := s.control.Receive(s.setup.Furnishings())
+	for _, fd := range fds {
+		if socket, openErr := openListeningSocket(fd); openErr != nil {
+			err = openErr
+		} else {
+			s.sockets = append(s.sockets, socket)
+		}
+	}
+	return err
+}
+
+func (s *sandbox) closeSockets() {
+	for _, socket := range s.sockets {
+		socket.Close()
+	}
+	s.sockets = nil
+}
+
+func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
+
+// alive reports whether an idle sandbox's init is still there.
+func (s *sandbox) alive() bool {
+	ended, err := s.init.poll(0)
+	return !ended && err == nil
+}
+
+// program names a process, given its id in the sandbox.
+func (s *sandbox) program(pid uint32) string {
+	name, err := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/comm", s.initPID, pid))
+	if err != nil {
+		return ""
+	}
+	return strings.TrimSuffix(string(name), "\n")
+}
+
+// destroy kills whatever is in the sandbox, waits until it is gone, and frees the rest.
+func (s *sandbox) destroy() error {
+	s.closeSockets()
+	s.init.kill()
+	s.heldCalls.Close() // it may be nil
+	if s.device != nil {
+		s.device.Close()
+	}
+	return errors.Join(s.control.Close(), s.init.wait(), s.init.Close(), s.group.Remove())
+}

@@ -1,0 +1,167 @@
+package edit
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A History holds the recent edits of one file. The zero History knows of none. Its owner discards it when
+// the file is replaced or removed, and may discard it once no live attempt forked before its Version.
+type History struct {
+	version, size uint64 // of the file after the last edit
+	floor         uint64 // the oldest base that records reaches back to
+	forgotten     int    // how many records came before records[0]
+	// records grows at its end and shrinks at its start, and no element changes, so snapshots share it.
+	records []record
+	// writers lists, oldest first, the remembered splices that wrote each name.
+	writers map[string][]writer
+}
+
+type record struct {
+	*pb.PastEdit
+	// spans[level] sums up the block of that level which ends with this record.
+	spans []span
+}
+
+type writer struct {
+	version uint64
+	splice  *pb.PastSplice
+}
+
+// Add records that an edit returned by Rebase was committed at version.
+//
+// An append is not remembered. Only the append rule makes them, and they depend on nothing, so an edit
+// of another kind can be concurrent with one only across a change of policy, which is a conflict anyway.
+func (h *History) Add(version uint64, e *pb.Edit) {
+	if isAppend(e) {
+		*h = History{version: version, size: Size(e), floor: version}
+		return
+	}
+	if h.version == 0 {
+		h.floor = e.BaseVersion
+	}
+	h.version, h.size = version, Size(e)
+	past := &pb.PastEdit{Version: version, BaseSize: e.BaseSize, Splices: make([]*pb.PastSplice, len(e.Splices))}
+	for i, s := range e.Splices {
+		past.Splices[i] = &pb.PastSplice{
+			Offset: int64(s.Offset), Removed: int64(s.Remove), Inserted: int64(len(s.Insert)),
+			Exclusive: s.Exclusive, Order: bytes.Clone(s.Order), Fact: factDigest(s), Writes: s.Writes,
+		}
+	}
+	h.remember(past)
+}
+
+func (h *History) remember(past *pb.PastEdit) {
+	if h.writers == nil {
+		h.writers = map[string][]writer{}
+	}
+	for _, s := range past.Splices {
+		for _, name := range s.Writes {
+			h.writers[name] = append(h.writers[name], writer{past.Version, s})
+		}
+	}
+	h.records = append(h.records, record{PastEdit: past})
+	h.summarize()
+}
+
+// factDigest identifies what a fact does, wherever it does it. It is nil for any other splice.
+func factDigest(s *pb.Splice) []byte {
+	if !s.Fact || len(s.Writes) == 0 {
+		return nil
+	}
+	text := binary.AppendUvarint(nil, s.Remove)
+	text = append(binary.AppendUvarint(text, uint64(len(s.Insert))), s.Insert...)
+	for _, name := range s.Writes {
+		text = append(binary.AppendUvarint(text, uint64(len(name))), name...)
+	}
+	digest := sha256.Sum256(text)
+	return digest[:]
+}
+
+// ForgetBelow drops what only an attempt that forked before version could need.
+func (h *History) ForgetBelow(version uint64) {
+	count := h.firstAfter(version)
+	for _, old := range h.records[:count] {
+		for _, s := range old.Splices {
+			for _, name := range s.Writes {
+				if h.writers[name] = h.writers[name][1:]; len(h.writers[name]) == 0 {
+					delete(h.writers, name)
+				}
+			}
+		}
+		h.floor = old.Version
+	}
+	h.records, h.forgotten = h.records[count:], h.forgotten+count
+	if len(h.records) == 0 {
+		h.records, h.writers, h.forgotten = nil, nil, 0
+	}
+}
+
+// firstAfter returns the index of the first record that is newer than version.
+func (h *History) firstAfter(version uint64) int {
+	index, found := slices.BinarySearchFunc(h.records, version, func(r record, version uint64) int {
+		return cmp.Compare(r.Version, version)
+	})
+	if found {
+		index++
+	}
+	return index
+}
+
+// writersAfter returns the splices that wrote name after version, oldest first.
+func (h *History) writersAfter(name string, version uint64) []writer {
+	all := h.writers[name]
+	index, _ := slices.BinarySearchFunc(all, version+1, func(w writer, version uint64) int {
+		return cmp.Compare(w.version, version)
+	})
+	return all[index:]
+}
+
+// Version returns the version of the last edit, or 0.
+func (h *History) Version() uint64 { return h.version }
+
+// Len returns how many edits are remembered. Appends take no room.
+func (h *History) Len() int { return len(h.records) }
+
+const snapshotFormat = 1
+
+// A Snapshot is a History at one moment. It stays valid while the History goes on changing.
+type Snapshot struct {
+	version, size, floor uint64
+	records              []record
+}
+
+// Snapshot takes constant time.
+func (h *History) Snapshot() Snapshot { return Snapshot{h.version, h.size, h.floor, h.records} }
+
+// Encode returns the form that Restore reads.
+func (s Snapshot) Encode() []byte {
+	stored := &pb.EditHistory{Format: snapshotFormat, Version: s.version, Size: s.size, Floor: s.floor}
+	for _, r := range s.records {
+		stored.Edits = append(stored.Edits, r.PastEdit)
+	}
+	encoded, _ := stored.MarshalVT() // It cannot fail: the generated code checks nothing.
+	return encoded
+}
+
+// Restore rebuilds a History from an encoded Snapshot.
+func Restore(encoded []byte) (*History, error) {
+	var stored pb.EditHistory
+	if err := stored.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("reading a file's edit history: %w", err)
+	}
+	if stored.Format != snapshotFormat {
+		return nil, fmt.Errorf("a file's edit history has format %d, and this program reads %d", stored.Format, snapshotFormat)
+	}
+	h := &History{version: stored.Version, size: stored.Size, floor: stored.Floor}
+	for _, past := range stored.Edits {
+		h.remember(past)
+	}
+	return h, nil
+}

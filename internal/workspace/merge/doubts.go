@@ -1,0 +1,121 @@
+package merge
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/merge/format"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Some files leave out facts on which their tool's verdict depends. Changes that might clash over such a fact do
+// clash, by names that start with doubt. Under a rule with a check they are not read: the check knows better.
+const (
+	doubt = "what the file does not say: "
+
+	requirements = doubt + "what each requirement needs of the others"
+	removals     = doubt + "whether a removed entry is still needed"
+	reliances    = doubt + "which entries a change relies on"
+	libraries    = doubt + "which native library each new package links"
+)
+
+func featuresOf(name string) string { return doubt + "which features of " + name + " are on offer" }
+
+func requestsTo(name string) string { return doubt + "which features of " + name + " are asked for" }
+
+func releasesOf(name string) string { return doubt + "which features of " + name + " are still used" }
+
+func (ch change) clash(read, written string) {
+	ch.Reads, ch.Writes = append(ch.Reads, read), append(ch.Writes, written)
+}
+
+func (ch change) any(has func(*format.Node) bool) (found bool) {
+	for _, node := range []*format.Node{ch.old, ch.new} {
+		if node != nil {
+			node.Walk(func(n *format.Node) { found = found || has(n) })
+		}
+	}
+	return found
+}
+
+func (c *comparison) addDoubts(before, after *graph) {
+	for _, ch := range c.changes {
+		if ch.any(func(n *format.Node) bool { return n.Opaque }) {
+			ch.clash(requirements, requirements)
+		}
+		if c.before.root.Links && ch.new != nil && len(ch.new.Provides) > 0 && (ch.old == nil || !after.owners[ch.new].Own) {
+			ch.clash(libraries, libraries)
+		}
+	}
+	if c.before.root.Unstated {
+		c.doubtRemovals()
+	}
+	if c.before.root.Features {
+		c.doubtFeatures(before, after)
+	}
+}
+
+// doubtRemovals makes a change that withdraws something clash with every other.
+func (c *comparison) doubtRemovals() {
+	offered := map[string]bool{}
+	for _, ch := range c.changes {
+		if ch.new != nil {
+			ch.new.Walk(func(n *format.Node) {
+				for _, offer := range n.Offers {
+					offered[offer] = true
+				}
+			})
+		}
+	}
+	withdraws := func(n *format.Node) bool {
+		return slices.ContainsFunc(n.Offers, func(offer string) bool { return !offered[offer] })
+	}
+	for _, ch := range c.changes {
+		if ch.clash(removals, reliances); ch.any(withdraws) {
+			ch.clash(reliances, removals)
+		}
+	}
+}
+
+// doubtFeatures serves a file that lists for each package only the dependencies that its users' features turn on,
+// and not those features. A new or changed user may ask for any feature of any package that it leads to, and
+// a user that goes may have been the last but one to ask.
+func (c *comparison) doubtFeatures(before, after *graph) {
+	var askers []string
+	for _, ch := range c.changes {
+		var released []string
+		if owner := before.owners[ch.old]; owner != nil {
+			ch.clash(requestsTo(owner.Provides[0]), featuresOf(owner.Provides[0]))
+		}
+		_, oldUses := before.contents(ch.old)
+		_, newUses := after.contents(ch.new)
+		for _, u := range oldUses {
+			released = append(released, u.need.Package)
+		}
+		for _, u := range newUses {
+			askers = append(askers, u.need.Package)
+		}
+		if owner := before.owners[ch.old]; owner != nil && !owner.Own {
+			released = append(released, owner.Provides[0])
+		}
+		if owner := after.owners[ch.new]; owner != nil && !owner.Own {
+			askers = append(askers, owner.Provides[0])
+		}
+		for _, name := range before.closure(released) {
+			if len(before.needed[name]) > 0 {
+				ch.clash(releasesOf(name), releasesOf(name))
+			}
+		}
+	}
+	// These belong to the edit as a whole, so that a package which both sides add is still one fact.
+	for _, name := range after.closure(askers) {
+		c.relied, c.asserted = append(c.relied, featuresOf(name)), append(c.asserted, requestsTo(name))
+	}
+}
+
+// waiveDoubts leaves to the rule's check whatever the file cannot tell.
+func waiveDoubts(splices []*pb.Splice) {
+	for _, s := range splices {
+		s.Reads = slices.DeleteFunc(s.Reads, func(name string) bool { return strings.HasPrefix(name, doubt) })
+	}
+}

@@ -1,0 +1,214 @@
+package format
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
+)
+
+// Changelog reads a changelog as sections that hold list items and then smaller sections.
+//
+// Seen as a tree, a release takes items out of "Unreleased", or takes that whole section away, however it
+// was typed. So a concurrent item either stays under its own heading or conflicts, and cannot be swept into
+// the release as it is by a merge of lines. To err on that side, every line at the margin that is not an item
+// is a heading, and a heading that looks like a release outranks all others whatever its markup.
+var Changelog = &Format{Name: "changelog", parse: parseChangelog, Plain: true}
+
+// Levels of headings. The six of Markdown lie between the first two.
+const (
+	releaseLevel = 0
+	labelLevel   = 7 // "Fixed:" or "**Fixed**"
+	textLevel    = 8
+)
+
+// Ranks order what is inserted at one place so that nothing comes under a heading that it was not written under.
+const (
+	itemRank    = "\x01"
+	listEndRank = "\x02"
+)
+
+func sectionRank(level int) string { return string(rune(3 + textLevel - level)) }
+
+var (
+	bullet        = lazy.Regexp(`^\s*([-*+•]|\d{1,3}[.)])(\s|$)`)
+	hashes        = lazy.Regexp(`^#{1,6}`)
+	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
+	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
+	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
+	linkTarget    = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
+	placeholder   = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
+)
+
+type section struct {
+	*Node
+	level int
+	// titles counts the headings among its children, since two may be equal.
+	titles map[string]int
+}
+
+type changelogParser struct {
+	text     string
+	lines    []line
+	open     []*section // the root, and then each section that the next line is in
+	releases []*Node
+}
+
+func parseChangelog(text string, start int) (*Node, error) {
+	if strings.IndexByte(text, 0) >= 0 {
+		return nil, errors.New("it is not text")
+	}
+	root := &section{Node: &Node{}, level: releaseLevel - 1}
+	p := changelogParser{text: text, lines: splitLines(text, start), open: []*section{root}}
+	for i := 0; i < len(p.lines); {
+		l, current := p.lines[i], p.open[len(p.open)-1]
+		count, level := p.heading(i)
+		switch {
+		case len(current.Children) == 0 && (l.blank() || (count == 0 || level == textLevel) && placeholder().MatchString(l.text)):
+			// These belong to the heading, so to add or remove a "No changes" is to replace the whole section.
+			count = 1
+		case count > 0:
+			p.openSection(l, p.lines[i+count-1], level)
+		default:
+			count = p.itemLength(i)
+			end := p.lines[i+count-1].end
+			current.Children = append(current.Children, &Node{
+				Key: strings.TrimSpace(text[l.start:end]), Start: l.start, End: end, Repeats: true, Rank: itemRank,
+			})
+		}
+		i += count
+		for _, s := range p.open {
+			s.End = p.lines[i-1].end
+		}
+	}
+	p.orderReleases()
+	return root.Node, nil
+}
+
+// orderReleases sorts new releases by version, in the direction that the file has, with an unnumbered one as the
+// newest. Two edits may not add the same version. Nor may they add two that have links which compare a
+// release with the one before, since one of the links would be stale.
+func (p *changelogParser) orderReleases() {
+	const compareLink = "/compare/"
+	linked := strings.Contains(p.text, compareLink)
+	var numbered []string
+	for _, release := range p.releases {
+		version := versionNumber().FindString(release.Key)
+		if version == "" {
+			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
+		} else {
+			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+version)
+			numbered = append(numbered, release.Rank)
+		}
+		if linked && (version != "" || strings.Contains(release.Key, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
+			release.Claims = append(release.Claims, "the chain of links between releases")
+		}
+	}
+	newestFirst := len(numbered) == 0 || numbered[0] >= numbered[len(numbered)-1]
+	for _, release := range p.releases {
+		rank := []byte(release.Rank)
+		for i := range rank {
+			if newestFirst {
+				rank[i] = ^rank[i]
+			}
+		}
+		release.Rank = sectionRank(releaseLevel) + string(rank)
+	}
+}
+
+func (p *changelogParser) openSection(first, last line, level int) {
+	// Two edits that each start an empty section's list also add the same blank line after it. One is enough.
+	if items := p.open[len(p.open)-1].Children; len(items) > 0 && items[len(items)-1].Key == "" {
+		blank := items[len(items)-1]
+		blank.Key, blank.Repeats, blank.Rank = "the blank line after the items", false, listEndRank
+	}
+	for p.open[len(p.open)-1].level >= level {
+		p.open = p.open[:len(p.open)-1]
+	}
+	parent := p.open[len(p.open)-1]
+	title := strings.Trim(p.text[first.start:last.end], "=-~^ \t\r\n")
+	if link := linkTarget().FindString(first.text); link != "" {
+		title = link
+	}
+	if parent.titles == nil {
+		parent.titles = map[string]int{}
+	}
+	if parent.titles[title]++; parent.titles[title] > 1 {
+		title = fmt.Sprintf("%s\n(%d)", title, parent.titles[title])
+	}
+	node := &Node{Key: title, Start: first.start, MayBeEmpty: true, Rank: sectionRank(level), Count: level != releaseLevel}
+	if level == releaseLevel {
+		p.releases = append(p.releases, node)
+	}
+	parent.Children = append(parent.Children, node)
+	p.open = append(p.open, &section{Node: node, level: level})
+}
+
+// underlineLevel returns the level of a heading with this line below it, or 0.
+func (p *changelogParser) underlineLevel(i int) int {
+	if i >= len(p.lines) {
+		return 0
+	}
+	text := strings.TrimRight(p.lines[i].text, " ")
+	if len(text) < 3 || strings.Trim(text, text[:1]) != "" {
+		return 0
+	}
+	return strings.IndexByte("=-~^", text[0]) + 1
+}
+
+// heading returns how many lines the heading at i takes, or 0 if there is none, and its level.
+func (p *changelogParser) heading(i int) (count, level int) {
+	l := p.lines[i]
+	title := l.text
+	switch {
+	case l.blank() || bullet().MatchString(title) || isFence(l):
+		return 0, 0
+	case p.underlineLevel(i) > 0 && p.underlineLevel(i+2) == p.underlineLevel(i) && !p.lines[i+1].blank():
+		count, level, title = 3, p.underlineLevel(i), p.lines[i+1].text
+	case title[0] == ' ' || title[0] == '\t':
+		return 0, 0
+	case title[0] == '#':
+		count, level = 1, len(hashes().FindString(title))
+	case p.underlineLevel(i+1) > 0:
+		count, level = 2, p.underlineLevel(i+1)
+	case linkTarget().MatchString(title):
+		return 1, textLevel
+	case releaseLine().MatchString(title):
+		return 1, releaseLevel
+	case label().MatchString(title):
+		return 1, labelLevel
+	default:
+		return 1, textLevel
+	}
+	if releaseTitle().MatchString(title) {
+		level = releaseLevel
+	}
+	return count, level
+}
+
+func isFence(l line) bool { return strings.HasPrefix(strings.TrimSpace(l.text), "```") }
+
+// itemLength returns how many lines the item at i takes: its own, the wrapped and indented ones, and code blocks.
+func (p *changelogParser) itemLength(i int) int {
+	first := p.lines[i]
+	if first.blank() {
+		return 1
+	}
+	margin := func(l line) int { return len(l.text) - len(strings.TrimLeft(l.text, " \t")) }
+	end, fenced := i+1, isFence(first)
+	for next := end; next < len(p.lines); next++ {
+		l := p.lines[next]
+		if l.blank() {
+			continue
+		}
+		if !fenced && margin(l) <= margin(first) {
+			if count, level := p.heading(next); next > end || bullet().MatchString(l.text) || (count > 0 && level != textLevel) {
+				break
+			}
+		}
+		end, fenced = next+1, fenced != isFence(l)
+	}
+	return end - i
+}

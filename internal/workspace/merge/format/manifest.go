@@ -1,0 +1,177 @@
+package format
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
+)
+
+// A lockfile merges only in a commit whose manifest merges too, so the TOML manifests are formats as well.
+var (
+	cargoManifest = &Format{Name: "Cargo.toml", parse: parseManifest}
+	pyproject     = &Format{Name: "pyproject.toml", parse: parseManifest}
+)
+
+// A statement is a table's header or a key with its value.
+type statement struct {
+	kind unstable.Kind
+	path []string
+	// first and last are indexes of lines.
+	first, last int
+	isNumber    bool
+}
+
+// statementsOf finds where each statement starts with a full parser, since people write these files.
+func statementsOf(text []byte, lineCount int) ([]statement, error) {
+	if err := toml.Unmarshal(text, new(map[string]any)); err != nil {
+		return nil, err
+	}
+	var statements []statement
+	var parser unstable.Parser
+	number, counted := 0, 0
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		s := statement{kind: expression.Kind, last: lineCount - 1}
+		for keys := expression.Key(); keys.Next(); {
+			for ; counted < int(keys.Node().Raw.Offset); counted++ {
+				if text[counted] == '\n' {
+					number++
+				}
+			}
+			s.path, s.first = append(s.path, string(keys.Node().Data)), number
+		}
+		s.isNumber = s.kind == unstable.KeyValue && expression.Value().Kind == unstable.Integer
+		if len(statements) > 0 {
+			statements[len(statements)-1].last = s.first - 1
+		}
+		statements = append(statements, s)
+	}
+	return statements, parser.Error()
+}
+
+func parseManifest(text string, start int) (*Node, error) {
+	lines := splitLines(text, start)
+	statements, err := statementsOf([]byte(text[start:]), len(lines))
+	if err != nil {
+		return nil, err
+	}
+	root := &Node{}
+	group, table, next := root, []string(nil), 0
+	add := func(node *Node) { group.Children, group.End = append(group.Children, node), node.End }
+	headers := map[string]int{}
+	for _, s := range statements {
+		for ; next < s.first; next++ {
+			add(lines[next].remark())
+		}
+		// A line with a closing quote of a long string may look like a comment.
+		for s.last > s.first && lines[s.last].isRemark() && !strings.Contains(lines[s.last].text, `"""`) && !strings.Contains(lines[s.last].text, "'''") {
+			s.last--
+		}
+		if next = s.last + 1; s.kind == unstable.KeyValue {
+			add(manifestEntry(table, s, lines[s.first:next]))
+			continue
+		}
+		table = s.path
+		header := "[" + strings.Join(table, ".") + "]"
+		group = &Node{Key: header, Start: lines[s.first].start, End: lines[s.last].end, MayBeEmpty: true, Rank: "\xfe" + header, Claims: definitions(table, 1)}
+		if headers[header]++; s.kind == unstable.ArrayTable || headers[header] > 1 {
+			group.Key, group.Fixed = fmt.Sprint(header, " ", headers[header]), true
+		}
+		if len(table) > 1 && strings.HasSuffix(table[len(table)-2], "dependencies") {
+			group.Provides = table[len(table)-1:]
+		}
+		group.Fixed = group.Fixed || resolverSetting().MatchString(strings.Join(table, "."))
+		root.Children = append(root.Children, group)
+	}
+	for ; next < len(lines); next++ {
+		add(lines[next].remark())
+	}
+	return root, nil
+}
+
+// definitions names the tables that a path defines from some length on. TOML can define one by a header,
+// by a dotted key or by an inline table, and does not allow two of them.
+func definitions(path []string, from int) (names []string) {
+	for length := from; length <= len(path); length++ {
+		names = append(names, "the definition of "+strings.Join(path[:length], "."))
+	}
+	return names
+}
+
+var (
+	requirementList = lazy.Regexp(`^(project\.dependencies|project\.optional-dependencies\..*|dependency-groups\..*|tool\.uv\.dev-dependencies)$`)
+	quotedName      = lazy.Regexp(`["'](?:dep:)?([A-Za-z0-9][\w.-]*)`)
+)
+
+func manifestEntry(table []string, s statement, lines []line) *Node {
+	path := slices.Concat(table, s.path)
+	field := tomlField{key: strings.Join(s.path, "."), start: lines[0].start, end: lines[len(lines)-1].end}
+	node := field.leaf()
+	switch name := strings.Join(path, "."); {
+	case len(lines) > 2 && strings.HasSuffix(lines[0].text, "= [") && lines[len(lines)-1].text == "]" &&
+		(requirementList().MatchString(name) || name == "workspace.members"):
+		field.elements = lines[1 : len(lines)-1]
+		node = field.references(soleRequirement)
+	case len(path) == 2 && path[0] == "features":
+		node.Provides, node.Needs = path[1:], quotedNames(lines)
+	case len(table) > 0 && strings.HasSuffix(table[len(table)-1], "dependencies"):
+		node.Provides = s.path[:1]
+	case len(table) > 1 && strings.HasSuffix(table[len(table)-2], "dependencies"):
+		node.Needs = []Need{{Package: table[len(table)-1]}}
+	}
+	if len(node.Children) == 0 && requirementList().MatchString(strings.Join(path, ".")) {
+		node.Needs = quotedNames(lines)
+	}
+	steer(node, path, lines)
+	node.Count, node.Claims = s.isNumber || field.key == "version", definitions(path, len(table)+1)
+	return node
+}
+
+func quotedNames(lines []line) (needs []Need) {
+	for _, l := range lines {
+		for _, found := range quotedName().FindAllStringSubmatch(l.text, -1) {
+			needs = append(needs, Need{Package: found[1]})
+		}
+	}
+	return needs
+}
+
+var (
+	// resolverSetting matches the keys that change how every dependency is resolved.
+	resolverSetting = lazy.Regexp(`^(patch|replace|(package|workspace|workspace\.package)\.(resolver|edition|links)|project\.requires-python|` +
+		`tool\.uv\.((override|constraint)-dependencies|environments|conflicts|resolution|prerelease|exclude-newer))(\.|$)`)
+	featureKey     = lazy.Regexp(`dependencies\.[^.]+\.(default[-_])?features$`)
+	inlineFeatures = lazy.Regexp(`default[-_]features\s*=\s*\w+|\bfeatures\s*=\s*\[[^\]]*`)
+	foreignFeature = lazy.Regexp(`["'][\w-]+\??/[^"']+`)
+)
+
+// steer marks what changes the resolution of other entries. That includes the features asked of a dependency:
+// they may turn on what is locked only for another's sake, and Cargo.lock does not show them.
+func steer(node *Node, path []string, lines []line) {
+	name, text := strings.Join(path, "."), ""
+	for _, l := range lines {
+		text += l.text
+	}
+	node.Fixed = resolverSetting().MatchString(name) || featureKey().MatchString(name)
+	switch {
+	case path[0] == "features":
+		node.Fixed = foreignFeature().MatchString(text)
+	case len(node.Provides) > 0:
+		node.Options = strings.Join(inlineFeatures().FindAllString(text, -1), " ")
+	}
+}
+
+var soleString = lazy.Regexp(`^\s*"([A-Za-z0-9][\w./-]*)[^"]*",$`)
+
+// soleRequirement returns the project on a line that holds one string and nothing else.
+func soleRequirement(text string) []Need {
+	if found := soleString().FindStringSubmatch(text); found != nil {
+		return []Need{{Package: pythonName(found[1])}}
+	}
+	return nil
+}

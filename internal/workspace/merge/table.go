@@ -1,0 +1,97 @@
+package merge
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/merge/format"
+)
+
+// A table is a parsed file whose entries can be got and set by key.
+type table struct {
+	document
+	pairs *format.Pairs
+}
+
+func openTable(f *format.Format, text string) (*table, error) {
+	if f.Pairs == nil {
+		return nil, fmt.Errorf("an entry of a %s is not one value: rewrite the file instead", f.Name)
+	}
+	parsed, err := parse(f, text)
+	return &table{parsed, f.Pairs}, err
+}
+
+// find follows a key's path as far as it exists. It returns the last node reached and the keys left over.
+func (t *table) find(key string) (*format.Node, []string) {
+	node, path := t.root, t.pairs.Path(t.root, key)
+	for len(path) > 0 && node.Child(path[0]) != nil {
+		node, path = node.Child(path[0]), path[1:]
+	}
+	return node, path
+}
+
+// Get returns a key's value.
+func (t *table) Get(key string) (string, bool) {
+	node, missing := t.find(key)
+	if len(missing) > 0 {
+		return "", false
+	}
+	from, to := t.pairs.Value(t.of(node), node.Key)
+	return t.of(node)[from:to], true
+}
+
+// Names returns the entries that any edit which changes Get's answer writes, or nil if there is no such list.
+func (t *table) Names(key string) []string {
+	node, missing := t.find(key)
+	if len(missing) > 1 || (len(missing) == 1 && (t.pairs.Scattered || len(node.Children) == 0)) {
+		return nil
+	}
+	path := t.pairs.Path(t.root, key)
+	return append(presences(path[:len(path)-1]), nameOf(path))
+}
+
+// Set returns the text with a key's value replaced, or with a new entry before the first that sorts after it.
+func (t *table) Set(key, value string) (string, error) {
+	if err := t.pairs.Check(key, value); err != nil {
+		return "", err
+	}
+	node, missing := t.find(key)
+	if len(missing) == 0 {
+		from, to := t.pairs.Value(t.of(node), node.Key)
+		return t.text[:node.Start+from] + value + t.text[node.Start+to:], nil
+	}
+	if len(missing) > 1 || (len(node.Children) == 0 && (node != t.root || node.Commas)) {
+		return "", fmt.Errorf("the file has no list of entries to which %q could be added: rewrite it instead", key)
+	}
+	// Going in right after an entry leaves each comment with the entry below it.
+	order, _ := node.OrderOf(&format.Node{Key: missing[0]})
+	offset, _ := interior(node)
+	sibling, first := "", true
+	for _, child := range node.Children {
+		childOrder, isEntry := node.OrderOf(child)
+		if !isEntry {
+			continue
+		}
+		sibling = t.of(child)
+		if childOrder > order {
+			if first {
+				offset = child.Start
+			}
+			break
+		}
+		offset, first = child.End, false
+	}
+	if node.Commas {
+		key = missing[0]
+	}
+	entry := t.pairs.Entry(key, value, sibling)
+	switch firstLine, _, _ := strings.Cut(t.text, "\n"); {
+	case node.Commas && first:
+		entry += ","
+	case node.Commas:
+		entry = "," + entry
+	case strings.HasSuffix(firstLine, "\r"):
+		entry = strings.ReplaceAll(entry, "\n", "\r\n")
+	}
+	return t.text[:offset] + entry + t.text[offset:], nil
+}

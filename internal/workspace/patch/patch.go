@@ -1,0 +1,74 @@
+// Package patch shows changed files as git does.
+package patch
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"syscall"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/merge"
+)
+
+// Kind returns "add", "delete" or "modify".
+func Kind(diff *api.FileDiff) string {
+	switch {
+	case diff.Before == nil:
+		return "add"
+	case diff.After == nil:
+		return "delete"
+	}
+	return "modify"
+}
+
+// Write writes one file's change in the form that `git apply` reads.
+func Write(out io.Writer, diff *api.FileDiff) {
+	path, _ := api.UnquotePath(diff.Path) // the gateway quoted it
+	before, after := quote("a/"+path), quote("b/"+path)
+	fmt.Fprintf(out, "diff --git %s %s\n", before, after)
+	switch oldMode, newMode := gitMode(diff.Before), gitMode(diff.After); {
+	case diff.Before == nil:
+		fmt.Fprintf(out, "new file mode %o\n", newMode)
+		before = "/dev/null"
+	case diff.After == nil:
+		fmt.Fprintf(out, "deleted file mode %o\n", oldMode)
+		after = "/dev/null"
+	case oldMode != newMode:
+		fmt.Fprintf(out, "old mode %o\nnew mode %o\n", oldMode, newMode)
+	}
+	switch oldData, newData := diff.Before.GetData(), diff.After.GetData(); {
+	case diff.DataOmitted:
+		fmt.Fprintf(out, "Files %s and %s are too large to compare\n", before, after)
+	case bytes.Equal(oldData, newData):
+	case bytes.IndexByte(oldData, 0) >= 0 || bytes.IndexByte(newData, 0) >= 0:
+		fmt.Fprintf(out, "Binary files %s and %s differ\n", before, after)
+	default:
+		fmt.Fprint(out, merge.Unified(before, after, oldData, newData))
+	}
+}
+
+func gitMode(file *api.File) uint32 {
+	mode := file.GetEntry().GetMode()
+	if mode&syscall.S_IFMT == syscall.S_IFLNK {
+		return syscall.S_IFLNK
+	}
+	return mode
+}
+
+// quote leaves a plain name alone, and otherwise escapes each byte that is not printable ASCII.
+func quote(name string) string {
+	var quoted strings.Builder
+	for _, b := range []byte(name) {
+		if b < ' ' || b > '~' || b == '"' || b == '\\' {
+			fmt.Fprintf(&quoted, `\%03o`, b)
+		} else {
+			quoted.WriteByte(b)
+		}
+	}
+	if quoted.Len() == len(name) {
+		return name
+	}
+	return `"` + quoted.String() + `"`
+}

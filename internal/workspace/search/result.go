@@ -1,0 +1,275 @@
+package search
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"maps"
+	"slices"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Source is the committed workspace, at any version.
+type Source interface {
+	// Scan returns every page of every shard.
+	Scan(ctx context.Context, version uint64, spec *pb.Search) ([]*pb.ScanReply, error)
+	// Changed visits the wanted paths that changed between two versions, as they are at the second, which may be the earlier.
+	Changed(ctx context.Context, from, to uint64, wanted func(path string) bool, visit func(File) error) error
+	Lookup(ctx context.Context, version uint64, paths []string) ([]*pb.Entry, error)
+	// Read returns the first bytes of a file.
+	Read(ctx context.Context, version uint64, file File, length uint64) ([]byte, error)
+	// Worked hears of each file that the caller has tried itself: its bytes, and the steps that matching took.
+	Worked(bytes, steps int)
+}
+
+// stride is how many versions are followed at a time. A long gap is never a reason to scan again: while many
+// searches wait for the stores, each scan would leave a gap as long as the one that it closed.
+const stride = 2048
+
+// ErrScanAgain is the error of Source.Changed, before any visit, when the changes are too many to list.
+var ErrScanAgain = errors.New("too much has changed")
+
+// A File is what a path holds, which may be nothing.
+type File struct {
+	Path  string
+	Entry *pb.Entry
+}
+
+// A Result remembers what a search gave, and follows the workspace to tell whether it still would.
+type Result struct {
+	filter
+	// Spec has the hash of the result.
+	Spec *pb.Search
+	// Version is how far it has followed.
+	Version uint64
+
+	hits      map[string]fingerprint
+	differing map[string]bool
+	seed      maphash.Seed
+}
+
+// A fingerprint has hashes of the hit at one path, or zero for none.
+type fingerprint struct {
+	// given is in the result. now is at Version, before the filter.
+	given, now uint64
+	isDir      bool
+}
+
+// Run answers a search, which was compiled from spec. The hits are in no order.
+func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version uint64) (*Result, []agent.Hit, error) {
+	r := &Result{filter: newFilter(s), Spec: spec.CloneVT(), Version: version, differing: map[string]bool{}, seed: maphash.MakeSeed()}
+	hits, err := r.scan(ctx, source)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.hits = make(map[string]fingerprint, len(hits))
+	var encoder hitEncoder
+	var sum [sha256.Size / 8]uint64
+	hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {
+		encoded := encoder.encode(&hit)
+		p := fingerprint{now: maphash.Bytes(r.seed, encoded) | 1, isDir: hit.Kind == agent.HitDirectory}
+		if !r.leavesOut(hit.Path, hit.Kind) {
+			p.given = p.now
+			hash := sha256.Sum256(encoded)
+			for i := range sum {
+				sum[i] += binary.LittleEndian.Uint64(hash[8*i:])
+			}
+		}
+		r.hits[hit.Path] = p
+		return p.given == 0
+	})
+	r.Spec.Sum, err = binary.Append(nil, binary.LittleEndian, sum)
+	return r, hits, err
+}
+
+// A hitEncoder reuses its memory. Commits hold sums over its encoding, which is therefore part of the stored format.
+type hitEncoder struct{ encoded []byte }
+
+func (e *hitEncoder) encode(hit *agent.Hit) []byte {
+	b := append(append(append(append(e.encoded[:0], hit.Kind...), 0), hit.Path...), 0)
+	b = binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, hit.Count), hit.Size), hit.MtimeNs)
+	for _, line := range hit.Lines {
+		length := int64(len(line.Text))
+		if !line.Match {
+			length = -length
+		}
+		b = append(binary.AppendVarint(binary.AppendVarint(binary.AppendVarint(b, line.Number), line.Offset), length), line.Text...)
+	}
+	e.encoded = b
+	return b
+}
+
+// scan returns the hits at Version before the filter, and gives that its files.
+func (r *Result) scan(ctx context.Context, source Source) (hits []agent.Hit, err error) {
+	r.filter = newFilter(r.Search)
+	for _, own := range r.Spec.IgnoreFiles {
+		r.setFile(own.Path, own.Content)
+	}
+	pages, err := source.Scan(ctx, r.Version, r.Spec)
+	if err != nil {
+		return nil, err
+	}
+	above := r.ignoreFilesAbove()
+	entries, err := source.Lookup(ctx, r.Version, above)
+	if err != nil {
+		return nil, err
+	}
+	var untried []File
+	for i, path := range above {
+		untried = append(untried, File{path, entries[i]})
+	}
+	fields := 0
+	for _, page := range pages {
+		fields += len(page.Hits)
+	}
+	hits = make([]agent.Hit, 0, fields/2)
+	for _, page := range pages {
+		hits = agent.AppendHits(hits, page.Hits)
+		for _, entry := range page.Untried {
+			untried = append(untried, File{entry.Name, entry})
+		}
+	}
+	for _, file := range untried {
+		hit, err := r.take(ctx, source, file)
+		if err != nil {
+			return nil, err
+		} else if hit.Kind != "" {
+			hits = append(hits, hit)
+		}
+	}
+	return hits, nil
+}
+
+// take tries a file at Version, and gives it to the filter if it is an ignore file.
+func (r *Result) take(ctx context.Context, source Source, file File) (agent.Hit, error) {
+	if err := ctx.Err(); err != nil {
+		return agent.Hit{}, err
+	}
+	bytes, steps := 0, r.Steps()
+	defer func() { source.Worked(bytes, r.Steps()-steps) }()
+	read := func(length uint64) ([]byte, error) {
+		bytes += int(length)
+		return source.Read(ctx, r.Version, file, length)
+	}
+	if r.ObeysFile(file.Path) && !slices.ContainsFunc(r.Spec.IgnoreFiles, func(own *pb.Search_IgnoreFile) bool { return own.Path == file.Path }) {
+		var content []byte
+		if KindOf(file.Entry) == agent.HitFile {
+			var err error
+			if content, err = read(min(file.Entry.Size, gitignore.MaxFileSize)); err != nil {
+				return agent.Hit{}, err
+			}
+		}
+		r.setFile(file.Path, content)
+	}
+	return r.Try(file.Path, file.Entry, MaxFileSize, read)
+}
+
+// Keeps reports whether a path under the search's directory is neither hidden nor ignored.
+func (r *Result) Keeps(path string, kind agent.HitKind) bool { return !r.leavesOut(path, kind) }
+
+// Clone returns a result that can follow the workspace by itself.
+func (r *Result) Clone() (*Result, error) {
+	s, err := Compile(r.Spec)
+	clone := *r
+	clone.filter, clone.hits, clone.differing = newFilter(s), maps.Clone(r.hits), maps.Clone(r.differing)
+	clone.files = maps.Clone(r.files)
+	return &clone, err
+}
+
+// Follow brings the result to another version. After an error it is of no more use.
+func (r *Result) Follow(ctx context.Context, source Source, version uint64) error {
+	var encoder hitEncoder
+	refilter := false
+	visit := func(file File) error {
+		hit, err := r.take(ctx, source, file)
+		refilter = refilter || r.ObeysFile(file.Path)
+		r.update(file.Path, &hit, &encoder)
+		return err
+	}
+	for from := r.Version; from != version; from = r.Version {
+		r.Version = min(version, from+stride)
+		if err := source.Changed(ctx, from, r.Version, r.Covers, visit); errors.Is(err, ErrScanAgain) {
+			r.Version = version
+			return r.rescan(ctx, source)
+		} else if err != nil {
+			return err
+		}
+	}
+	if refilter {
+		r.compareAll()
+	}
+	return nil
+}
+
+func (r *Result) rescan(ctx context.Context, source Source) error {
+	hits, err := r.scan(ctx, source)
+	for path, p := range r.hits {
+		r.hits[path] = fingerprint{given: p.given}
+	}
+	var encoder hitEncoder
+	for i := range hits {
+		r.update(hits[i].Path, &hits[i], &encoder)
+	}
+	r.compareAll()
+	return err
+}
+
+func (r *Result) update(path string, hit *agent.Hit, encoder *hitEncoder) {
+	before, known := r.hits[path]
+	p := fingerprint{given: before.given, isDir: hit.Kind == agent.HitDirectory}
+	if hit.Kind == "" && !known {
+		return
+	} else if hit.Kind != "" {
+		p.now = maphash.Bytes(r.seed, encoder.encode(hit)) | 1
+	}
+	r.compare(path, p)
+}
+
+func (r *Result) compareAll() {
+	for path, p := range r.hits {
+		r.compare(path, p)
+	}
+}
+
+func (r *Result) compare(path string, p fingerprint) {
+	if p.given == 0 && p.now == 0 {
+		delete(r.hits, path)
+	} else {
+		r.hits[path] = p
+	}
+	kind, shown := agent.HitFile, p.now
+	if p.isDir {
+		kind = agent.HitDirectory
+	}
+	if shown != 0 && r.leavesOut(path, kind) {
+		shown = 0
+	}
+	if delete(r.differing, path); shown != p.given {
+		r.differing[path] = true
+	}
+}
+
+// Differs returns the first path whose hit at Version is not the one that was given, or "" if there is none.
+func (r *Result) Differs() (first string) {
+	for path := range r.differing {
+		if first == "" || path < first {
+			first = path
+		}
+	}
+	return first
+}
+
+// Memory is about how many bytes the result holds.
+func (r *Result) Memory() int64 {
+	const perPath, perState = 128, 1 << 10
+	size := int64(perPath*(len(r.hits)+len(r.dirs)+len(r.entered)) + 2*r.Spec.SizeVT())
+	if r.matcher != nil {
+		size += int64(perState*len(r.matcher.automaton.states) + cap(r.matcher.lowered))
+	}
+	return size
+}
