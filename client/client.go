@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
@@ -99,7 +99,7 @@ func baseURL(address string) string {
 	if strings.Contains(address, "://") {
 		return address
 	}
-	if folder.Plaintext(address) {
+	if identity.Plaintext(address) {
 		return "http://" + address
 	}
 	return "https://" + address

@@ -5,7 +5,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // FromEnvironment returns the options for the cluster that the command line would use: the gateways in
@@ -19,7 +19,7 @@ func FromEnvironment() (Options, error) {
 		}
 		return Options{Addresses: addresses, Token: token}, nil
 	}
-	dir, err := folder.Default()
+	dir, err := identity.Default()
 	if err != nil {
 		return Options{}, err
 	}
@@ -30,7 +30,7 @@ func FromEnvironment() (Options, error) {
 func FromFolder(dir string) (Options, error) { return fromFolder(dir, "") }
 
 func fromFolder(dir, token string) (Options, error) {
-	cluster, err := folder.Open(dir)
+	cluster, err := identity.Open(dir)
 	if err != nil {
 		return Options{}, err
 	}

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/pace"
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
@@ -200,7 +200,7 @@ func (l *lane) take(tag uint64) *pipelined {
 // send writes whatever has gathered since its last write, so batches grow with the load and an idle lane adds no delay.
 func (l *lane) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.RunRequests, api.RunResults]) {
 	defer func() { _ = stream.CloseRequest() }()
-	var pacer pace.Pacer
+	var pacer batching.Pacer
 	for {
 		select {
 		case <-l.wake:

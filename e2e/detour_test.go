@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // Nobody elects another leader here, since this one keeps its majority.
@@ -12,7 +12,7 @@ func TestNodesCutOffFromOnlyTheLeaderGoThroughFollowers(t *testing.T) {
 	c := up(t)
 	void := succeeds(net.Listen("tcp", "127.0.0.1:0"))(t)
 	defer void.Close()
-	settings := succeeds(folder.Open(c.dir))(t)
+	settings := succeeds(identity.Open(c.dir))(t)
 	leader := succeeds(settings.Member(c.leader().Name))(t)
 	cutOff := []string{"gateway-1", "gateway-2", "worker-1", "worker-2", "store-1"}
 	settings.Routes = map[string]map[string]string{}

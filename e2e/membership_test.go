@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -68,7 +68,7 @@ func TestEveryKindOfNodeCanBeReplaced(t *testing.T) {
 func TestANodeThatNeverStartedCanBeRemoved(t *testing.T) {
 	c := up(t)
 	added := succeeds(local.Open(c.dir))(t)
-	worker := succeeds(added.Add(folder.Worker))(t)
+	worker := succeeds(added.Add(identity.Worker))(t)
 	c.must(added.Save())
 	c.ok("node", "remove", worker.Name)
 	if nodes := c.nodes(); slices.ContainsFunc(nodes, func(n nodeStatus) bool { return n.Name == worker.Name }) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -26,7 +26,7 @@ func TestOnlyTheUsersOwnClusterIsOnLocalhost(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", state)
 	var hosts []string
 	for _, name := range []string{"branchyard", "second", "third"} {
-		for _, member := range succeeds(local.Create(filepath.Join(state, name), local.DefaultSize(), folder.Options{Shards: 1}))(t).Members {
+		for _, member := range succeeds(local.Create(filepath.Join(state, name), local.DefaultSize(), identity.Options{Shards: 1}))(t).Members {
 			for _, address := range []string{member.Address, member.HTTPAddress} {
 				if host, _, _ := net.SplitHostPort(address); !slices.Contains(hosts, host) {
 					hosts = append(hosts, host)

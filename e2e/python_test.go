@@ -16,7 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
@@ -101,7 +101,7 @@ assert all(Cluster.from_environment().start("true").wait().committed for _ in ra
 // The token goes only to a gateway whose certificate the token's own authority signed.
 func TestPythonPinsTLS(t *testing.T) {
 	c := up(t)
-	own, err := folder.Open(c.dir)
+	own, err := identity.Open(c.dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,8 +111,8 @@ func TestPythonPinsTLS(t *testing.T) {
 		}
 		return credentials
 	}
-	gateway := must(own.Issue("g", folder.Gateway, ""))
-	foreign := must(must(pki.NewAuthority()).Issue("g", folder.Gateway, ""))
+	gateway := must(own.Issue("g", identity.Gateway, ""))
+	foreign := must(must(pki.NewAuthority()).Issue("g", identity.Gateway, ""))
 	borrowed := foreign
 	borrowed.Authority = gateway.Authority
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: own.Gateways()[0]})
@@ -120,7 +120,7 @@ func TestPythonPinsTLS(t *testing.T) {
 		"committed":                 gateway,
 		"for another cluster":       foreign,
 		"CERTIFICATE_VERIFY_FAILED": borrowed,
-		"is not a gateway":          must(own.Issue("w", folder.Worker, "")),
+		"is not a gateway":          must(own.Issue("w", identity.Worker, "")),
 	} {
 		var reached atomic.Bool
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // restartingAgent leaves its attempt's number in a file that is too large for the log, and stalls in its first attempt.
@@ -29,7 +29,7 @@ func (c *cluster) startsAgain(id string) {
 
 func (c *cluster) goClient(gateways ...nodeStatus) *client.Client {
 	c.t.Helper()
-	own, err := folder.Open(c.dir)
+	own, err := identity.Open(c.dir)
 	c.must(err)
 	token, err := own.AdminToken()
 	c.must(err)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 )
 
 // toolRole is the name under which the benchmark's own CPU time is reported.
@@ -21,12 +21,12 @@ type CPU struct {
 func (o *offering) measureCPU() CPU {
 	o.sleepUntil(o.ctx, 0)
 	before, err := o.Client.Status(o.ctx)
-	toolBefore := tune.CPU()
+	toolBefore := goruntime.CPU()
 	if err != nil {
 		return CPU{}
 	}
 	<-o.arriving.Done()
-	tool := tune.CPU() - toolBefore
+	tool := goruntime.CPU() - toolBefore
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 2*time.Second)
 	defer cancel()
 	after, err := o.Client.Status(ctx)

@@ -7,7 +7,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 // transfer calls visit for each index below count that is this part's, several at a time.
 // Those under way have a client each if they can, so that they are spread over gateways and connections.
 func (b *Bench) transfer(ctx context.Context, count, part, parts int, visit func(ctx context.Context, c *client.Client, i int) error) error {
-	idle := make(chan *client.Client, min(tune.Cores, mostTransfers))
+	idle := make(chan *client.Client, min(goruntime.Cores, mostTransfers))
 	for range cap(idle) {
 		if b.Dial == nil {
 			idle <- b.Client

@@ -9,7 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -121,7 +121,7 @@ func activityOf(samples []useSample, tenants []*api.Tenant, shown func(tenant st
 func (g *gateway) commitLatencies(ctx context.Context, request *pb.GetLatencies) map[uint64]uint64 {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
-	workers := slices.DeleteFunc(slices.Clone(g.link.Config().Nodes), func(n *pb.Node) bool { return n.Role != folder.Worker || n.Lost })
+	workers := slices.DeleteFunc(slices.Clone(g.link.Config().Nodes), func(n *pb.Node) bool { return n.Role != identity.Worker || n.Lost })
 	asked := min(len(workers), latencyWorkers)
 	replies := make(chan *pb.Latencies, asked)
 	for i := range asked {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -44,7 +44,7 @@ type bundler struct {
 
 // update takes this gateway's part of the workers, which must be in the same order at every gateway.
 func (b *bundler) update(config *pb.Config, self string, workers []*worker) {
-	gateways := slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool { return n.Role != folder.Gateway || n.Lost })
+	gateways := slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool { return n.Role != identity.Gateway || n.Lost })
 	rank := slices.IndexFunc(gateways, func(n *pb.Node) bool { return n.Name == self })
 	b.own, b.open = nil, nil
 	for i := rank; rank >= 0 && i < len(workers); i += len(gateways) {

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -21,12 +21,12 @@ func TestOnlyABusyGatewayBundlesAndOnlyOnItsOwnIdleWorkers(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		peers := wire.NewPool(&tls.Config{ServerName: "worker"}, nil)
+		peers := rpc.NewPool(&tls.Config{ServerName: "worker"}, nil)
 		defer listener.Close()
 		defer peers.Close()
-		config := &pb.Config{Nodes: []*pb.Node{{Name: "first", Role: folder.Gateway}, {Name: "second", Role: folder.Gateway}}}
+		config := &pb.Config{Nodes: []*pb.Node{{Name: "first", Role: identity.Gateway}, {Name: "second", Role: identity.Gateway}}}
 		for i := range 100 {
-			config.Nodes = append(config.Nodes, &pb.Node{Name: strconv.Itoa(i), Role: folder.Worker, Address: listener.Addr().String()})
+			config.Nodes = append(config.Nodes, &pb.Node{Name: strconv.Itoa(i), Role: identity.Worker, Address: listener.Addr().String()})
 		}
 		p, now, counts := newPlacer("second", peers), time.Unix(1000, 0), map[int]int{}
 		p.update(config)

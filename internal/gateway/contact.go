@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -26,7 +26,7 @@ type contact struct {
 // soon returns a context that ends about one patience from now, or as soon as the gateway is cut off.
 func (c *contact) soon() context.Context { return *c.current.Load() }
 
-func keepContact(ctx context.Context, leader *link.Link) *contact {
+func keepContact(ctx context.Context, leader *leaderclient.Link) *contact {
 	c := &contact{}
 	connected, cutOff := context.WithCancel(ctx)
 	c.renew(connected)
@@ -53,7 +53,7 @@ func (c *contact) renew(connected context.Context) {
 	c.current.Store(&soon)
 }
 
-func reaches(ctx context.Context, leader *link.Link) bool {
+func reaches(ctx context.Context, leader *leaderclient.Link) bool {
 	ctx, cancel := context.WithTimeout(ctx, cutOffAfter)
 	defer cancel()
 	_, err := leader.Call(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})

@@ -7,7 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -64,7 +64,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 	return nil
 }
 
-func diffFiles(ctx context.Context, before, after snapshot.Snapshot, files []changedFile, stream *connect.ServerStream[api.FileDiff]) error {
+func diffFiles(ctx context.Context, before, after storeclient.Snapshot, files []changedFile, stream *connect.ServerStream[api.FileDiff]) error {
 	paths := make([]string, len(files))
 	for i, file := range files {
 		paths[i] = file.path
@@ -92,7 +92,7 @@ func diffFiles(ctx context.Context, before, after snapshot.Snapshot, files []cha
 	return nil
 }
 
-func diffSide(ctx context.Context, s snapshot.Snapshot, path string, entry *pb.Entry, omitData bool) (side *api.File, err error) {
+func diffSide(ctx context.Context, s storeclient.Snapshot, path string, entry *pb.Entry, omitData bool) (side *api.File, err error) {
 	if entry.Kind != pb.Entry_FILE {
 		return nil, nil
 	}

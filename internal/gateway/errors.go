@@ -10,8 +10,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -68,9 +68,9 @@ func public(err error) *connect.Error {
 		code = connect.CodeNotFound
 	case errors.Is(err, limits.ErrExceeded), errors.Is(err, limits.ErrBadPath):
 		code = connect.CodeInvalidArgument
-	case errors.Is(err, snapshot.ErrCollected):
+	case errors.Is(err, storeclient.ErrCollected):
 		code = connect.CodeOutOfRange
-	case errors.Is(err, dispatch.ErrUnsettled), errors.Is(err, wire.ErrUnreachable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, dispatch.ErrUnsettled), errors.Is(err, rpc.ErrUnreachable), errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		code = connect.CodeUnavailable
 	}
 	return failure(code, "%v", err)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -28,7 +28,7 @@ type execution struct {
 	dispatch.Run
 	quotas *tenantQuotas
 	// The last that was given the run.
-	worker *wire.Client
+	worker *rpc.Client
 	// Set if the gateway refused the request itself.
 	doubt *doubt
 	// The result has all of the run's output.
@@ -169,7 +169,7 @@ func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed
 	e.worker = target.client
 	executed, err := workerapi.Execute.Call(ctx, target.client, request)
 	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
-	if _, remote := errors.AsType[wire.RemoteError](err); remote || errors.Is(err, wire.ErrUnreachable) {
+	if _, remote := errors.AsType[rpc.RemoteError](err); remote || errors.Is(err, rpc.ErrUnreachable) {
 		executed, err = &pb.Executed{Status: pb.Response_FENCED}, nil
 	}
 	if executed.GetStatus() == pb.Response_FENCED {

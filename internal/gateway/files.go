@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -78,7 +78,7 @@ func (g *gateway) Read(ctx context.Context, request *api.PathRequest) (*api.File
 }
 
 // streamFile hands over a file of any size in pieces. Each piece gets a patience of its own, and a slow visit uses none.
-func streamFile(ctx context.Context, s snapshot.Snapshot, path string, file *pb.Entry, visit func([]byte) error) error {
+func streamFile(ctx context.Context, s storeclient.Snapshot, path string, file *pb.Entry, visit func([]byte) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(readPatience, cancel)
@@ -100,7 +100,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 // hashOf returns a file's SHA-256, which for a file with merged edits takes reading it.
-func hashOf(ctx context.Context, s snapshot.Snapshot, path string, file *pb.Entry) ([]byte, error) {
+func hashOf(ctx context.Context, s storeclient.Snapshot, path string, file *pb.Entry) ([]byte, error) {
 	if file.Edits == 0 {
 		return file.Body.GetSha256(), nil
 	}

@@ -13,9 +13,9 @@ import (
 
 	"github.com/branchyard/branchyard/api/apiconnect"
 	"github.com/branchyard/branchyard/internal/cluster/codec"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/gateway/dashboard"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -31,8 +31,8 @@ const (
 type gateway struct {
 	dispatch.Finder
 	node    *node.Node
-	link    *link.Link
-	stores  *snapshot.Client
+	link    *leaderclient.Link
+	stores  *storeclient.Client
 	heads   *sharedCall[*pb.Response]
 	placer  *placer
 	quotas  quotas
@@ -50,8 +50,8 @@ type gateway struct {
 func Serve(ctx context.Context, n *node.Node) error {
 	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
-	g.link = link.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
-	g.stores = snapshot.New(n.Peers, g.link.Config, cacheBytes)
+	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
+	g.stores = storeclient.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
 		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
 	}}
@@ -60,7 +60,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 
 	go g.followUse(ctx)
 	g.serveInvalidations(ctx)
-	link.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
+	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)
 	})

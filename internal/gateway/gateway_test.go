@@ -15,10 +15,10 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/api/apiconnect"
-	"github.com/branchyard/branchyard/internal/cluster/admit"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -44,12 +44,12 @@ func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {
 }
 
 func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
-	peers := wire.NewPool(&tls.Config{}, nil)
+	peers := rpc.NewPool(&tls.Config{}, nil)
 	defer peers.Close()
 	p, now := newPlacer("gateway", peers), time.Unix(1000, 0)
 	p.update(&pb.Config{Nodes: []*pb.Node{
-		{Name: "small", Role: folder.Worker, Cores: 1}, {Name: "large", Role: folder.Worker, Cores: 3},
-		{Name: "lost", Role: folder.Worker, Lost: true}, {Name: "draining", Role: folder.Worker, Draining: true}, {Name: "store", Role: folder.Store},
+		{Name: "small", Role: identity.Worker, Cores: 1}, {Name: "large", Role: identity.Worker, Cores: 3},
+		{Name: "lost", Role: identity.Worker, Lost: true}, {Name: "draining", Role: identity.Worker, Draining: true}, {Name: "store", Role: identity.Store},
 	}})
 	place := func(tenant string) map[string]int {
 		counts := map[string]int{}
@@ -80,7 +80,7 @@ func TestPlacementFollowsCoresAndPassesOverAWorkerThatRests(t *testing.T) {
 	if got := place("sixth"); got[behind.name] != 1 { // which keeps the tenant's share there
 		t.Errorf("with %s behind, runs went to %v", behind.name, got)
 	}
-	if now = now.Add(admit.BehindFor); len(place("seventh")) != 2 {
+	if now = now.Add(admission.BehindFor); len(place("seventh")) != 2 {
 		t.Error("a worker that has said nothing more is still taken to be behind")
 	}
 }
@@ -94,7 +94,7 @@ func TestBackwardsCoversEachKeptVersionOnce(t *testing.T) {
 					t.Fatalf("from %d: got %d to %d, want a range up to %d", newest, first, last, next)
 				}
 				if first < horizon {
-					return false, snapshot.ErrCollected
+					return false, storeclient.ErrCollected
 				}
 				next = first - 1
 				return false, nil

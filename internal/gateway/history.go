@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -28,7 +28,7 @@ func backwards(newest, count uint64, read func(first, last uint64) (enough bool,
 	for last, length := newest, uint64(128); length > 0 && newest-last < count; length = longest {
 		first := last - min(last, length-1)
 		switch enough, err := read(first, last); {
-		case errors.Is(err, snapshot.ErrCollected):
+		case errors.Is(err, storeclient.ErrCollected):
 			longest = (last - first + 1) / 2
 		case err != nil || enough || first == 0:
 			return err
@@ -41,7 +41,7 @@ func backwards(newest, count uint64, read func(first, last uint64) (enough bool,
 
 // unlessCollected lets a walk back through history end quietly where the history does.
 func unlessCollected(err error) error {
-	if errors.Is(err, snapshot.ErrCollected) {
+	if errors.Is(err, storeclient.ErrCollected) {
 		return nil
 	}
 	return err

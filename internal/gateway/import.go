@@ -13,7 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
@@ -34,9 +34,9 @@ const (
 // part publishes them all, so an import that fails at any point leaves nothing.
 type importer struct {
 	*ownRun
-	base snapshot.Snapshot
+	base storeclient.Snapshot
 	// seen is the client's base, if that is before the fork. The ledger forgets what changed before every live fork.
-	seen     *snapshot.Snapshot
+	seen     *storeclient.Snapshot
 	ordinals atomic.Uint32
 	chunks   uint32
 	// held is the part that goes in the commit itself.

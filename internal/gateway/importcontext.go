@@ -9,7 +9,7 @@ import (
 	"maps"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -65,7 +65,7 @@ func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefi
 	return nil
 }
 
-func contextValues(ctx context.Context, at snapshot.Snapshot, prefix string, rules access.Rules) (map[string][]byte, error) {
+func contextValues(ctx context.Context, at storeclient.Snapshot, prefix string, rules access.Rules) (map[string][]byte, error) {
 	values := map[string][]byte{}
 	entries := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 		return at.Keys(ctx, pb.Space_CONTEXT, prefix, "", true)

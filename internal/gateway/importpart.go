@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -27,7 +27,7 @@ type part struct {
 	mutations []*pb.Mutation
 	// What only the commit itself can carry: edits, and files that take a directory's place.
 	late    []*pb.Mutation
-	uploads []snapshot.Upload
+	uploads []storeclient.Upload
 	proofs  []*pb.StageProof
 }
 
@@ -36,7 +36,7 @@ func (p *part) take(other *part) {
 	if len(p.uploads) == 0 {
 		p.proofs = other.proofs
 	} else {
-		p.proofs = snapshot.JoinProofs(p.proofs, other.proofs)
+		p.proofs = storeclient.JoinProofs(p.proofs, other.proofs)
 	}
 	p.mutations, p.uploads, p.files = append(p.mutations, other.late...), append(p.uploads, other.uploads...), append(p.files, other.files...)
 	other.files = nil
@@ -222,9 +222,9 @@ func (i *importer) count(file *uploaded, m *pb.Mutation) {
 	}
 }
 
-func (i *importer) uploadOf(file *uploaded, body *pb.Body) snapshot.Upload {
+func (i *importer) uploadOf(file *uploaded, body *pb.Body) storeclient.Upload {
 	body.Serial, body.Ordinal = i.attempt.Serial, i.ordinals.Add(1)
-	upload := snapshot.Upload{Shard: keys.ShardOfPath(file.path, i.gateway.stores.Shards()), Body: body, Data: file.data}
+	upload := storeclient.Upload{Shard: keys.ShardOfPath(file.path, i.gateway.stores.Shards()), Body: body, Data: file.data}
 	if file.spool != nil {
 		upload.Source = file.spool
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/rope"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -32,7 +32,7 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
 func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, stream *connect.ServerStream[api.FileDiff]) error {
 	if end.Collected && end.Receipt.ChangesKept {
-		return snapshot.ErrCollected
+		return storeclient.ErrCollected
 	} else if end.KeptChanges == nil {
 		return notFound("run %q did not commit, and kept no changes", end.Receipt.Id)
 	}
@@ -67,7 +67,7 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 	return nil
 }
 
-func diffMutation(ctx context.Context, fork snapshot.Snapshot, old *pb.Entry, m *pb.Mutation) (diff *api.FileDiff, err error) {
+func diffMutation(ctx context.Context, fork storeclient.Snapshot, old *pb.Entry, m *pb.Mutation) (diff *api.FileDiff, err error) {
 	diff = &api.FileDiff{Path: api.QuotePath(m.Key), DataOmitted: max(old.Size, m.Body.GetSize()) > maxDiffSide}
 	if diff.Before, err = diffSide(ctx, fork, m.Key, old, diff.DataOmitted); err != nil || m.Op == pb.Mutation_DELETE_FILE {
 		return diff, err

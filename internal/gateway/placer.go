@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/admit"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -26,7 +26,7 @@ const (
 // A placer chooses the worker for each run, among those that answer. See admit.Spread.
 type placer struct {
 	self  string
-	peers *wire.Pool
+	peers *rpc.Pool
 
 	mutex   sync.Mutex
 	config  *pb.Config
@@ -37,12 +37,12 @@ type placer struct {
 
 type worker struct {
 	name      string
-	client    *wire.Client
-	load      *admit.Target // guarded by the placer's mutex
-	restUntil time.Time     // likewise
+	client    *rpc.Client
+	load      *admission.Target // guarded by the placer's mutex
+	restUntil time.Time         // likewise
 }
 
-func newPlacer(self string, peers *wire.Pool) *placer {
+func newPlacer(self string, peers *rpc.Pool) *placer {
 	return &placer{self: self, peers: peers, cursors: map[string]int{}}
 }
 
@@ -52,17 +52,17 @@ func (p *placer) update(config *pb.Config) {
 	if p.config == config {
 		return
 	}
-	known := map[string]*admit.Target{}
+	known := map[string]*admission.Target{}
 	for _, w := range p.workers {
 		known[w.name] = w.load
 	}
 	p.config, p.workers = config, nil
 	for _, n := range config.Nodes {
-		if n.Role != folder.Worker || n.Lost || n.Draining {
+		if n.Role != identity.Worker || n.Lost || n.Draining {
 			continue
 		}
 		if known[n.Name] == nil {
-			known[n.Name] = &admit.Target{}
+			known[n.Name] = &admission.Target{}
 		}
 		known[n.Name].Cores = int(max(n.Cores, 1))
 		p.workers = append(p.workers, &worker{name: n.Name, client: p.peers.To(n.Address), load: known[n.Name]})
@@ -97,7 +97,7 @@ func (p *placer) spread(now time.Time, tenant string) *worker {
 		cursor = rand.IntN(1 << 20)
 	}
 	p.cursors[tenant] = cursor + 1
-	i := admit.Spread(now, tenant, cursor, len(p.workers), func(i int) *admit.Target {
+	i := admission.Spread(now, tenant, cursor, len(p.workers), func(i int) *admission.Target {
 		if w := p.workers[i]; w.available(now) {
 			return w.load
 		}
@@ -137,9 +137,9 @@ func (w *worker) available(now time.Time) bool {
 }
 
 // reach returns the client for a worker by name, draining or not, or nil if the node is no worker.
-func (g *gateway) reach(name string) *wire.Client {
+func (g *gateway) reach(name string) *rpc.Client {
 	for _, n := range g.link.Config().Nodes {
-		if n.Name == name && n.Role == folder.Worker {
+		if n.Name == name && n.Role == identity.Worker {
 			return g.node.Peers.To(n.Address)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -38,7 +38,7 @@ func (g *gateway) askQueues(ctx context.Context, patience time.Duration, request
 	var workers errgroup.Group
 	var mutex sync.Mutex
 	for _, n := range g.link.Config().Nodes {
-		if n.Role != folder.Worker || n.Lost {
+		if n.Role != identity.Worker || n.Lost {
 			continue
 		}
 		workers.Go(func() error {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 )
 
 // What one tenant may have under way at one gateway.
@@ -29,7 +29,7 @@ type tenantQuotas struct {
 	calls, transfers     counted
 	excessCalls, resends counted
 	runs                 counted
-	throttle             admit.Throttle
+	throttle             admission.Throttle
 	doubts               doubts
 }
 

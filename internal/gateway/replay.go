@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -22,7 +22,7 @@ const (
 
 // A step is some of the files that one version changed. What is small of them is read before its turn.
 type step struct {
-	at snapshot.Snapshot
+	at storeclient.Snapshot
 	// files are sorted by path. commit is set in a version's last step.
 	files  []changedFile
 	commit *api.Commit

@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/pace"
+	"github.com/branchyard/branchyard/internal/base/batching"
 )
 
 // maxUnsent is how many results may wait for a client that does not read, before its requests wait too.
@@ -108,7 +108,7 @@ func resultOfError(tag uint64, id string, err error) *api.RunResult {
 // send writes whatever has gathered since its last write. After a failure it only drains.
 func (s *runStream) send(stream *connect.BidiStream[api.RunRequests, api.RunResults], cancel func()) (err error) {
 	batch, size := &api.RunResults{}, 0
-	var pacer pace.Pacer
+	var pacer batching.Pacer
 	for result := range s.results {
 		if err != nil {
 			continue

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -56,7 +56,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
-		return cmp.Or(slices.Index(folder.Roles, a.Role)-slices.Index(folder.Roles, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(slices.Index(identity.Roles, a.Role)-slices.Index(identity.Roles, b.Role), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
 	})
 	for number, shard := range config.GetShards() {
 		status.Shards = append(status.Shards, shardStatus(uint32(number), shard, beats, inspected.Head))

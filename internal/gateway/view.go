@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -20,7 +20,7 @@ const readPatience = 15 * time.Second
 
 // A view is one snapshot as one caller may see it.
 type view struct {
-	snapshot.Snapshot
+	storeclient.Snapshot
 	caller *caller
 }
 
@@ -62,7 +62,7 @@ func patientlyEach[T any](ctx context.Context, read func(context.Context) iter.S
 	return nil
 }
 
-func lookup(ctx context.Context, s snapshot.Snapshot, paths []string, content bool) ([]*pb.Entry, error) {
+func lookup(ctx context.Context, s storeclient.Snapshot, paths []string, content bool) ([]*pb.Entry, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
@@ -70,7 +70,7 @@ func lookup(ctx context.Context, s snapshot.Snapshot, paths []string, content bo
 }
 
 // content returns a whole file, which must be of a size that suits memory.
-func content(ctx context.Context, s snapshot.Snapshot, path string, file *pb.Entry) ([]byte, error) {
+func content(ctx context.Context, s storeclient.Snapshot, path string, file *pb.Entry) ([]byte, error) {
 	if file.HasContent {
 		return file.Content, nil
 	}

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // Cluster is a local cluster, running or not.
 type Cluster struct {
-	*folder.Cluster
+	*identity.Cluster
 	// Program is the branchyard binary that nodes run. It defaults to the running one.
 	Program string
 	// Attached nodes die with this process. Temporary clusters use it.
@@ -26,7 +26,7 @@ type Size map[string]int
 
 // DefaultSize is the size of a cluster that nobody sized.
 func DefaultSize() Size {
-	return Size{folder.Sequencer: 3, folder.Store: 3, folder.Gateway: 2, folder.Worker: 2}
+	return Size{identity.Sequencer: 3, identity.Store: 3, identity.Gateway: 2, identity.Worker: 2}
 }
 
 // DefaultShards is the number of shards of a cluster that nobody sized.
@@ -35,21 +35,21 @@ const DefaultShards = 12
 const maxNodes = 2000
 
 // Create makes a new cluster in dir without starting it. Nodes are named for their role: "store-1".
-func Create(dir string, size Size, options folder.Options) (*Cluster, error) {
-	options.Stores = size[folder.Store]
-	c, err := wrap(&folder.Cluster{Dir: dir, Options: options, Local: true})
+func Create(dir string, size Size, options identity.Options) (*Cluster, error) {
+	options.Stores = size[identity.Store]
+	c, err := wrap(&identity.Cluster{Dir: dir, Options: options, Local: true})
 	if err != nil {
 		return nil, err
 	}
 	if err := c.Grow(size); err != nil {
 		return nil, err
 	}
-	return c, folder.Create(c.Cluster)
+	return c, identity.Create(c.Cluster)
 }
 
 // Open returns the local cluster in dir.
 func Open(dir string) (*Cluster, error) {
-	opened, err := folder.Open(dir)
+	opened, err := identity.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -59,14 +59,14 @@ func Open(dir string) (*Cluster, error) {
 	return wrap(opened)
 }
 
-func wrap(c *folder.Cluster) (*Cluster, error) {
+func wrap(c *identity.Cluster) (*Cluster, error) {
 	program, err := os.Executable()
 	return &Cluster{Cluster: c, Program: program}, err
 }
 
 // Grow adds members until each role has its size. The caller saves the cluster.
 func (c *Cluster) Grow(size Size) error {
-	for _, role := range folder.Roles {
+	for _, role := range identity.Roles {
 		if size[role] > maxNodes {
 			return fmt.Errorf("a local cluster has at most %d nodes of one role", maxNodes)
 		}
@@ -80,15 +80,15 @@ func (c *Cluster) Grow(size Size) error {
 }
 
 // Add adds one member on free ports. The caller saves the cluster.
-func (c *Cluster) Add(role string) (folder.Member, error) {
-	c.Members = append(c.Members, folder.Member{Name: c.NewName(role), Role: role})
+func (c *Cluster) Add(role string) (identity.Member, error) {
+	c.Members = append(c.Members, identity.Member{Name: c.NewName(role), Role: role})
 	member := &c.Members[len(c.Members)-1]
 	return *member, c.findPorts(member)
 }
 
 // Up starts every node that is not running, and returns when all of them serve.
 func (c *Cluster) Up(ctx context.Context) error {
-	if !slices.ContainsFunc(c.Members, func(m folder.Member) bool { return c.PID(m.Name) != 0 }) {
+	if !slices.ContainsFunc(c.Members, func(m identity.Member) bool { return c.PID(m.Name) != 0 }) {
 		for i := range c.Members {
 			if err := c.findPorts(&c.Members[i]); err != nil {
 				return err
@@ -111,7 +111,7 @@ func (c *Cluster) Up(ctx context.Context) error {
 
 // Down stops every node, workers first so that their runs can end.
 func (c *Cluster) Down() error {
-	for _, role := range slices.Backward(folder.Roles) {
+	for _, role := range slices.Backward(identity.Roles) {
 		var group errgroup.Group
 		for _, member := range c.WithRole(role) {
 			group.Go(func() error { return c.stop(member.Name, downGrace) })

@@ -7,7 +7,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // NewHost returns a loopback address for one cluster alone. Nothing holds a port before its node starts, or while
@@ -21,14 +21,14 @@ func (c *Cluster) host() string {
 	if host, _, err := net.SplitHostPort(c.Members[0].Address); err == nil {
 		return host
 	}
-	if own, err := folder.Own(); err == nil && c.Dir == own {
+	if own, err := identity.Own(); err == nil && c.Dir == own {
 		return "127.0.0.1"
 	}
 	return NewHost()
 }
 
 // findPorts replaces each address of a stopped member that is missing or that something else has taken.
-func (c *Cluster) findPorts(member *folder.Member) (err error) {
+func (c *Cluster) findPorts(member *identity.Member) (err error) {
 	host := c.host()
 	for _, address := range []*string{&member.Address, &member.HTTPAddress} {
 		if *address == "" || !free(*address) {
@@ -41,10 +41,10 @@ func (c *Cluster) findPorts(member *folder.Member) (err error) {
 }
 
 // FreeAddress returns an address on host that none of the members has, below Linux's default range of ephemeral ports.
-func FreeAddress(host string, members []folder.Member) (string, error) {
+func FreeAddress(host string, members []identity.Member) (string, error) {
 	for range 1000 {
 		address := fmt.Sprintf("%s:%d", host, 10_000+rand.N(22_000))
-		if !slices.ContainsFunc(members, func(m folder.Member) bool { return m.Address == address || m.HTTPAddress == address }) && free(address) {
+		if !slices.ContainsFunc(members, func(m identity.Member) bool { return m.Address == address || m.HTTPAddress == address }) && free(address) {
 			return address, nil
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 )
 
@@ -31,7 +31,7 @@ const (
 
 // PID returns the id of a node's process, or 0 if it is not running.
 func (c *Cluster) PID(name string) int {
-	pid, _ := folder.Holder(c.DataDir(name)) // a folder that we cannot look into holds no node of ours
+	pid, _ := identity.Holder(c.DataDir(name)) // a folder that we cannot look into holds no node of ours
 	return pid
 }
 
@@ -46,7 +46,7 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 		return nil, err
 	}
 	defer log.Close()
-	if member.Role == folder.Sequencer && !c.Founded {
+	if member.Role == identity.Sequencer && !c.Founded {
 		flags = append(flags, "--bootstrap")
 	}
 	words := slices.Concat(c.prefix(member), []string{c.Program, "serve", "--config", c.SettingsPath(name), "--data", c.DataDir(name)}, flags)
@@ -76,11 +76,11 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 }
 
 // prefix returns what goes before a node's command. It asks for every role, since that must precede any node's start.
-func (c *Cluster) prefix(member folder.Member) []string {
+func (c *Cluster) prefix(member identity.Member) []string {
 	if c.NoCgroups {
 		return nil
 	}
-	if words := cgroup.WorkerPrefix(); member.Role == folder.Worker {
+	if words := cgroup.WorkerPrefix(); member.Role == identity.Worker {
 		return words
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/sequencer/wal"
@@ -60,7 +60,7 @@ type Core struct {
 	snapshot snapshot
 	replies  []ledger.Reply // to send at the end of Advance
 
-	parsed slice.Recent // for the feed
+	parsed logfeed.Recent // for the feed
 }
 
 // Open starts a sequencer on whatever its disk holds.

@@ -3,7 +3,7 @@ package sequencer
 import (
 	"errors"
 
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/wal"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -15,7 +15,7 @@ const maxFeedBytes = 8 << 20
 // Feed is the committed log as of one moment. Any thread may read it, and values compare equal while nothing changes.
 type Feed struct {
 	log              *wal.Log
-	parsed           *slice.Recent
+	parsed           *logfeed.Recent
 	shards           int
 	committed        uint64
 	leading, inTouch bool
@@ -33,7 +33,7 @@ func (f Feed) WorthWaiting(request *pb.FeedRequest) bool {
 
 // Read answers a store at once: from memory, or from the disk if it is far behind.
 func (f Feed) Read(request *pb.FeedRequest) (*pb.FeedReply, error) {
-	set, err := slice.NewSet(f.shards, request.Shards)
+	set, err := logfeed.NewSet(f.shards, request.Shards)
 	if err != nil {
 		return nil, err
 	}

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Group asks one sequencer about the Raft group, or for a change. It does not wait for the change: AddVoter and RemoveVoter do.
-var Group = wire.Method[pb.GroupRequest, pb.GroupStatus]{ID: 12, Name: "raft.group", From: []string{folder.Operator}}
+var Group = rpc.Method[pb.GroupRequest, pb.GroupStatus]{ID: 12, Name: "raft.group", From: []string{identity.Operator}}
 
 const (
 	groupPoll    = 100 * time.Millisecond
@@ -23,7 +23,7 @@ const (
 
 // AddVoter adds a sequencer to the group of those at addresses, and waits until it has caught up and votes.
 // The new sequencer must be running, without Bootstrap.
-func AddVoter(ctx context.Context, peers *wire.Pool, addresses []string, name, address string) error {
+func AddVoter(ctx context.Context, peers *rpc.Pool, addresses []string, name, address string) error {
 	return changeGroup(ctx, peers, addresses, &pb.GroupRequest{Add: &pb.Member{Name: name, Address: address}}, func(members []*pb.Member) bool {
 		return slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name && !m.Learner })
 	})
@@ -31,13 +31,13 @@ func AddVoter(ctx context.Context, peers *wire.Pool, addresses []string, name, a
 
 // RemoveVoter takes a sequencer, running or not, out of the group. It refuses if no majority would be left running,
 // and waits until a majority of those that stay has caught up and knows of it.
-func RemoveVoter(ctx context.Context, peers *wire.Pool, addresses []string, name string) error {
+func RemoveVoter(ctx context.Context, peers *rpc.Pool, addresses []string, name string) error {
 	return changeGroup(ctx, peers, addresses, &pb.GroupRequest{Remove: name}, func(members []*pb.Member) bool {
 		return !slices.ContainsFunc(members, func(m *pb.Member) bool { return m.Name == name })
 	})
 }
 
-func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, request *pb.GroupRequest, done func([]*pb.Member) bool) error {
+func changeGroup(ctx context.Context, peers *rpc.Pool, addresses []string, request *pb.GroupRequest, done func([]*pb.Member) bool) error {
 	if len(addresses) == 0 {
 		return errors.New("no sequencer's address is known")
 	}
@@ -45,7 +45,7 @@ func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, requ
 		callCtx, cancel := context.WithTimeout(ctx, groupTimeout)
 		status, err := Group.Call(callCtx, peers.To(address), request)
 		cancel()
-		if refusal, ok := errors.AsType[wire.RemoteError](err); ok {
+		if refusal, ok := errors.AsType[rpc.RemoteError](err); ok {
 			return refusal
 		}
 		if status.GetLeaderAddress() == address && done(status.Membership.GetMembers()) && knownToMajority(ctx, peers, status.Membership) {
@@ -67,7 +67,7 @@ func changeGroup(ctx context.Context, peers *wire.Pool, addresses []string, requ
 }
 
 // knownToMajority reports whether most of a membership's voters have it on their disks. One that has not would wait for a removed voter after a restart.
-func knownToMajority(ctx context.Context, peers *wire.Pool, membership *pb.Membership) bool {
+func knownToMajority(ctx context.Context, peers *rpc.Pool, membership *pb.Membership) bool {
 	voters, knowing := 0, 0
 	for _, member := range membership.Members {
 		if member.Learner {

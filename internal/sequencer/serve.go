@@ -11,12 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/base/crew"
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/disk"
-	"github.com/branchyard/branchyard/internal/base/pace"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/base/workpool"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/sequencer/wal"
@@ -40,7 +40,7 @@ type process struct {
 	ctx     context.Context // ends when the core stops
 	stop    context.CancelCauseFunc
 	work    sync.WaitGroup
-	crew    crew.Crew
+	crew    workpool.Crew
 	sends   chan send
 	feed    atomic.Pointer[feedView]
 	// busySince is nil while the core waits for work.
@@ -75,11 +75,11 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	p.publishFeed()
 	p.metrics = newMetrics(n.Metrics, p.core.log)
-	link.Sequence.HandleAsync(n.Server, p.handle)
-	slice.Feed.Handle(n.Server, p.serveFeed)
+	leaderclient.Sequence.HandleAsync(n.Server, p.handle)
+	logfeed.Feed.Handle(n.Server, p.serveFeed)
 	Group.Handle(n.Server, p.serveGroup)
 	p.servePeers()
-	link.Forward.HandleAsync(n.Server, link.Start(p.ctx, n, p.report).Forward)
+	leaderclient.Forward.HandleAsync(n.Server, leaderclient.Start(p.ctx, n, p.report).Forward)
 	if err := n.Listen(); err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (p *process) loop() {
 	defer ticker.Stop()
 	var events []func()
 	var calls []ledger.Call
-	var pacer pace.Pacer // of calls, so that flights are few and large; Raft's events never wait
+	var pacer batching.Pacer // of calls, so that flights are few and large; Raft's events never wait
 	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
 		ticked := false
@@ -130,7 +130,7 @@ func (p *process) loop() {
 				due.Reset(left)
 			} else {
 				calls, p.calls = p.calls, calls
-				pacer.Took(len(calls), pace.SyncGap)
+				pacer.Took(len(calls), batching.SyncGap)
 			}
 		}
 		p.mutex.Unlock()

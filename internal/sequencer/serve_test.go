@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -32,10 +32,10 @@ type group struct {
 	ctx       context.Context
 	dir       string
 	authority pki.Credentials
-	members   []folder.Member
+	members   []identity.Member
 	stops     map[string]func()
-	operator  *wire.Pool
-	link      *link.Link
+	operator  *rpc.Pool
+	link      *leaderclient.Link
 	runs      atomic.Uint64
 }
 
@@ -57,26 +57,26 @@ func newGroup(t testing.TB) *group {
 	for _, member := range g.members {
 		g.start(member, true)
 	}
-	g.operator = g.open(folder.Member{Name: "operator", Role: folder.Operator}).Peers
-	g.link = link.Start(ctx, g.open(folder.Member{Name: "worker", Role: folder.Worker}), func(beat *pb.Heartbeat) { beat.Ready = true })
+	g.operator = g.open(identity.Member{Name: "operator", Role: identity.Operator}).Peers
+	g.link = leaderclient.Start(ctx, g.open(identity.Member{Name: "worker", Role: identity.Worker}), func(beat *pb.Heartbeat) { beat.Ready = true })
 	return g
 }
 
-func (g *group) addMember() folder.Member {
-	member := folder.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: folder.Sequencer, Address: must(local.FreeAddress(local.NewHost(), g.members)), HTTPAddress: "127.0.0.1:0"}
+func (g *group) addMember() identity.Member {
+	member := identity.Member{Name: fmt.Sprint("sequencer-", len(g.members)), Role: identity.Sequencer, Address: must(local.FreeAddress(local.NewHost(), g.members)), HTTPAddress: "127.0.0.1:0"}
 	g.members = append(g.members, member)
 	return member
 }
 
-func (g *group) open(member folder.Member) *node.Node {
-	settings := folder.Settings{Member: member, Sequencers: g.members, Credentials: must(g.authority.Issue(member.Name, member.Role, ""))}
+func (g *group) open(member identity.Member) *node.Node {
+	settings := identity.Settings{Member: member, Sequencers: g.members, Credentials: must(g.authority.Issue(member.Name, member.Role, ""))}
 	settings.Shards = 1
 	n := must(node.Open(settings, filepath.Join(g.dir, member.Name), slog.New(slog.DiscardHandler)))
 	g.Cleanup(n.Close)
 	return n
 }
 
-func (g *group) start(member folder.Member, bootstrap bool) {
+func (g *group) start(member identity.Member, bootstrap bool) {
 	n := g.open(member)
 	n.Settings.Bootstrap = bootstrap
 	ctx, cancel := context.WithCancel(g.ctx)
@@ -124,9 +124,9 @@ func (g *group) commit(content []byte) uint64 {
 }
 
 // commitsAt counts the commits in one sequencer's feed, once that reaches an index.
-func (g *group) commitsAt(member folder.Member, index uint64) (commits uint64) {
+func (g *group) commitsAt(member identity.Member, index uint64) (commits uint64) {
 	for from := uint64(1); from <= index; {
-		reply, err := slice.Feed.Call(g.ctx, g.operator.To(member.Address), &pb.FeedRequest{FromIndex: from, Shards: []uint32{0}})
+		reply, err := logfeed.Feed.Call(g.ctx, g.operator.To(member.Address), &pb.FeedRequest{FromIndex: from, Shards: []uint32{0}})
 		if g.ctx.Err() != nil || reply.GetStatus() == pb.FeedReply_TRIMMED {
 			g.Fatalf("the feed of %s at %d: %v, %v", member.Name, from, reply, err)
 		}
@@ -143,7 +143,7 @@ func (g *group) commitsAt(member folder.Member, index uint64) (commits uint64) {
 	return commits
 }
 
-func (g *group) checkFeed(member folder.Member) {
+func (g *group) checkFeed(member identity.Member) {
 	g.Helper()
 	if commits := g.commitsAt(member, g.commit(nil)); commits != g.runs.Load() {
 		g.Fatalf("%s feeds %d commits of %d", member.Name, commits, g.runs.Load())
@@ -220,7 +220,7 @@ func TestALinkRepeatsACallThatMayBeOlderThanTheLeader(t *testing.T) {
 	incarnation, _, err := g.link.Lease(g.ctx)
 	accept := &pb.Accept{Run: "early", Node: "worker", Incarnation: must(incarnation, err), Challenge: 1}
 	request := &pb.Request{Tenant: api.DefaultTenant, Call: &pb.Request_Accept{Accept: accept}}
-	if response := must(link.Sequence.Call(g.ctx, g.operator.To(g.link.Leader()), request)); response.Start != nil {
+	if response := must(leaderclient.Sequence.Call(g.ctx, g.operator.To(g.link.Leader()), request)); response.Start != nil {
 		t.Fatalf("a copy that nobody repeated was answered %v", response)
 	}
 	accept.Challenge = 0

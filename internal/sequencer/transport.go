@@ -10,16 +10,16 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 var (
-	raftEnvelope = wire.Method[pb.RaftEnvelope, pb.RaftAck]{ID: 10, Name: "raft.envelope", From: []string{folder.Sequencer}}
-	raftPart     = wire.Method[pb.RaftPart, pb.RaftAck]{ID: 11, Name: "raft.part", From: []string{folder.Sequencer}}
+	raftEnvelope = rpc.Method[pb.RaftEnvelope, pb.RaftAck]{ID: 10, Name: "raft.envelope", From: []string{identity.Sequencer}}
+	raftPart     = rpc.Method[pb.RaftPart, pb.RaftAck]{ID: 11, Name: "raft.part", From: []string{identity.Sequencer}}
 )
 
 const (
@@ -81,7 +81,7 @@ func (p *process) Transfer(address string, envelope consensus.Envelope, done fun
 	}, done)
 }
 
-func (p *process) sendParts(to *wire.Client, envelope consensus.Envelope) error {
+func (p *process) sendParts(to *rpc.Client, envelope consensus.Envelope) error {
 	encoded, err := encodeEnvelope(envelope)
 	if err != nil {
 		return err

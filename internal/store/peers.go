@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -26,13 +26,13 @@ const (
 )
 
 // peers returns the other holders of a shard in random order, with the silent ones last.
-func (s *server) peers(shard uint32) []*wire.Client {
+func (s *server) peers(shard uint32) []*rpc.Client {
 	config := s.config()
 	if int(shard) >= len(config.Shards) {
 		return nil
 	}
 	holders := storeapi.Holders(config.Shards[shard])
-	var live, silent []*wire.Client
+	var live, silent []*rpc.Client
 	for _, i := range rand.Perm(len(config.Nodes)) {
 		if known := config.Nodes[i]; known.Name != s.node.Name && slices.Contains(holders, known.Name) {
 			if client := s.node.Peers.To(known.Address); client.Silence() < peerPatience {
@@ -46,7 +46,7 @@ func (s *server) peers(shard uint32) []*wire.Client {
 }
 
 // callPeer gives up early on a silent peer, unless it is the last one to try.
-func callPeer[Request, Reply any](ctx context.Context, method wire.Method[Request, Reply], peer *wire.Client, last bool, request *Request) (*Reply, error) {
+func callPeer[Request, Reply any](ctx context.Context, method rpc.Method[Request, Reply], peer *rpc.Client, last bool, request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	if !last {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -43,7 +43,7 @@ func (f *follower) ask(address string, request *pb.FeedRequest) {
 	}
 	f.asking.owing[address] = true
 	answers := f.asking.answers
-	slice.Feed.Go(f.node.Peers.To(address), request, func(reply *pb.FeedReply, err error) {
+	logfeed.Feed.Go(f.node.Peers.To(address), request, func(reply *pb.FeedReply, err error) {
 		switch reply.GetStatus() {
 		case pb.FeedReply_TRIMMED:
 			err = errTrimmed

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -24,10 +24,10 @@ func must[T any](value T, err error) T {
 func TestAnAnswerCountsAfterTheStoreHasTurnedToAnotherSequencer(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	tls := must(must(must(pki.NewAuthority()).Issue("node", folder.Sequencer, "")).Mutual())
+	tls := must(must(must(pki.NewAuthority()).Issue("node", identity.Sequencer, "")).Mutual())
 	sequencer := func(answer <-chan struct{}) string {
-		server, listener := wire.NewServer(tls), must(net.Listen("tcp", "127.0.0.1:0"))
-		slice.Feed.Handle(server, func(ctx context.Context, _ *pb.FeedRequest) (*pb.FeedReply, error) {
+		server, listener := rpc.NewServer(tls), must(net.Listen("tcp", "127.0.0.1:0"))
+		logfeed.Feed.Handle(server, func(ctx context.Context, _ *pb.FeedRequest) (*pb.FeedReply, error) {
 			select {
 			case <-answer:
 			case <-ctx.Done():
@@ -39,7 +39,7 @@ func TestAnAnswerCountsAfterTheStoreHasTurnedToAnotherSequencer(t *testing.T) {
 	}
 	late := make(chan struct{})
 	first, second := sequencer(late), sequencer(nil)
-	f := &follower{server: &server{node: &node.Node{Peers: wire.NewPool(tls, nil)}}, front: true}
+	f := &follower{server: &server{node: &node.Node{Peers: rpc.NewPool(tls, nil)}}, front: true}
 	defer f.node.Peers.Close()
 
 	f.starved.Store(true)

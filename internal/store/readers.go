@@ -7,9 +7,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/branchyard/branchyard/internal/base/crew"
-	"github.com/branchyard/branchyard/internal/base/fair"
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/store/replica"
 )
 
@@ -48,11 +48,11 @@ type read struct {
 type readers struct {
 	server    *server
 	limit     int // of goroutines
-	crew      crew.Crew
+	crew      workpool.Crew
 	scratches sync.Pool
 
 	mutex         sync.Mutex
-	queue         *fair.Queue[*read]
+	queue         *fairqueue.Queue[*read]
 	running, long int       // goroutines, and those of them that are in a long read
 	since         time.Time // when the queue was last empty, or a goroutine last joined
 	parked        []*read
@@ -64,7 +64,7 @@ type readers struct {
 
 func newReaders(s *server) *readers {
 	return &readers{
-		wanted: make(chan struct{}, 1), server: s, limit: 2 * tune.Cores, queue: fair.NewQueue[*read](fair.Options{FIFO: s.node.Settings.FIFO}),
+		wanted: make(chan struct{}, 1), server: s, limit: 2 * goruntime.Cores, queue: fairqueue.NewQueue[*read](fairqueue.Options{FIFO: s.node.Settings.FIFO}),
 		scratches: sync.Pool{New: func() any { return new(replica.Scratch) }},
 	}
 }

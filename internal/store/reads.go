@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -41,14 +41,14 @@ func (s *server) handle() {
 type answerer[Request, Reply any] func(*replica.Replica, *replica.Scratch, *Request) (*Reply, error)
 
 // queuer returns a function that gives a method's calls to the readers. Calls between stores name no tenant, and go first.
-func queuer[Request, Reply any](s *server, method wire.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
+func queuer[Request, Reply any](s *server, method rpc.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
 	return queuerOn(s.readers, method, answer)
 }
 
-func queuerOn[Request, Reply any](on *readers, method wire.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
+func queuerOn[Request, Reply any](on *readers, method rpc.Method[Request, Reply], answer answerer[Request, Reply]) func(*Request, func(*Reply, error), bool) {
 	seconds := on.server.metrics.callSeconds.WithLabelValues(method.Name)
 	return func(request *Request, reply func(*Reply, error), brief bool) {
-		call := &read{tenant: fair.Cluster, brief: brief, arrived: time.Now(), seconds: seconds, fail: func(err error) { reply(nil, err) }}
+		call := &read{tenant: fairqueue.Cluster, brief: brief, arrived: time.Now(), seconds: seconds, fail: func(err error) { reply(nil, err) }}
 		if charged, ok := any(request).(interface{ GetTenant() string }); ok {
 			call.tenant = charged.GetTenant()
 		}
@@ -70,7 +70,7 @@ func plain[Request, Reply any](answer func(*replica.Replica, *Request) (*Reply, 
 }
 
 // serve is for reads that may take long.
-func serve[Request, Reply any](s *server, method wire.Method[Request, Reply], answer func(*replica.Replica, *Request) (*Reply, error)) {
+func serve[Request, Reply any](s *server, method rpc.Method[Request, Reply], answer func(*replica.Replica, *Request) (*Reply, error)) {
 	queue := queuer(s, method, plain(answer))
 	method.HandleAsync(s.node.Server, func(request *Request, reply func(*Reply, error)) { queue(request, reply, false) })
 }
@@ -87,7 +87,7 @@ func (r *lookupRequest) UnmarshalVT(frame []byte) error {
 }
 
 func (s *server) serveLookups() {
-	method := wire.Method[lookupRequest, pb.LookupReply](storeapi.Lookup)
+	method := rpc.Method[lookupRequest, pb.LookupReply](storeapi.Lookup)
 	queue := queuer(s, method, func(r *replica.Replica, scratch *replica.Scratch, request *lookupRequest) (*pb.LookupReply, error) {
 		return r.LookupWith(scratch, &request.LookupRequest)
 	})

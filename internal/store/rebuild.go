@@ -11,8 +11,8 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -173,7 +173,7 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 	}
 }
 
-func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *replica.Rebuild, least uint64, peer *wire.Client, last bool) (done bool, err error) {
+func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *replica.Rebuild, least uint64, peer *rpc.Client, last bool) (done bool, err error) {
 	if s.room() == disk.Full {
 		return false, errDiskFull
 	}

@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -12,7 +12,7 @@ import (
 // newScanners returns readers for scans alone. They take half of the cores at most, so no other read waits behind one.
 func newScanners(s *server) *readers {
 	scanners := newReaders(s)
-	scanners.limit, scanners.wanted = max(1, tune.Cores/2), s.readers.wanted
+	scanners.limit, scanners.wanted = max(1, goruntime.Cores/2), s.readers.wanted
 	return scanners
 }
 

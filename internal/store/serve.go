@@ -17,7 +17,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/disk"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
@@ -39,7 +39,7 @@ var errClosed = errors.New("the store is starting or stopping")
 type server struct {
 	node     *node.Node
 	disk     *disk.Patient
-	link     atomic.Pointer[link.Link]
+	link     atomic.Pointer[leaderclient.Link]
 	metrics  *metrics
 	readers  *readers
 	scanners *readers
@@ -79,7 +79,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	if err := n.Listen(); err != nil {
 		return err
 	}
-	s.link.Store(link.Start(ctx, n, s.report))
+	s.link.Store(leaderclient.Start(ctx, n, s.report))
 	for ctx.Err() == nil {
 		err := s.run(ctx)
 		if errors.Is(err, replica.ErrDamagedRows) {

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/disk"
-	"github.com/branchyard/branchyard/internal/base/fair"
-	"github.com/branchyard/branchyard/internal/base/pace"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -34,7 +34,7 @@ type stager struct {
 	synced signal
 
 	mutex    sync.Mutex
-	queue    *fair.Queue[stageCall]
+	queue    *fairqueue.Queue[stageCall]
 	open     bool
 	waiting  int            // bytes
 	byTenant map[string]int // bytes, of the tenants that have any
@@ -72,7 +72,7 @@ func (r *stageRequest) UnmarshalVT(frame []byte) error {
 }
 
 func newStager(s *server) *stager {
-	queue := fair.NewQueue[stageCall](fair.Options{FIFO: s.node.Settings.FIFO})
+	queue := fairqueue.NewQueue[stageCall](fairqueue.Options{FIFO: s.node.Settings.FIFO})
 	return &stager{server: s, wake: make(chan struct{}, 1), queue: queue, byTenant: map[string]int{}}
 }
 
@@ -83,7 +83,7 @@ func (s *stager) setWeight(tenant string, weight uint32) {
 }
 
 func (s *stager) handle() {
-	wire.Method[stageRequest, pb.StageReply](storeapi.Stage).HandleAsync(s.server.node.Server, s.add)
+	rpc.Method[stageRequest, pb.StageReply](storeapi.Stage).HandleAsync(s.server.node.Server, s.add)
 }
 
 func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
@@ -138,11 +138,11 @@ func (s *stager) take(calls []stageCall, limit int, open bool) []stageCall {
 
 func (s *stager) run(ctx context.Context, r *replica.Replica) {
 	var calls []stageCall
-	var pacer pace.Pacer
+	var pacer batching.Pacer
 	for ctx.Err() == nil {
 		pacer.Rest()
 		if calls = s.take(calls[:0], groupBytes, true); len(calls) > 0 {
-			pacer.Took(len(calls), pace.SyncGap)
+			pacer.Took(len(calls), batching.SyncGap)
 			s.sync(r, calls)
 			clear(calls)
 			continue

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/storetest"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/gateway/verify"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -89,7 +89,7 @@ func checkVersion(t *testing.T, c *storetest.Cluster, version uint64) {
 }
 
 // checkListed compares what a listing and the cache say of each name with what a lookup does.
-func checkListed(t *testing.T, c *storetest.Cluster, at snapshot.Snapshot, dir string) {
+func checkListed(t *testing.T, c *storetest.Cluster, at storeclient.Snapshot, dir string) {
 	t.Helper()
 	entries, err := at.List(c.Context, dir, false)
 	ok(t, err)
@@ -297,7 +297,7 @@ func TestAShardThatCannotBeCopiedHoldsBackNoOther(t *testing.T) {
 	for _, shard := range config.Shards {
 		shard.Replicas = []string{"store0"}
 	}
-	onlyFirst := snapshot.New(c.Peers, func() *pb.Config { return config }, 1<<20)
+	onlyFirst := storeclient.New(c.Peers, func() *pb.Config { return config }, 1<<20)
 	c.Grow(5)
 	for run := range c.Log.Outputs {
 		if keys.ShardOfName(run, storetest.Shards) != lost {
@@ -359,7 +359,7 @@ func TestHorizon(t *testing.T) {
 	for i := range 3 {
 		c.AwaitShards(i, storetest.Shards)
 	}
-	if _, err := c.Client.At("tenant", c.Log.Horizon-1).List(c.Context, "", false); !errors.Is(err, snapshot.ErrCollected) {
+	if _, err := c.Client.At("tenant", c.Log.Horizon-1).List(c.Context, "", false); !errors.Is(err, storeclient.ErrCollected) {
 		t.Fatalf("a read under the horizon ended with %v", err)
 	}
 	checkVersion(t, c, c.Log.Horizon)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/openbranch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
@@ -22,7 +22,7 @@ const leasePatience = time.Second
 type liveRun struct {
 	*lifecycle.Run
 	spec      *api.RunSpec
-	admission *admit.Ticket
+	admission *admission.Ticket
 	open      *openbranch.Branch // nil unless it is driven from outside
 
 	// Guarded by worker.mu.
@@ -57,7 +57,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	}
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
-	w.admission.Offer(&admit.Offer{
+	w.admission.Offer(&admission.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach || request.Restart, Restart: request.Restart, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
@@ -65,7 +65,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 				queued.answer(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal})
 			}
 		},
-		Start: func(admission *admit.Ticket) {
+		Start: func(admission *admission.Ticket) {
 			w.crew.Go(func() {
 				if !w.queue.claim(queued) {
 					admission.Done()
@@ -91,7 +91,7 @@ func (w *worker) needsSandbox(request *pb.Execute) bool {
 	return access.Rules{Tenant: settings.Tenants[request.Spec.GetTenant()], Operator: request.Operator}.NeedsSandbox(request.Spec)
 }
 
-func (w *worker) carry(request *pb.Execute, admission *admit.Ticket, waited time.Duration, accepted func()) *pb.Executed {
+func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited time.Duration, accepted func()) *pb.Executed {
 	run := &liveRun{spec: request.Spec, admission: admission}
 	if request.Spec.GetOpen() {
 		run.open = openbranch.New(request.Spec)

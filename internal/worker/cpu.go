@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
-	"github.com/branchyard/branchyard/internal/base/fair"
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -26,7 +26,7 @@ const (
 // cpuShares divides the worker's CPU among tenants: by cgroup for sandboxes, and by a fair gate for inline scripts.
 type cpuShares struct {
 	groups *cgroup.Tree
-	gate   *fair.Gate
+	gate   *fairqueue.Gate
 	fifo   bool
 
 	mu     sync.Mutex
@@ -35,7 +35,7 @@ type cpuShares struct {
 
 func newCPUShares(groups *cgroup.Tree, fifo bool) *cpuShares {
 	// One thread stays free of burning, for heartbeats and commits.
-	gate := fair.NewGate(max(1, runtime.GOMAXPROCS(0)-1), fair.Options{FIFO: fifo, PerTenant: math.MaxInt})
+	gate := fairqueue.NewGate(max(1, runtime.GOMAXPROCS(0)-1), fairqueue.Options{FIFO: fifo, PerTenant: math.MaxInt})
 	return &cpuShares{groups: groups, gate: gate, fifo: fifo, burned: map[string]time.Duration{}}
 }
 
@@ -59,7 +59,7 @@ type inlineClock struct {
 	script.RealClock
 	shares    *cpuShares
 	tenant    string
-	admission *admit.Ticket
+	admission *admission.Ticket
 }
 
 func (c inlineClock) Sleep(d time.Duration) error {
@@ -92,7 +92,7 @@ func (c inlineClock) Burn(d time.Duration) error {
 
 // follow keeps the worker's weights up to date with the configuration, and with each tenant's lag across the cluster.
 func (w *worker) follow(ctx context.Context) {
-	ticker := time.NewTicker(fair.Step)
+	ticker := time.NewTicker(fairqueue.Step)
 	defer ticker.Stop()
 	applied := map[string]float64{}
 	for {

@@ -2,18 +2,18 @@ package worker
 
 import (
 	"github.com/branchyard/branchyard/internal/cluster/invalidation"
-	"github.com/branchyard/branchyard/internal/cluster/link"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // newSubscriber subscribes at whichever gateway is the worker's at the time.
-func newSubscriber(l *link.Link) *invalidation.Subscriber {
+func newSubscriber(l *leaderclient.Link) *invalidation.Subscriber {
 	return invalidation.NewSubscriber(func(call *pb.Subscribe, done func(*pb.Invalidations, error)) {
 		if gateway := l.Gateway(); gateway != nil {
 			invalidation.Subscribe.Go(gateway, call, done)
 		} else {
-			done(nil, wire.ErrUnreachable)
+			done(nil, rpc.ErrUnreachable)
 		}
 	})
 }

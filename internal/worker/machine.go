@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/proxy"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/socket"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -38,15 +38,15 @@ func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
 }
 
 func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit, error) {
-	server := &socket.Server{Branch: c.Socket, Memory: m.host.Memory.For(c.Tenant.Name)}
+	server := &agentserver.Server{Branch: c.Socket, Memory: m.host.Memory.For(c.Tenant.Name)}
 	command := &sandbox.Command{
 		Argv: c.Argv, Env: c.Env, Stdin: c.Stdin, Stdout: c.Stdout, Stderr: c.Stderr, Streaming: c.Streaming,
-		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(tune.Socket(connection)) },
+		Branch: c.Mount, Socket: func(connection net.Conn) { server.Serve(goruntime.Socket(connection)) },
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered, Limited: c.Limited,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}
 	if len(c.Tenant.AllowHosts) > 0 {
-		allowed, err := proxy.New(c.Tenant.AllowHosts)
+		allowed, err := egress.New(c.Tenant.AllowHosts)
 		if err != nil {
 			return lifecycle.Exit{}, cannotStart{fmt.Errorf("the tenant's allowed hosts: %w", err)}
 		}

@@ -6,7 +6,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/workspace/cost"
 
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -25,7 +25,7 @@ const (
 const smallRead = 16
 
 // metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
-func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
+func metered(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
 	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
 	host.Charge = admission.Charge
 	return &host
@@ -33,7 +33,7 @@ func metered(host lifecycle.Host, admission *admit.Ticket) *lifecycle.Host {
 
 type meteredSequencer struct {
 	lifecycle.Sequencer
-	admission *admit.Ticket
+	admission *admission.Ticket
 }
 
 func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
@@ -66,7 +66,7 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 
 type meteredStores struct {
 	lifecycle.Stores
-	admission *admit.Ticket
+	admission *admission.Ticket
 }
 
 func (s meteredStores) At(tenant string, version uint64) branch.Snapshot {
@@ -75,7 +75,7 @@ func (s meteredStores) At(tenant string, version uint64) branch.Snapshot {
 
 type meteredSnapshot struct {
 	branch.Snapshot
-	admission *admit.Ticket
+	admission *admission.Ticket
 }
 
 func (s meteredSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
@@ -122,7 +122,7 @@ func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, e
 }
 
 // settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
-func settle(admission *admit.Ticket, result *pb.Executed) {
+func settle(admission *admission.Ticket, result *pb.Executed) {
 	if receipt := result.Receipt; receipt.GetCost() == 1 && result.CommitUs > receipt.ParkedUs {
 		admission.Answered(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -20,8 +20,8 @@ type metrics struct {
 
 func newMetrics(w *worker) *metrics {
 	factory := promauto.With(w.node.Metrics)
-	for kind, places := range map[string]func() admit.Places{
-		"sandbox": func() admit.Places { return w.admission.Load().Sandboxes }, "inline": func() admit.Places { return w.admission.Load().Inline },
+	for kind, places := range map[string]func() admission.Places{
+		"sandbox": func() admission.Places { return w.admission.Load().Sandboxes }, "inline": func() admission.Places { return w.admission.Load().Inline },
 	} {
 		labels := prometheus.Labels{"kind": kind}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_running_attempts", Help: "Attempts that hold a slot.", ConstLabels: labels},

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/admit"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 )
 
 // A sandbox is first looked at after firstLook, and then ever less often. One that stays runnable for rarestLook computes.
@@ -13,7 +13,7 @@ const firstLook, rarestLook = 20 * time.Millisecond, 500 * time.Millisecond
 // A napWatch makes a run idle from when its sandbox is first seen asleep until the sandbox ends. Looking costs
 // too much to go on for every sleeper, so only a sandbox of a tenant whose runs are heavy is ever seen to wake.
 type napWatch struct {
-	admission *admit.Ticket
+	admission *admission.Ticket
 
 	mutex       sync.Mutex
 	timer       *time.Timer

@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/link"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // sequencer implements lifecycle.Sequencer. It parses each configuration once.
 type sequencer struct {
-	*link.Link
+	*leaderclient.Link
 	parsing  sync.Mutex
 	settings atomic.Pointer[branch.Settings]
 	granted  atomic.Pointer[grant]
@@ -27,7 +27,7 @@ type grant struct {
 	ctx         context.Context
 }
 
-func newSequencer(l *link.Link) *sequencer {
+func newSequencer(l *leaderclient.Link) *sequencer {
 	s := &sequencer{Link: l}
 	s.settings.Store(&branch.Settings{})
 	return s
@@ -64,7 +64,7 @@ func (s *sequencer) lease(patience time.Duration) (uint64, context.Context, erro
 }
 
 // stores implements lifecycle.Stores.
-type stores struct{ *snapshot.Client }
+type stores struct{ *storeclient.Client }
 
 func (s stores) At(tenant string, version uint64) branch.Snapshot {
 	return s.Client.At(tenant, version)

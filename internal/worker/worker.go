@@ -15,36 +15,36 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/branchyard/branchyard/internal/base/crew"
 	"github.com/branchyard/branchyard/internal/base/disk"
-	"github.com/branchyard/branchyard/internal/cluster/admit"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/base/workpool"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 type worker struct {
 	node      *node.Node
-	link      *link.Link
+	link      *leaderclient.Link
 	sequencer *sequencer
 	host      lifecycle.Host
 	searches  *searchclient.Client
 	runner    *sandbox.Runner
 	spills    spills
-	admission *admit.Controller
+	admission *admission.Controller
 	queue     runQueue
 	sandboxes int
 	cpu       *cpuShares
 	metrics   *metrics
-	crew      crew.Crew
+	crew      workpool.Crew
 
-	branchMemory *memory.Pool
+	branchMemory *memorypool.Pool
 	behind       atomic.Bool // new runs have to wait
 	diskFull     atomic.Bool
 
@@ -73,18 +73,18 @@ func Serve(ctx context.Context, n *node.Node) error {
 		n.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", w.sandboxes, "slots", most)
 		w.sandboxes = most
 	}
-	w.admission = admit.New(admit.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
+	w.admission = admission.New(admission.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
-	w.branchMemory = memory.NewPool(branchMemory(memoryBytes))
+	w.branchMemory = memorypool.NewPool(branchMemory(memoryBytes))
 	w.metrics = newMetrics(w)
 
 	// The link outlives ctx, since the last runs need their lease.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	defer unlink()
 	serving := make(chan struct{})
-	w.link = link.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
+	w.link = leaderclient.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
 	w.sequencer = newSequencer(w.link)
-	files := snapshot.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
+	files := storeclient.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
 	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
@@ -138,7 +138,7 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 
 // tickAdmission gives admission its time. A ticker drops the ticks of a pause, so no run is refused for waiting through one.
 func (w *worker) tickAdmission(ctx context.Context) {
-	ticker := time.NewTicker(admit.TickInterval)
+	ticker := time.NewTicker(admission.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 )
 
@@ -80,8 +80,8 @@ func BenchmarkCheckTidewater(b *testing.B) {
 	}
 	history, cluster := ownAnswers(source)
 	debug.FreeOSMemory()
-	before := tune.CPU()
-	defer func() { b.ReportMetric((tune.CPU()-before).Seconds()/float64(b.N), "CPU-s/op") }()
+	before := goruntime.CPU()
+	defer func() { b.ReportMetric((goruntime.CPU()-before).Seconds()/float64(b.N), "CPU-s/op") }()
 	for b.Loop() {
 		if verdict, err := Check(source, history, cluster); err != nil || len(verdict.Violations) > 0 {
 			b.Fatal(err, verdict.Violations)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -31,7 +31,7 @@ func send[Request message[Request], Reply message[Reply]](from, to *world.Machin
 	from.Send(to, func() {
 		handle(request.CloneVT(), func(reply Reply, err error) {
 			if reply = reply.CloneVT(); err != nil {
-				err = wire.RemoteError(err.Error())
+				err = rpc.RemoteError(err.Error())
 			}
 			to.Send(from, func() {
 				if alive() {

@@ -15,7 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
@@ -28,7 +28,7 @@ import (
 var forever = context.Background()
 
 func (s *simulation) bootClient() error {
-	s.link = s.startLink(s.client, folder.Gateway, func(beat *pb.Heartbeat) { beat.Ready = true })
+	s.link = s.startLink(s.client, identity.Gateway, func(beat *pb.Heartbeat) { beat.Ready = true })
 	return nil
 }
 

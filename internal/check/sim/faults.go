@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 )
 
@@ -196,7 +196,7 @@ func (s *simulation) pause() {
 // clock is never set far back, which here would put off its time limits.
 func (s *simulation) jumpClock() {
 	machine, back := s.victim(), time.Hour
-	if strings.HasPrefix(machine.Name, folder.Worker) {
+	if strings.HasPrefix(machine.Name, identity.Worker) {
 		back = 5 * time.Second
 	}
 	machine.Skew += s.Between(-back, back)

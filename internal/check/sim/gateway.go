@@ -8,7 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/store/replica"
@@ -27,8 +27,8 @@ type gatewayNode struct {
 
 func (s *simulation) addGateway() {
 	n := &gatewayNode{sim: s}
-	n.Machine = s.addMachine(folder.Gateway, len(s.gateways), func() error {
-		n.link = s.startLink(n.Machine, folder.Gateway, func(beat *pb.Heartbeat) { beat.Ready = true })
+	n.Machine = s.addMachine(identity.Gateway, len(s.gateways), func() error {
+		n.link = s.startLink(n.Machine, identity.Gateway, func(beat *pb.Heartbeat) { beat.Ready = true })
 		return nil
 	})
 	s.gateways = append(s.gateways, n)

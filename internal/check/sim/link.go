@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	reallink "github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	reallink "github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -52,7 +52,7 @@ func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 		return false
 	}
 	if l.registration.Note(beat, response); response.Status == pb.Response_FENCED {
-		if l.registered = false; !beat.First && (role == folder.Worker || role == folder.Gateway) {
+		if l.registered = false; !beat.First && (role == identity.Worker || role == identity.Gateway) {
 			l.fence()
 			l.incarnation = l.sim.Uint64() | 1
 			l.lease, l.fence = context.WithCancel(context.Background())

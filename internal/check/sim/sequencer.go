@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/sequencer/consensus"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
@@ -28,7 +28,7 @@ type sequencerNode struct {
 
 func (s *simulation) addSequencer(bootstrap bool) *sequencerNode {
 	n := &sequencerNode{sim: s, bootstrap: bootstrap}
-	n.Machine = s.addMachine(folder.Sequencer, len(s.sequencers), n.boot)
+	n.Machine = s.addMachine(identity.Sequencer, len(s.sequencers), n.boot)
 	s.sequencers = append(s.sequencers, n)
 	return n
 }
@@ -58,7 +58,7 @@ func (n *sequencerNode) boot() (err error) {
 	n.bootstrap, n.feeding, n.audited, n.feed = false, nil, 0, n.core.Feed()
 	n.AfterEvent = n.advance
 	n.Every(consensus.TickInterval, func() { n.core.Tick(n.Now()) })
-	s.startLink(n.Machine, folder.Sequencer, func(beat *pb.Heartbeat) { beat.Ready, beat.Note = n.core.Serving() })
+	s.startLink(n.Machine, identity.Sequencer, func(beat *pb.Heartbeat) { beat.Ready, beat.Note = n.core.Serving() })
 	return nil
 }
 

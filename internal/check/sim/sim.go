@@ -15,7 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // Options choose one simulation.
@@ -100,8 +100,8 @@ type shape struct {
 }
 
 // policy sometimes puts reserving off to the last attempt, which the default policy almost never needs.
-func (s shape) policy() *reserve.Policy {
-	policy := reserve.DefaultPolicy()
+func (s shape) policy() *reservation.Policy {
+	policy := reservation.DefaultPolicy()
 	if s.lateReservations {
 		policy.ReserveAfter, policy.Turns = limits.Attempts, false
 	}

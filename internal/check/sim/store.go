@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -41,7 +41,7 @@ type storeNode struct {
 
 func (s *simulation) addStore() *storeNode {
 	n := &storeNode{sim: s}
-	n.Machine = s.addMachine(folder.Store, len(s.stores), n.boot)
+	n.Machine = s.addMachine(identity.Store, len(s.stores), n.boot)
 	n.Disk.Unsteady = "rows" // Pebble compacts in the background
 	s.stores = append(s.stores, n)
 	return n
@@ -63,7 +63,7 @@ func (n *storeNode) boot() error {
 	n.incarnation, n.followed = r.Incarnation(), r.Incarnation()
 	n.noteHarm()
 	n.AtDeath = func() { _ = r.Close() } // its disk may be failing
-	n.link = n.sim.startLink(n.Machine, folder.Store, func(beat *pb.Heartbeat) {
+	n.link = n.sim.startLink(n.Machine, identity.Store, func(beat *pb.Heartbeat) {
 		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), n.vouch()
 	})
 	n.Spawn(n.assign)

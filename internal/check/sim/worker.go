@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
@@ -34,12 +34,12 @@ type workerNode struct {
 
 func (s *simulation) addWorker() {
 	n := &workerNode{sim: s}
-	n.Machine = s.addMachine(folder.Worker, len(s.workers), n.boot)
+	n.Machine = s.addMachine(identity.Worker, len(s.workers), n.boot)
 	s.workers = append(s.workers, n)
 }
 
 func (n *workerNode) boot() error {
-	n.link, n.settings = n.sim.startLink(n.Machine, folder.Worker, func(beat *pb.Heartbeat) { beat.Ready = true }), nil
+	n.link, n.settings = n.sim.startLink(n.Machine, identity.Worker, func(beat *pb.Heartbeat) { beat.Ready = true }), nil
 	return nil
 }
 
@@ -100,7 +100,7 @@ func (n *workerNode) Shards() int { return n.sim.shape.shards }
 func (n *workerNode) At(_ string, version uint64) branch.Snapshot { return n.link.at(version) }
 
 // Stage implements lifecycle.Stores. The workload's bodies are one piece each.
-func (n *workerNode) Stage(ctx context.Context, _ string, uploads []snapshot.Upload) ([]*pb.StageProof, error) {
+func (n *workerNode) Stage(ctx context.Context, _ string, uploads []storeclient.Upload) ([]*pb.StageProof, error) {
 	pieces := make([]*pb.Piece, len(uploads))
 	for i, upload := range uploads {
 		pieces[i] = &pb.Piece{Shard: uint32(upload.Shard), Serial: upload.Body.Serial, Ordinal: upload.Body.Ordinal, Data: upload.Data}

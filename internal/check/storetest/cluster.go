@@ -12,13 +12,13 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/link"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/store"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -27,8 +27,8 @@ import (
 // A Cluster is three real stores in this process, fed from a Log by stand-ins for the sequencers.
 type Cluster struct {
 	Log    *Log
-	Peers  *wire.Pool
-	Client *snapshot.Client
+	Peers  *rpc.Pool
+	Client *storeclient.Client
 	// Context ends long after any test should have, and so turns a hang into a failure.
 	Context context.Context
 	// Tamper, if set before entries are published, may change each batch on its way to a store.
@@ -54,13 +54,13 @@ func NewCluster(t *testing.T, seed uint64) *Cluster {
 	t.Cleanup(cancel)
 	c := &Cluster{Log: NewLog(seed), Context: ctx, t: t, dir: t.TempDir(), config: &pb.Config{Epoch: 1}, changed: make(chan struct{})}
 	c.authority = must(pki.NewAuthority())
-	c.Peers = wire.NewPool(must(c.credentials("gateway", folder.Gateway).Mutual()), nil)
+	c.Peers = rpc.NewPool(must(c.credentials("gateway", identity.Gateway).Mutual()), nil)
 	t.Cleanup(c.Peers.Close)
-	c.Client = snapshot.New(c.Peers, c.Config, 64<<20)
+	c.Client = storeclient.New(c.Peers, c.Config, 64<<20)
 	var names []string
 	for i := range c.stops {
 		names = append(names, fmt.Sprint("store", i))
-		c.config.Nodes = append(c.config.Nodes, &pb.Node{Name: names[i], Role: folder.Store})
+		c.config.Nodes = append(c.config.Nodes, &pb.Node{Name: names[i], Role: identity.Store})
 	}
 	for range Shards {
 		c.config.Shards = append(c.config.Shards, &pb.Shard{Replicas: names})
@@ -130,14 +130,14 @@ func (c *Cluster) Dir(i int) string { return filepath.Join(c.dir, fmt.Sprint(i))
 // Start starts a store on a new port, with a sequencer of its own.
 func (c *Cluster) Start(i int) {
 	ctx, cancel := context.WithCancel(context.Background())
-	sequencer, listener := wire.NewServer(must(c.credentials("sequencer", folder.Sequencer).Mutual())), must(net.Listen("tcp", "127.0.0.1:0"))
-	link.Sequence.Handle(sequencer, func(_ context.Context, request *pb.Request) (*pb.Response, error) {
+	sequencer, listener := rpc.NewServer(must(c.credentials("sequencer", identity.Sequencer).Mutual())), must(net.Listen("tcp", "127.0.0.1:0"))
+	leaderclient.Sequence.Handle(sequencer, func(_ context.Context, request *pb.Request) (*pb.Response, error) {
 		if beat := request.GetHeartbeat(); beat != nil {
 			c.change(func() { c.beats[i] = beat })
 		}
 		return &pb.Response{Config: c.Config()}, nil
 	})
-	slice.Feed.Handle(sequencer, func(ctx context.Context, request *pb.FeedRequest) (*pb.FeedReply, error) {
+	logfeed.Feed.Handle(sequencer, func(ctx context.Context, request *pb.FeedRequest) (*pb.FeedReply, error) {
 		return c.feed(ctx, i, request)
 	})
 	go sequencer.Serve(ctx, listener)
@@ -145,10 +145,10 @@ func (c *Cluster) Start(i int) {
 	host := local.NewHost()
 	port, name := must(net.Listen("tcp", host+":0")), fmt.Sprint("store", i)
 	c.Configure(func(config *pb.Config) { config.Nodes[i].Address, c.beats[i] = port.Addr().String(), nil })
-	n := must(node.Open(folder.Settings{
-		Member:  folder.Member{Name: name, Role: folder.Store, Address: port.Addr().String(), HTTPAddress: "127.0.0.1:0"},
-		Options: folder.Options{Shards: Shards}, Credentials: must(c.authority.Issue(name, folder.Store, host)),
-		Sequencers: []folder.Member{{Address: listener.Addr().String()}},
+	n := must(node.Open(identity.Settings{
+		Member:  identity.Member{Name: name, Role: identity.Store, Address: port.Addr().String(), HTTPAddress: "127.0.0.1:0"},
+		Options: identity.Options{Shards: Shards}, Credentials: must(c.authority.Issue(name, identity.Store, host)),
+		Sequencers: []identity.Member{{Address: listener.Addr().String()}},
 	}, c.Dir(i), slog.New(slog.NewTextHandler(c.t.Output(), nil))))
 	port.Close()
 	var serving sync.WaitGroup
@@ -185,7 +185,7 @@ func (c *Cluster) feed(ctx context.Context, i int, request *pb.FeedRequest) (*pb
 	if request.FromIndex <= c.trimmed {
 		return &pb.FeedReply{Status: pb.FeedReply_TRIMMED}, nil
 	}
-	set, committed := must(slice.NewSet(Shards, request.Shards)), uint64(len(c.published))
+	set, committed := must(logfeed.NewSet(Shards, request.Shards)), uint64(len(c.published))
 	reply := &pb.FeedReply{ThroughIndex: through(), CommitIndex: committed}
 	for index := request.FromIndex; index <= reply.ThroughIndex; index++ {
 		batch := c.published[index-1].CloneVT()
@@ -200,9 +200,9 @@ func (c *Cluster) feed(ctx context.Context, i int, request *pb.FeedRequest) (*pb
 // Publish stages the bodies of the log's newest entry, and commits it.
 func (c *Cluster) Publish(entry Entry) {
 	c.t.Helper()
-	var uploads []snapshot.Upload
+	var uploads []storeclient.Upload
 	for _, body := range entry.Bodies {
-		uploads = append(uploads, snapshot.Upload{Shard: body.Shard, Body: body.Body, Data: body.Data})
+		uploads = append(uploads, storeclient.Upload{Shard: body.Shard, Body: body.Body, Data: body.Data})
 	}
 	if _, err := c.Client.Stage(c.Context, "tenant", uploads); err != nil {
 		c.t.Fatal(err)

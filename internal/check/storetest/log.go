@@ -11,8 +11,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/workspace/chain"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
+	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -285,7 +285,7 @@ func (l *Log) stepImport() {
 		chunk := &pb.Chunk{Serial: l.importing, Number: l.chunks, Head: l.Head(), Mutations: []*pb.Mutation{l.put(l.importing, l.imported, path, l.bytes(1000))}}
 		l.entry.Batch.Records = append(l.entry.Batch.Records, &pb.Record{Kind: &pb.Record_Chunk{Chunk: chunk}})
 		l.importedBodies[path] = chunk.Mutations[0].Body
-		l.chunks, l.chunksHash, l.chunkInThisStep = l.chunks+1, new(chain.Hasher).Chunk(l.chunksHash, chunk), true
+		l.chunks, l.chunksHash, l.chunkInThisStep = l.chunks+1, new(hashchain.Hasher).Chunk(l.chunksHash, chunk), true
 		return
 	} else if l.chunkInThisStep {
 		return // An import submits only after its chunks are acknowledged.
@@ -336,7 +336,7 @@ func (l *Log) end(serial uint64, commit *pb.Commit) {
 		if end.Receipt.Outcome, end.Receipt.Version = api.Committed, commit.Version; commit.Chunks > 0 {
 			chunks = l.chunksHash
 		}
-		l.hash = new(chain.Hasher).Commit(l.hash, end, chunks)
+		l.hash = new(hashchain.Hasher).Commit(l.hash, end, chunks)
 		commit.Hash = l.hash
 	}
 	l.entry.Batch.Records = append(l.entry.Batch.Records, &pb.Record{Kind: &pb.Record_End{End: end}})

@@ -21,7 +21,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/cli/chaos/inject"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	t := &trial{progress: options.Progress}
-	if t.cluster, err = local.Create(options.Dir, options.Size, folder.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
+	if t.cluster, err = local.Create(options.Dir, options.Size, identity.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
 		return nil, err
 	}
 	t.cluster.Attached, t.cluster.Program = true, cmp.Or(options.Program, t.cluster.Program)

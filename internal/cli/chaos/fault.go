@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cli/chaos/inject"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // The targets that are not simply a role.
@@ -29,8 +29,8 @@ const oldDisk = "old-disk"
 const longHold = 13 * time.Second
 
 var (
-	anyNode  = []string{leader, follower, folder.Store, folder.Gateway, folder.Worker}
-	withDisk = []string{leader, follower, folder.Store}
+	anyNode  = []string{leader, follower, identity.Store, identity.Gateway, identity.Worker}
+	withDisk = []string{leader, follower, identity.Store}
 )
 
 // action is one way to fail.
@@ -137,14 +137,14 @@ func (f *Fault) role() string {
 	case f.target == everyone || f.target == minority || f.action.name == oldDisk:
 		return ""
 	case f.target == leader || f.target == follower:
-		return folder.Sequencer
+		return identity.Sequencer
 	}
 	return f.target
 }
 
 // hold is how long the fault lasts, at least.
 func (f *Fault) hold() time.Duration {
-	if f.action.long || f.target == folder.Worker {
+	if f.action.long || f.target == identity.Worker {
 		return longHold
 	}
 	return time.Duration(1000+f.random.IntN(3000)) * time.Millisecond
@@ -152,22 +152,22 @@ func (f *Fault) hold() time.Duration {
 
 // mayLoseRuns reports whether a worker may die or lose its lease.
 func (f *Fault) mayLoseRuns() bool {
-	return f.target == folder.Worker || f.target == minority || f.target == everyone
+	return f.target == identity.Worker || f.target == minority || f.target == everyone
 }
 
 // choose names the nodes that a fault strikes.
 func (t *trial) choose(f *Fault, leading string) []string {
 	one := func(role string) string {
-		members := slices.DeleteFunc(t.cluster.WithRole(role), func(m folder.Member) bool { return m.Name == leading })
+		members := slices.DeleteFunc(t.cluster.WithRole(role), func(m identity.Member) bool { return m.Name == leading })
 		return members[f.random.IntN(len(members))].Name
 	}
 	switch f.target {
 	case leader:
 		return []string{leading}
 	case follower:
-		return []string{one(folder.Sequencer)}
+		return []string{one(identity.Sequencer)}
 	case minority:
-		return []string{leading, one(folder.Store), one(folder.Gateway), one(folder.Worker)}
+		return []string{leading, one(identity.Store), one(identity.Gateway), one(identity.Worker)}
 	case everyone:
 		return t.injector.Nodes()
 	}

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 const (
@@ -34,7 +34,7 @@ type network struct {
 }
 
 // newNetwork starts the proxies, and returns the routes that send each member through its own.
-func newNetwork(members []folder.Member) (*network, map[string]map[string]string, error) {
+func newNetwork(members []identity.Member) (*network, map[string]map[string]string, error) {
 	n := &network{cuts: map[direction]bool{}, delays: map[direction]time.Duration{}, healed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	routes := map[string]map[string]string{}
@@ -115,7 +115,7 @@ func (n *network) waitOpen(d direction) bool {
 }
 
 // connect relays one connection. A handshake needs both directions.
-func (n *network) connect(caller net.Conn, from string, to folder.Member) {
+func (n *network) connect(caller net.Conn, from string, to identity.Member) {
 	defer caller.Close()
 	out, back := direction{from, to.Name}, direction{to.Name, from}
 	if !n.waitOpen(out) || !n.waitOpen(back) {

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 func TestCutHoldsOneDirectionUntilItHeals(t *testing.T) {
@@ -19,7 +19,7 @@ func TestCutHoldsOneDirectionUntilItHeals(t *testing.T) {
 	}
 	defer listener.Close()
 	address := listener.Addr().String()
-	n, routes, err := newNetwork([]folder.Member{{Name: "a", Address: "unused"}, {Name: "b", Address: address}})
+	n, routes, err := newNetwork([]identity.Member{{Name: "a", Address: "unused"}, {Name: "b", Address: address}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/bench/trace"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // The kinds of violation that only a trial can find.
@@ -98,7 +98,7 @@ func (r *Report) judge(records []*checker.Record) {
 			r.Add(kindLostRun, record.ID, "it was %s (%s) at %.1f s, which no lost worker explains: %s", record.Outcome, record.Reason, float64(record.EndedUs)/1e6, record.Detail)
 			continue
 		}
-		if lost && cause.target == folder.Worker && record.Restarts() == 0 {
+		if lost && cause.target == identity.Worker && record.Restarts() == 0 {
 			r.Add(kindLostRun, record.ID, "it lost %s and did not start again: %s", record.Worker, record.Detail)
 		}
 		cause.LostRuns++
@@ -109,11 +109,11 @@ func (r *Report) judge(records []*checker.Record) {
 		switch f.measure(records); f.Kind {
 		case "kill:" + leader:
 			resumes = append(resumes, f.Resume)
-		case "kill:" + folder.Store:
+		case "kill:" + identity.Store:
 			r.LostStoreP99 = max(r.LostStoreP99, f.CommitP99)
-		case "kill:" + folder.Gateway:
+		case "kill:" + identity.Gateway:
 			r.LostGatewayP99 = max(r.LostGatewayP99, f.CommitP99)
-		case "kill:" + folder.Worker:
+		case "kill:" + identity.Worker:
 			r.LostWorkerReceipts = max(r.LostWorkerReceipts, f.LastReceipt)
 		}
 	}

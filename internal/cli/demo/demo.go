@@ -14,7 +14,7 @@ import (
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/bench"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 )
@@ -32,7 +32,7 @@ func Run(ctx context.Context, out io.Writer) (report *bench.Report, err error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	cluster, err := local.Create(dir, local.DefaultSize(), folder.Options{Shards: local.DefaultShards, NoCgroups: !works[sandbox.CheckCgroups]})
+	cluster, err := local.Create(dir, local.DefaultSize(), identity.Options{Shards: local.DefaultShards, NoCgroups: !works[sandbox.CheckCgroups]})
 	if err != nil {
 		return nil, err
 	}

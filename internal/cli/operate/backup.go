@@ -10,7 +10,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/backup"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 func newBackup() *cobra.Command {
@@ -60,7 +60,7 @@ started there first. Versions count from 1 again, and tenants need new tokens an
 				}
 				return reportBackup(c, "restored", saved.Summary)
 			})
-			if err := restore(command, args); !errors.Is(err, folder.ErrNoCluster) {
+			if err := restore(command, args); !errors.Is(err, identity.ErrNoCluster) {
 				return err
 			}
 			up := newUp()

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/cli"
@@ -105,8 +105,8 @@ func scenarioHelp() string {
 }
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
-	tune.HugePages()
-	tune.FitMachine()
+	goruntime.HugePages()
+	goruntime.FitMachine()
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
 	if len(args) == 1 {

@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/chaos"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -71,7 +71,7 @@ A fault is ACTION:TARGET.
 	flags.Float64Var(&options.Scale, "scale", 0.005, "tidewater's scale")
 	flags.Float64Var(&options.Pace, "pace", 1, "multiplies think times, so that the last runs end sooner")
 	flags.StringVar(&options.Agents, "agents", bench.Process, "process or inline")
-	for _, role := range folder.Roles {
+	for _, role := range identity.Roles {
 		sizes[role] = flags.Int(role+"s", local.DefaultSize()[role], "how many "+role+"s")
 	}
 	return command

@@ -9,11 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
 // defaultPorts are where each role listens for other nodes. HTTP is on the port after.
-var defaultPorts = map[string]int{folder.Sequencer: 7410, folder.Store: 7420, folder.Gateway: 7430, folder.Worker: 7440}
+var defaultPorts = map[string]int{identity.Sequencer: 7410, identity.Store: 7420, identity.Gateway: 7430, identity.Worker: 7440}
 
 // safeSequencers is how many voters keep committing while one is dead and another restarts.
 const safeSequencers = 5
@@ -32,23 +32,23 @@ Without --sequencers, the first five hosts of stores, gateways and workers also 
 		Example: "  branchyard init --stores s1,s2,s3 --gateways g1,g2 --workers w1,w2,w3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			dir, err := folder.Default()
+			dir, err := identity.Default()
 			if err != nil {
 				return err
 			}
-			cluster := &folder.Cluster{Dir: dir, Options: givenOptions(command.Flags(), nil)}
-			cluster.Stores = len(*hosts[folder.Store])
-			if len(*hosts[folder.Sequencer]) == 0 {
-				*hosts[folder.Sequencer] = firstHosts(safeSequencers, *hosts[folder.Store], *hosts[folder.Gateway], *hosts[folder.Worker])
+			cluster := &identity.Cluster{Dir: dir, Options: givenOptions(command.Flags(), nil)}
+			cluster.Stores = len(*hosts[identity.Store])
+			if len(*hosts[identity.Sequencer]) == 0 {
+				*hosts[identity.Sequencer] = firstHosts(safeSequencers, *hosts[identity.Store], *hosts[identity.Gateway], *hosts[identity.Worker])
 			}
-			for _, role := range folder.Roles {
+			for _, role := range identity.Roles {
 				for _, host := range *hosts[role] {
 					if _, err := addMember(cluster, role, host); err != nil {
 						return err
 					}
 				}
 			}
-			if err := folder.Exclusively(dir, func() error { return folder.Create(cluster) }); err != nil {
+			if err := identity.Exclusively(dir, func() error { return identity.Create(cluster) }); err != nil {
 				return err
 			}
 			return cli.Report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
@@ -60,10 +60,10 @@ Without --sequencers, the first five hosts of stores, gateways and workers also 
 			})
 		},
 	}
-	for _, role := range folder.Roles {
+	for _, role := range identity.Roles {
 		hosts[role] = command.Flags().StringSlice(role+"s", nil, "the "+role+"s' hosts")
 	}
-	optionFlags(command.Flags(), new(folder.Options))
+	optionFlags(command.Flags(), new(identity.Options))
 	return command
 }
 
@@ -83,18 +83,18 @@ func firstHosts(limit int, lists ...[]string) (hosts []string) {
 	return hosts
 }
 
-func addMember(cluster *folder.Cluster, role, address string) (folder.Member, error) {
+func addMember(cluster *identity.Cluster, role, address string) (identity.Member, error) {
 	host, port := address, defaultPorts[role]
 	if bare, text, err := net.SplitHostPort(address); err == nil {
 		if port, err = strconv.Atoi(text); err != nil || port < 1 || port > 65534 {
-			return folder.Member{}, cli.UsageError("%q does not end in a port from 1 to 65534", address)
+			return identity.Member{}, cli.UsageError("%q does not end in a port from 1 to 65534", address)
 		}
 		host = bare
 	}
 	if host == "" {
-		return folder.Member{}, cli.UsageError("the address %q has no host", address)
+		return identity.Member{}, cli.UsageError("the address %q has no host", address)
 	}
-	member := folder.Member{
+	member := identity.Member{
 		Name: cluster.NewName(role), Role: role,
 		Address: net.JoinHostPort(host, strconv.Itoa(port)), HTTPAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
 	}

@@ -12,17 +12,17 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/sequencer"
 )
 
-func openFolder() (*folder.Cluster, error) {
-	dir, err := folder.Default()
+func openFolder() (*identity.Cluster, error) {
+	dir, err := identity.Default()
 	if err != nil {
 		return nil, err
 	}
-	return folder.Open(dir)
+	return identity.Open(dir)
 }
 
 func newNodeAdd() *cobra.Command {
@@ -38,8 +38,8 @@ new file there and run "branchyard serve". A new store takes over its part of th
 			if err != nil {
 				return err
 			}
-			if !slices.Contains(folder.Roles, c.Operands[0]) {
-				return cli.UsageError("%q is not a role: use one of %v", c.Operands[0], folder.Roles)
+			if !slices.Contains(identity.Roles, c.Operands[0]) {
+				return cli.UsageError("%q is not a role: use one of %v", c.Operands[0], identity.Roles)
 			}
 			switch hasHost := len(c.Operands) == 2; {
 			case cluster.Local && hasHost:
@@ -60,25 +60,25 @@ new file there and run "branchyard serve". A new store takes over its part of th
 	}
 }
 
-func addRemote(c cli.Call, cluster *folder.Cluster) (member folder.Member, err error) {
+func addRemote(c cli.Call, cluster *identity.Cluster) (member identity.Member, err error) {
 	if err := cluster.Edit(func() (err error) {
 		member, err = addMember(cluster, c.Operands[0], c.Operands[1])
 		return err
 	}); err != nil {
 		return member, err
 	}
-	if member.Role == folder.Sequencer {
+	if member.Role == identity.Sequencer {
 		fmt.Fprintf(c.ErrOrStderr(), "waiting for %s: serve %s on its machine, without --bootstrap\n", member.Name, cluster.SettingsPath(member.Name))
 	}
 	return member, seat(c.Context(), cluster, member)
 }
 
-func addLocal(c cli.Call, _ *folder.Cluster) (folder.Member, error) {
+func addLocal(c cli.Call, _ *identity.Cluster) (identity.Member, error) {
 	cluster, err := openLocal()
 	if err != nil {
-		return folder.Member{}, err
+		return identity.Member{}, err
 	}
-	var member folder.Member
+	var member identity.Member
 	if err := cluster.Edit(func() (err error) {
 		member, err = cluster.Add(c.Operands[0])
 		return err
@@ -97,18 +97,18 @@ func addLocal(c cli.Call, _ *folder.Cluster) (folder.Member, error) {
 }
 
 // seat makes a new sequencer a voter. Every other role joins just by starting.
-func seat(ctx context.Context, cluster *folder.Cluster, member folder.Member) error {
-	if member.Role != folder.Sequencer {
+func seat(ctx context.Context, cluster *identity.Cluster, member identity.Member) error {
+	if member.Role != identity.Sequencer {
 		return nil
 	}
-	return withVoters(cluster, func(peers *wire.Pool, voters []string) error {
+	return withVoters(cluster, func(peers *rpc.Pool, voters []string) error {
 		return sequencer.AddVoter(ctx, peers, voters, member.Name, member.Address)
 	})
 }
 
 // withVoters calls use with the operator's credentials and the sequencers' addresses.
-func withVoters(cluster *folder.Cluster, use func(peers *wire.Pool, voters []string) error) error {
-	credentials, err := cluster.Issue(folder.Operator, folder.Operator, "")
+func withVoters(cluster *identity.Cluster, use func(peers *rpc.Pool, voters []string) error) error {
+	credentials, err := cluster.Issue(identity.Operator, identity.Operator, "")
 	if err != nil {
 		return err
 	}
@@ -116,10 +116,10 @@ func withVoters(cluster *folder.Cluster, use func(peers *wire.Pool, voters []str
 	if err != nil {
 		return err
 	}
-	peers := wire.NewPool(config, nil)
+	peers := rpc.NewPool(config, nil)
 	defer peers.Close()
 	var voters []string
-	for _, voter := range cluster.WithRole(folder.Sequencer) {
+	for _, voter := range cluster.WithRole(identity.Sequencer) {
 		voters = append(voters, voter.Address)
 	}
 	return use(peers, voters)
@@ -138,7 +138,7 @@ func newNodeDrain() *cobra.Command {
 				return err
 			}
 			for _, node := range status.Nodes {
-				if node.Name == c.Operands[0] && node.Role != folder.Store && node.Role != folder.Worker {
+				if node.Name == c.Operands[0] && node.Role != identity.Store && node.Role != identity.Worker {
 					return cli.UsageError("%s is a %s, and only a store or a worker has work to move", node.Name, node.Role)
 				}
 			}
@@ -170,8 +170,8 @@ func removeNode(c cli.Call) error {
 	if len(cluster.WithRole(member.Role)) == 1 {
 		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
 	}
-	if member.Role == folder.Sequencer {
-		err = withVoters(cluster, func(peers *wire.Pool, voters []string) error {
+	if member.Role == identity.Sequencer {
+		err = withVoters(cluster, func(peers *rpc.Pool, voters []string) error {
 			return sequencer.RemoveVoter(c.Context(), peers, voters, member.Name)
 		})
 	} else {
@@ -189,14 +189,14 @@ func removeNode(c cli.Call) error {
 		return err
 	}
 	return cluster.Edit(func() error {
-		cluster.Members = slices.DeleteFunc(cluster.Members, func(m folder.Member) bool { return m.Name == member.Name })
+		cluster.Members = slices.DeleteFunc(cluster.Members, func(m identity.Member) bool { return m.Name == member.Name })
 		cluster.Retired = append(cluster.Retired, member.Name)
 		return nil
 	})
 }
 
 // drain returns when the member holds no shard and no run.
-func drain(c cli.Call, member folder.Member) error {
+func drain(c cli.Call, member identity.Member) error {
 	status, err := c.Cluster.Status(c.Context())
 	if err != nil {
 		return err
@@ -221,7 +221,7 @@ func drain(c cli.Call, member folder.Member) error {
 	}
 }
 
-func burden(c cli.Call, member folder.Member) (shards, runs int, err error) {
+func burden(c cli.Call, member identity.Member) (shards, runs int, err error) {
 	status, err := c.Cluster.Status(c.Context())
 	if err != nil {
 		return 0, 0, err

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/gateway"
 	"github.com/branchyard/branchyard/internal/sequencer"
@@ -21,10 +21,10 @@ import (
 
 func roleServer(role string) func(context.Context, *node.Node) error {
 	return map[string]func(context.Context, *node.Node) error{
-		folder.Sequencer: sequencer.Serve,
-		folder.Store:     store.Serve,
-		folder.Gateway:   gateway.Serve,
-		folder.Worker:    worker.Serve,
+		identity.Sequencer: sequencer.Serve,
+		identity.Store:     store.Serve,
+		identity.Gateway:   gateway.Serve,
+		identity.Worker:    worker.Serve,
 	}[role]
 }
 
@@ -40,7 +40,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 		Example: "  branchyard serve --config /etc/branchyard/store-1.json --data /var/lib/branchyard/store-1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := folder.ReadSettings(config)
+			settings, err := identity.ReadSettings(config)
 			if err != nil {
 				return err
 			}
@@ -52,12 +52,12 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
-			tune.HugePages()
+			goruntime.HugePages()
 			switch settings.Role {
-			case folder.Worker:
-				tune.LazyTimers(true)
-			case folder.Sequencer:
-				go tune.RestWhenIdle(command.Context())
+			case identity.Worker:
+				goruntime.LazyTimers(true)
+			case identity.Sequencer:
+				go goruntime.RestWhenIdle(command.Context())
 			}
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {

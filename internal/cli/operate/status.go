@@ -14,7 +14,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -41,7 +41,7 @@ func newStatus() *cobra.Command {
 			cluster, localErr := openLocal()
 			isLocal := localErr == nil && os.Getenv("BRANCHYARD_ADDR") == ""
 			status, err := &api.Status{}, errors.New("no gateway is running: start one with `branchyard up`")
-			if !isLocal || slices.ContainsFunc(cluster.WithRole(folder.Gateway), func(m folder.Member) bool { return cluster.PID(m.Name) != 0 }) {
+			if !isLocal || slices.ContainsFunc(cluster.WithRole(identity.Gateway), func(m identity.Member) bool { return cluster.PID(m.Name) != 0 }) {
 				status, err = c.Cluster.Status(ctx)
 			}
 			if err != nil && !isLocal {

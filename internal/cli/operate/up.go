@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/branchyard/branchyard/internal/cli"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -33,14 +33,14 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 		Example: "  branchyard up\n  branchyard up --workers 4 --allow-inline",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			dir, err := folder.Default()
+			dir, err := identity.Default()
 			if err != nil {
 				return err
 			}
 			var cluster *local.Cluster
-			if err := folder.Exclusively(dir, func() (err error) {
+			if err := identity.Exclusively(dir, func() (err error) {
 				switch cluster, err = local.Open(dir); {
-				case errors.Is(err, folder.ErrNoCluster):
+				case errors.Is(err, identity.ErrNoCluster):
 					cluster, err = createLocal(dir, command.Flags(), sizes)
 				case err == nil:
 					err = resizeLocal(cluster, command.Flags(), sizes)
@@ -66,12 +66,12 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 	for role, size := range local.DefaultSize() {
 		sizes[role] = command.Flags().Int(role+"s", size, "how many "+role+"s")
 	}
-	optionFlags(command.Flags(), new(folder.Options))
+	optionFlags(command.Flags(), new(identity.Options))
 	return command
 }
 
 // optionFlags binds the options that up and init share, and sets them to their defaults.
-func optionFlags(flags *pflag.FlagSet, options *folder.Options) {
+func optionFlags(flags *pflag.FlagSet, options *identity.Options) {
 	flags.IntVar(&options.Shards, "shards", local.DefaultShards, "how many shards; fixed for the cluster's life")
 	flags.BoolVar(&options.AllowInline, "allow-inline", false, "let benchmark scripts run inside workers, with no sandbox")
 	flags.BoolVar(&options.NoCgroups, "no-cgroups", false, "create no cgroups, and so do not share CPU by weight")
@@ -95,8 +95,8 @@ func (c *count) Set(text string) error {
 }
 
 // givenOptions returns options with those that the user gave changed. Nil stands for the defaults.
-func givenOptions(given *pflag.FlagSet, current *folder.Options) folder.Options {
-	var options folder.Options
+func givenOptions(given *pflag.FlagSet, current *identity.Options) identity.Options {
+	var options identity.Options
 	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
 	optionFlags(bound, &options)
 	if current != nil {
@@ -109,7 +109,7 @@ func givenOptions(given *pflag.FlagSet, current *folder.Options) folder.Options 
 }
 
 func openLocal() (*local.Cluster, error) {
-	dir, err := folder.Default()
+	dir, err := identity.Default()
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +137,7 @@ func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]
 		if !flags.Changed(role+"s") || *wanted == have {
 			continue
 		}
-		if *wanted < have || role == folder.Sequencer {
+		if *wanted < have || role == identity.Sequencer {
 			return cli.UsageError("the cluster in %s has %s: change that with `node add` or `node remove`", cluster.Dir, cli.Count(have, role))
 		}
 		size[role] = *wanted

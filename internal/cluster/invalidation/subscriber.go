@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Subscribe is served by gateways.
-var Subscribe = wire.Method[pb.Subscribe, pb.Invalidations]{ID: 5, Name: "gateway.subscribe"}
+var Subscribe = rpc.Method[pb.Subscribe, pb.Invalidations]{ID: 5, Name: "gateway.subscribe"}
 
 // A Sender makes a call to the worker's gateway without blocking, and calls done once. Calls arrive in order, or fail.
 type Sender func(call *pb.Subscribe, done func(*pb.Invalidations, error))

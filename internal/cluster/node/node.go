@@ -25,9 +25,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/branchyard/branchyard/internal/base/disk"
-	"github.com/branchyard/branchyard/internal/base/tune"
-	"github.com/branchyard/branchyard/internal/cluster/folder"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -38,10 +38,10 @@ type Node struct {
 	Dir string
 	// Incarnation is random, and tells this process from earlier ones of the same name.
 	Incarnation uint64
-	Settings    folder.Settings
+	Settings    identity.Settings
 
-	Server  *wire.Server
-	Peers   *wire.Pool
+	Server  *rpc.Server
+	Peers   *rpc.Pool
 	HTTP    *http.ServeMux
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
@@ -55,7 +55,7 @@ type Node struct {
 }
 
 // Open prepares a node with its data in dir. It refuses a folder that another node wrote.
-func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error) {
+func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, error) {
 	config, err := settings.Credentials.Mutual()
 	if err != nil {
 		return nil, err
@@ -63,7 +63,7 @@ func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error)
 	if err := disk.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
-	lock, err := folder.Lock(dir)
+	lock, err := identity.Lock(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +73,7 @@ func Open(settings folder.Settings, dir string, log *slog.Logger) (*Node, error)
 	}
 	n := &Node{
 		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
-		Server: wire.NewServer(config), Peers: wire.NewPool(config, settings.Routes),
+		Server: rpc.NewServer(config), Peers: rpc.NewPool(config, settings.Routes),
 		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config, lock: lock,
 	}
 	n.closing, n.close = context.WithCancel(context.Background())
@@ -89,7 +89,7 @@ func (n *Node) Sequencers(config *pb.Config) (addresses []string) {
 		addresses = append(addresses, member.Address)
 	}
 	for _, known := range config.Nodes {
-		if known.Role == folder.Sequencer && !slices.Contains(addresses, known.Address) {
+		if known.Role == identity.Sequencer && !slices.Contains(addresses, known.Address) {
 			addresses = append(addresses, known.Address)
 		}
 	}
@@ -104,7 +104,7 @@ func NewIncarnation() uint64 {
 }
 
 // claim marks dir as this node's. A mark that cannot be understood is damage, which the role deals with.
-func claim(dir string, settings folder.Settings) error {
+func claim(dir string, settings identity.Settings) error {
 	path, owner := filepath.Join(dir, "OWNER"), fmt.Sprintf("node %s of cluster %s", settings.Name, settings.Credentials.Cluster())
 	mark, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -147,7 +147,7 @@ func (n *Node) Listen() error {
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
 	clients = tunedListener{clients}
-	if !folder.Plaintext(n.Settings.HTTPAddress) {
+	if !identity.Plaintext(n.Settings.HTTPAddress) {
 		clients = tls.NewListener(clients, &tls.Config{Certificates: n.tls.Certificates, NextProtos: []string{"h2", "http/1.1"}})
 	}
 	context.AfterFunc(n.closing, func() { server.Close() })
@@ -163,7 +163,7 @@ func (n *Node) Listen() error {
 // listen takes every interface unless the address is a loopback one, since a machine's public name
 // often does not resolve to an address of its own.
 func listen(address string) (net.Listener, error) {
-	if _, port, err := net.SplitHostPort(address); err == nil && !folder.Plaintext(address) {
+	if _, port, err := net.SplitHostPort(address); err == nil && !identity.Plaintext(address) {
 		address = ":" + port
 	}
 	return net.Listen("tcp", address)
@@ -185,5 +185,5 @@ type tunedListener struct{ net.Listener }
 
 func (l tunedListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	return tune.Socket(conn), err
+	return goruntime.Socket(conn), err
 }

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
@@ -30,27 +30,27 @@ const (
 
 // A Client serves every search of one process.
 type Client struct {
-	stores *snapshot.Client
+	stores *storeclient.Client
 	// Pages is where scans take turns. Its owner sets the tenants' weights.
-	Pages  *fair.Gate
+	Pages  *fairqueue.Gate
 	recent recent
 }
 
 // New returns a client that remembers nothing yet.
-func New(stores *snapshot.Client) *Client {
-	return &Client{stores: stores, Pages: fair.NewGate(pagesAtOnce, fair.Options{}), recent: recent{turn: make(chan struct{}, 1)}}
+func New(stores *storeclient.Client) *Client {
+	return &Client{stores: stores, Pages: fairqueue.NewGate(pagesAtOnce, fairqueue.Options{}), recent: recent{turn: make(chan struct{}, 1)}}
 }
 
 // For returns a source that reads on a tenant's behalf. Scans borrow from its share of memory, and charge
 // hears of the CPU time that they take, here and at the stores.
-func (c *Client) For(tenant string, share memory.Share, charge func(time.Duration)) search.Source {
+func (c *Client) For(tenant string, share memorypool.Share, charge func(time.Duration)) search.Source {
 	return source{c, tenant, share, charge}
 }
 
 type source struct {
 	*Client
 	tenant string
-	share  memory.Share
+	share  memorypool.Share
 	charge func(time.Duration)
 }
 

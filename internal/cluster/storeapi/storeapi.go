@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -29,22 +29,22 @@ var stores = []string{"store"}
 
 // The calls. Their messages are documented in store.proto.
 var (
-	Lookup   = wire.Method[pb.LookupRequest, pb.LookupReply]{ID: 31, Name: "store.lookup"}
-	List     = wire.Method[pb.ListRequest, pb.ListReply]{ID: 32, Name: "store.list"}
-	Read     = wire.Method[pb.ReadRequest, pb.ReadReply]{ID: 33, Name: "store.read"}
-	Versions = wire.Method[pb.VersionsRequest, pb.VersionsReply]{ID: 34, Name: "store.versions"}
-	Messages = wire.Method[pb.MessagesRequest, pb.MessagesReply]{ID: 35, Name: "store.messages"}
-	Receipt  = wire.Method[pb.ReceiptRequest, pb.ReceiptReply]{ID: 36, Name: "store.receipt"}
-	History  = wire.Method[pb.HistoryRequest, pb.HistoryReply]{ID: 37, Name: "store.history"}
-	Chunk    = wire.Method[pb.ChunkRequest, pb.Chunk]{ID: 38, Name: "store.chunk"}
-	Stage    = wire.Method[pb.StageRequest, pb.StageReply]{ID: 39, Name: "store.stage"}
-	Fetch    = wire.Method[pb.Pieces, pb.Pieces]{ID: 40, Name: "store.fetch", From: stores}
-	Copy     = wire.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: stores}
-	Audit    = wire.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
-	State    = wire.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
-	Ended    = wire.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
-	Edits    = wire.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
-	Scan     = wire.Method[pb.ScanRequest, pb.ScanReply]{ID: 49, Name: "store.scan"}
+	Lookup   = rpc.Method[pb.LookupRequest, pb.LookupReply]{ID: 31, Name: "store.lookup"}
+	List     = rpc.Method[pb.ListRequest, pb.ListReply]{ID: 32, Name: "store.list"}
+	Read     = rpc.Method[pb.ReadRequest, pb.ReadReply]{ID: 33, Name: "store.read"}
+	Versions = rpc.Method[pb.VersionsRequest, pb.VersionsReply]{ID: 34, Name: "store.versions"}
+	Messages = rpc.Method[pb.MessagesRequest, pb.MessagesReply]{ID: 35, Name: "store.messages"}
+	Receipt  = rpc.Method[pb.ReceiptRequest, pb.ReceiptReply]{ID: 36, Name: "store.receipt"}
+	History  = rpc.Method[pb.HistoryRequest, pb.HistoryReply]{ID: 37, Name: "store.history"}
+	Chunk    = rpc.Method[pb.ChunkRequest, pb.Chunk]{ID: 38, Name: "store.chunk"}
+	Stage    = rpc.Method[pb.StageRequest, pb.StageReply]{ID: 39, Name: "store.stage"}
+	Fetch    = rpc.Method[pb.Pieces, pb.Pieces]{ID: 40, Name: "store.fetch", From: stores}
+	Copy     = rpc.Method[pb.CopyRequest, pb.CopyReply]{ID: 41, Name: "store.copy", From: stores}
+	Audit    = rpc.Method[pb.AuditRequest, pb.AuditReply]{ID: 42, Name: "store.audit", From: []string{"gateway"}}
+	State    = rpc.Method[pb.StateRequest, pb.ShardState]{ID: 43, Name: "store.state"}
+	Ended    = rpc.Method[pb.EndedRequest, pb.EndedReply]{ID: 44, Name: "store.ended"}
+	Edits    = rpc.Method[pb.EditsRequest, pb.EditsReply]{ID: 45, Name: "store.edits"}
+	Scan     = rpc.Method[pb.ScanRequest, pb.ScanReply]{ID: 49, Name: "store.scan"}
 )
 
 // Errors after which no other replica need be asked.
@@ -56,7 +56,7 @@ var (
 
 // Final returns the error that a failed call ends with if asking another replica is pointless, or else nil.
 func Final(err error) error {
-	var remote wire.RemoteError
+	var remote rpc.RemoteError
 	if errors.As(err, &remote) {
 		for _, final := range []error{ErrCollected, ErrInvalid, ErrSuperseded} {
 			if detail, ok := strings.CutPrefix(string(remote), final.Error()); ok {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -14,17 +14,17 @@ const LatencyWindow = time.Minute
 
 var (
 	// Execute carries a run to its receipt. An error means that the outcome is not known.
-	Execute = wire.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute"}
+	Execute = rpc.Method[pb.Execute, pb.Executed]{ID: 60, Name: "worker.execute"}
 	// Tail waits for a live run's output. An ended run's output is in the stores.
-	Tail = wire.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
+	Tail = rpc.Method[pb.Tail, pb.Output]{ID: 61, Name: "worker.tail"}
 	// Stop ends a run as killed, and answers as Execute does. The status is INVALID if the worker does not know it.
-	Stop = wire.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
+	Stop = rpc.Method[pb.Stop, pb.Executed]{ID: 62, Name: "worker.stop"}
 	// Await answers with only a status: ENDED if the run got its receipt here.
-	Await = wire.Method[pb.Await, pb.Executed]{ID: 68, Name: "worker.await"}
+	Await = rpc.Method[pb.Await, pb.Executed]{ID: 68, Name: "worker.await"}
 	// Drive makes a call to an open branch.
-	Drive = wire.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
+	Drive = rpc.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
 	// Queued lists or kills the runs that wait for their turn.
-	Queued = wire.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
+	Queued = rpc.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
 	// Latencies covers the commits of the last LatencyWindow.
-	Latencies = wire.Method[pb.GetLatencies, pb.Latencies]{ID: 79, Name: "worker.latencies"}
+	Latencies = rpc.Method[pb.GetLatencies, pb.Latencies]{ID: 79, Name: "worker.latencies"}
 )

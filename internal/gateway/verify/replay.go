@@ -7,16 +7,16 @@ import (
 	"strconv"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/workspace/chain"
+	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // replay takes the model from the base to the head.
 func (m *model) replay(ctx context.Context) error {
-	var hasher chain.Hasher
+	var hasher hashchain.Hasher
 	var previous []byte
 	for end, err := range m.stores.At(tenant, m.head).History(ctx, m.base, true) {
 		if err != nil {
@@ -37,7 +37,7 @@ func (m *model) replay(ctx context.Context) error {
 	return nil
 }
 
-func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher, previous []byte) error {
+func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *hashchain.Hasher, previous []byte) error {
 	commit, receipt, shards := end.Commit, end.Receipt, len(m.shards)
 	if want := m.version + 1; commit != nil && (commit.Version != want || end.Head != want) || commit == nil && end.Head >= want {
 		return differs(want, "the history has no such commit")
@@ -76,7 +76,7 @@ func (m *model) replayEnd(ctx context.Context, end *pb.End, hasher *chain.Hasher
 			}
 		}
 		name := subject{pb.AuditRow_CHUNK, fmt.Sprintf("%d/%d", end.Serial, number)}
-		m.expect(slice.ShardOfChunks(end.Serial, shards), rowID{name, end.Head}, nil, storeapi.SumOf(chunk))
+		m.expect(logfeed.ShardOfChunks(end.Serial, shards), rowID{name, end.Head}, nil, storeapi.SumOf(chunk))
 		mutations, chunksHash = append(mutations, chunk.Mutations...), hasher.Chunk(chunksHash, chunk)
 	}
 	if !bytes.Equal(commit.Hash, hasher.Commit(previous, end, chunksHash)) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/cluster/searchclient"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
@@ -19,7 +19,7 @@ func (m *model) checkSearches(ctx context.Context, run string, commit *pb.Commit
 		if err != nil {
 			return differs(commit.Version, "run %q has a search that makes no sense: %v", run, err)
 		}
-		source := searchclient.New(m.stores).For(tenant, memory.Share{}, func(time.Duration) {})
+		source := searchclient.New(m.stores).For(tenant, memorypool.Share{}, func(time.Duration) {})
 		result, _, err := search.Run(ctx, source, compiled, spec, commit.Version-1)
 		if err != nil {
 			return err

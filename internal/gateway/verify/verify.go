@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
-	"github.com/branchyard/branchyard/internal/cluster/wire"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -63,11 +63,11 @@ func first(a, b *difference) *difference {
 type holder struct {
 	shard uint32
 	name  string
-	wire  *wire.Client
+	wire  *rpc.Client
 }
 
 // Run verifies the history up to version head. A difference is in the report. An error means that it could not tell.
-func Run(ctx context.Context, stores *snapshot.Client, peers *wire.Pool, config *pb.Config, head uint64) (*api.VerifyReport, error) {
+func Run(ctx context.Context, stores *storeclient.Client, peers *rpc.Pool, config *pb.Config, head uint64) (*api.VerifyReport, error) {
 	var holders []holder
 	for number, shard := range config.Shards {
 		for _, node := range config.Nodes {
@@ -102,7 +102,7 @@ func horizon(ctx context.Context, holders []holder) (highest uint64) {
 }
 
 type verifier struct {
-	stores     *snapshot.Client
+	stores     *storeclient.Client
 	holders    []holder
 	shards     int
 	base, head uint64
@@ -156,7 +156,7 @@ func (v *verifier) compareAll(ctx context.Context, m *model, report *api.VerifyR
 			mutex.Lock()
 			d, err := (*difference)(nil), reasons[h.name]
 			mutex.Unlock()
-			if !errors.Is(err, wire.ErrUnreachable) {
+			if !errors.Is(err, rpc.ErrUnreachable) {
 				d, err = v.compare(ctx, m, h)
 			}
 			if errors.Is(err, storeapi.ErrCollected) {
@@ -202,7 +202,7 @@ func (v *verifier) audit(ctx context.Context, h holder, version uint64, yield fu
 				return nil
 			}
 			continue
-		} else if final := storeapi.Final(err); final != nil || errors.Is(err, wire.ErrUnreachable) {
+		} else if final := storeapi.Final(err); final != nil || errors.Is(err, rpc.ErrUnreachable) {
 			return cmp.Or(final, err)
 		}
 		if state, _ := storeapi.State.Call(ctx, h.wire, &pb.StateRequest{Shard: h.shard}); state.GetIndex() > index && state.GetVersion() < version {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/check/storetest"
 	"github.com/branchyard/branchyard/internal/gateway/verify"
-	"github.com/branchyard/branchyard/internal/workspace/chain"
+	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -57,7 +57,7 @@ func TestPlantedDifferencesAreNamed(t *testing.T) {
 				if end := batch.Records[0].GetEnd(); end.Head == test.version && (store == test.store || test.store == everywhere) {
 					if test.change(end); test.rehash {
 						previous := c.Log.Entries[test.version-2].Batch.Records[0].GetEnd().Commit.Hash
-						end.Commit.Hash = new(chain.Hasher).Commit(previous, end, nil)
+						end.Commit.Hash = new(hashchain.Hasher).Commit(previous, end, nil)
 					}
 				}
 			}

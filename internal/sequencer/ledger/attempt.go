@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // keptConflicts is how many of one attempt's conflicts its receipt names.
@@ -67,7 +67,7 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 	if err := errors.Join(l.checkFork(call.Since), checkFootprint(r, wanted)); err != nil {
 		return invalid(err)
 	}
-	request := s.missing(r, reserve.Extend, reserve.All, wanted)
+	request := s.missing(r, reservation.Extend, reservation.All, wanted)
 	switch {
 	case len(request.Shared)+len(request.Exclusive) == 0:
 	case len(request.Exclusive) == 0 && !r.began.GetReserving():
@@ -82,7 +82,7 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 }
 
 // protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
-func (l *Leader) protect(r *run, request reserve.Request, call *pb.Reserve) {
+func (l *Leader) protect(r *run, request reservation.Request, call *pb.Reserve) {
 	if l.parking.Allows() && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
 		l.hold(r, request, call.Wanted.Names)
 	}
@@ -102,14 +102,14 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 		l.log(&pb.Record{Kind: &pb.Record_Aborted{Aborted: abort}})
 		l.noteAbort(r, retry.Conflicts)
 	}
-	level := reserve.All
+	level := reservation.All
 	switch {
 	case r.between() && len(retry.Conflicts) == 0 && r.attempt() != r.LostAttempt:
 		return &pb.Response{Status: pb.Response_FENCED}
 	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
 		return started(r)
 	case r.between() && r.aborts == 0 && footprintSize(retry.Footprint) == 0: // a restart
-		level = reserve.Optimistic
+		level = reservation.Optimistic
 	case r.between() && len(retry.Conflicts) == 0 && footprintSize(retry.Footprint) > 0: // a restart with --reserve
 		level = max(level, l.nextLevel(r, retry.Footprint))
 	case r.between():
@@ -117,17 +117,17 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	}
 	began := &pb.Began{
 		Serial: r.Serial, Attempt: r.aborts + r.lostAttempts() + 1, Repair: retry.Repair,
-		HoldsWrites: level == reserve.Writes, Reserving: level >= reserve.All, Token: level == reserve.Token,
+		HoldsWrites: level == reservation.Writes, Reserving: level >= reservation.All, Token: level == reservation.Token,
 	}
-	if level == reserve.Optimistic {
+	if level == reservation.Optimistic {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 		response := started(r)
 		response.Start.Rivals = slices.ContainsFunc(retry.Footprint.GetLost(), s.reservations.HasWriter)
 		return response
 	}
-	request := s.missing(r, reserve.Start, level, retry.Footprint)
+	request := s.missing(r, reservation.Start, level, retry.Footprint)
 	if began.Token {
-		request.Exclusive = append(request.Exclusive, reserve.TokenKey)
+		request.Exclusive = append(request.Exclusive, reservation.TokenKey)
 	}
 	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !l.acquire(r, request) {
 		return nil
@@ -140,12 +140,12 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 }
 
 // nextLevel returns how much a run holds after an abort. That never falls, in line or from one attempt to the next.
-func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reserve.Level {
+func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reservation.Level {
 	if r.PlainRetry {
-		return reserve.Optimistic
+		return reservation.Optimistic
 	}
 	if r.began.GetReserving() || l.outrun(r) {
-		r.level = max(r.level, reserve.All)
+		r.level = max(r.level, reservation.All)
 	}
 	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))
 	return r.level
@@ -156,17 +156,17 @@ func checkFootprint(r *run, footprint *pb.Footprint) error {
 }
 
 // missing returns the keys of a footprint that the run does not hold yet, each once and in the way it needs them.
-func (s *State) missing(r *run, purpose reserve.Purpose, level reserve.Level, footprint *pb.Footprint) reserve.Request {
+func (s *State) missing(r *run, purpose reservation.Purpose, level reservation.Level, footprint *pb.Footprint) reservation.Request {
 	needless := func(key keys.Key) bool {
-		return key == reserve.TokenKey || r.owner.Count() > 0 && s.reservations.Holds(r.owner, key)
+		return key == reservation.TokenKey || r.owner.Count() > 0 && s.reservations.Holds(r.owner, key)
 	}
-	plan := reserve.Plan(level, footprint)
-	return reserve.Request{
+	plan := reservation.Plan(level, footprint)
+	return reservation.Request{
 		Purpose: purpose, Shared: slices.DeleteFunc(plan.Shared, needless), Exclusive: slices.DeleteFunc(plan.Exclusive, needless), Later: plan.Later, Firm: plan.Firm,
 	}
 }
 
-func (l *Leader) hold(r *run, request reserve.Request, names []string) {
+func (l *Leader) hold(r *run, request reservation.Request, names []string) {
 	names = names[:min(len(names), shownNames-len(r.heldNames))]
 	held := &pb.Held{Serial: r.Serial, Shared: request.Shared, Exclusive: request.Exclusive, Names: names}
 	l.log(&pb.Record{Kind: &pb.Record_Held{Held: held}})

@@ -13,7 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // keptScratch is the most keys for which the leader keeps its buffer between commits.
@@ -32,7 +32,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	}
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
 		if r.state == queued { // another optimistic attempt would only be parked again
-			r.level = max(r.level, reserve.Writes)
+			r.level = max(r.level, reservation.Writes)
 		}
 		return conflict(stale)
 	}
@@ -60,7 +60,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy, Searches: submit.Commit.Searches,
 	}
 	contested := l.contested(r, commit)
-	if contested != nil && !l.acquire(r, reserve.Request{Purpose: reserve.Commit, Exclusive: contested}) {
+	if contested != nil && !l.acquire(r, reservation.Request{Purpose: reservation.Commit, Exclusive: contested}) {
 		return nil
 	}
 	if again := l.searchAgain(r, submit.Searched); again != nil {

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/workspace/chain"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -191,7 +191,7 @@ func TestHashesChain(t *testing.T) {
 	c.start("a").submit(nil, create("x")).commits()
 	c.failOver()
 	c.start("b").submit(files("x"), put("x")).commits()
-	var hasher chain.Hasher
+	var hasher hashchain.Hasher
 	want := hasher.Commit(hasher.Commit(nil, c.ends["a"], nil), c.ends["b"], nil)
 	same(t, bytes.Equal(c.ends["b"].Commit.Hash, want), true)
 }

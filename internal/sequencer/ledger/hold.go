@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 )
 
 // Pacing commits
@@ -20,7 +20,7 @@ const (
 	// A tenant's arrears grow by owedPart of its share, and its stock covers a scatter of this many standard deviations.
 	owedPart, deviations = 1 - behindLag, 3.5
 	// A held commit's reads go stale, so it waits no longer than this.
-	longestHold = fair.Horizon / 2
+	longestHold = fairqueue.Horizon / 2
 	// smoothing is how far a mean moves in one step.
 	smoothing = 1.0 / 16
 )
@@ -69,8 +69,8 @@ func (l *Leader) holdCommit(r *run) bool {
 
 // releaseCommits is called at each step. It lands a tenant's held commits that are due, and those that are too many.
 func (l *Leader) releaseCommits(t *tenant) {
-	t.share += smoothing * (t.landed.Earned()/fair.Step.Seconds() - t.share)
-	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*fair.Horizon.Seconds()
+	t.share += smoothing * (t.landed.Earned()/fairqueue.Step.Seconds() - t.share)
+	t.wanted = deviations*math.Sqrt(t.share*t.length) - 2*behindLag*t.share*fairqueue.Horizon.Seconds()
 	if t.arrears = min(t.arrears+owedPart*t.landed.Earned(), t.share*longestHold.Seconds()); t.queued == 0 {
 		t.wanted, t.arrears = 0, 0
 	}

@@ -6,7 +6,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -111,7 +111,7 @@ func (l *Leader) weighLoads(elapsed time.Duration) {
 	loads := make(map[*tenant]load, len(l.lag.loads))
 	var heaviest float64
 	for _, t := range l.state.tenants {
-		now, kept := load{counted: t.cost}, max(0, 1-float64(elapsed)/float64(fair.Horizon))
+		now, kept := load{counted: t.cost}, max(0, 1-float64(elapsed)/float64(fairqueue.Horizon))
 		if l.mustWaitForStores(t) {
 			kept = 1 // or the lightest would in time be the heaviest
 		}

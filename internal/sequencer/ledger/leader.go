@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 const (
@@ -36,7 +36,7 @@ type Options struct {
 	// FirstComeFirstServed turns fair queuing off, for comparison.
 	FirstComeFirstServed bool
 	// Policy replaces reserve.DefaultPolicy, for comparison.
-	Policy *reserve.Policy
+	Policy *reservation.Policy
 	// RememberedKeys bounds the validator's table, at up to 64 bytes a key. Past it, the oldest optimistic
 	// attempts conflict whatever they read. Zero means 16 million.
 	RememberedKeys int
@@ -62,8 +62,8 @@ type Leader struct {
 
 	state   *State
 	options Options
-	policy  reserve.Policy
-	parking reserve.Budget
+	policy  reservation.Policy
+	parking reservation.Budget
 
 	now, began time.Time
 	clock      time.Duration // since the term began
@@ -71,7 +71,7 @@ type Leader struct {
 	shares     shares
 	swept      time.Duration
 
-	queue   *fair.Queue[*call]
+	queue   *fairqueue.Queue[*call]
 	held    []*call // calls that wait, soonest due first
 	waiting []*run
 	records []*pb.Record
@@ -100,8 +100,8 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	options.RememberedKeys = cmp.Or(options.RememberedKeys, 16<<20)
 	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
 	l := &Leader{
-		state: state, options: options, policy: reserve.DefaultPolicy(), now: now, began: now, timersDue: timerPeriod,
-		queue:    fair.NewQueue[*call](fair.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
+		state: state, options: options, policy: reservation.DefaultPolicy(), now: now, began: now, timersDue: timerPeriod,
+		queue:    fairqueue.NewQueue[*call](fairqueue.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
 		members:  map[string]*member{},
 		moves:    map[int]move{},
 		ownNames: ownNames{state.head, map[ownName]uint64{}},
@@ -133,9 +133,9 @@ func (l *Leader) Take(now time.Time, taken Call) {
 	c, request := taken.call, taken.request
 	lane, tenant := c.lane, l.state.tenants[c.lane]
 	switch {
-	case lane != fair.Cluster && tenant == nil:
+	case lane != fairqueue.Cluster && tenant == nil:
 		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", lane)))
-	case lane != fair.Cluster && l.backlogged(request):
+	case lane != fairqueue.Cluster && l.backlogged(request):
 		l.answer(c, refuse(tenant, "share", 100*time.Millisecond, "the tenant has more calls waiting than its share of the sequencer clears"))
 	case l.queue.Push(lane, c.work, c) != nil:
 		l.answer(c, &pb.Response{Status: pb.Response_WAITING})

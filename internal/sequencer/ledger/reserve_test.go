@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -132,7 +132,7 @@ func TestSharesOutrankReservations(t *testing.T) {
 	setUp := func(t *testing.T, held keys.Key) *cluster {
 		c := newCluster(t, Options{})
 		c.setTenant(&api.Tenant{Name: "hog"})
-		c.pass(fair.Horizon)
+		c.pass(fairqueue.Horizon)
 		for i := range 300 {
 			c.start(fmt.Sprint("before", i)).submit(nil).commits()
 		}
@@ -143,7 +143,7 @@ func TestSharesOutrankReservations(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := setUp(t, keys.Tree(""))
 			if agents < fewestWaiting {
-				c.pass(2 * fair.Horizon)
+				c.pass(2 * fairqueue.Horizon)
 				c.queue("hog", 1000)
 			}
 			var parked *answer

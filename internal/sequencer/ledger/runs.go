@@ -7,7 +7,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // shownNames is how many names of reserved keys are kept for people.
@@ -37,7 +37,7 @@ type run struct {
 	fork      uint64    // no later than anything that the attempt was served
 	aborts    uint32
 	conflicts []*api.Conflict
-	owner     *reserve.Owner // nil until it holds or waits
+	owner     *reservation.Owner // nil until it holds or waits
 	heldNames []string
 	breached  *pb.Breached
 	chunks    []*pb.ChunkSummary
@@ -47,8 +47,8 @@ type run struct {
 	// Only a leader sets the rest.
 	age    time.Duration // of the attempt, waits left out
 	wait   *wait
-	level  reserve.Level // the least at which its next attempt reserves
-	length time.Duration // of its first attempt, if that lost
+	level  reservation.Level // the least at which its next attempt reserves
+	length time.Duration     // of its first attempt, if that lost
 	// submitted is the last attempt whose commit could have been held.
 	submitted uint32
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
@@ -73,9 +73,9 @@ func (r *run) loggedState() runState {
 // between reports whether the attempt was aborted or lost, and the next has not begun.
 func (r *run) between() bool { return r.aborts+r.lostAttempts() == r.attempt() }
 
-func (r *run) reserver() *reserve.Owner {
+func (r *run) reserver() *reservation.Owner {
 	if r.owner == nil {
-		r.owner = &reserve.Owner{Serial: r.Serial}
+		r.owner = &reservation.Owner{Serial: r.Serial}
 	}
 	r.owner.Aborts, r.owner.Yields = r.aborts, !r.began.GetReserving()
 	return r.owner

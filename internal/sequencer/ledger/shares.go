@@ -3,7 +3,7 @@ package ledger
 import (
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -27,7 +27,7 @@ const (
 // A standing is what a leader knows of one tenant's share.
 type standing struct {
 	// work is in microseconds of CPU, and landed in commit cost.
-	work, landed fair.Account
+	work, landed fairqueue.Account
 	queued       float64 // runs, at workers
 	losing       float64 // runs that have lost twice, the second time to another tenant
 	heldUp       float64 // the cost of its commits that reservations hold up, less those that race each other
@@ -57,7 +57,7 @@ func (s *standing) startLag() float64 {
 // shares is what a leader knows of them all.
 type shares struct {
 	balanced      time.Duration
-	work, commits fair.Book
+	work, commits fairqueue.Book
 	tally         tally
 }
 
@@ -72,12 +72,12 @@ func (l *Leader) countWork(demands []*pb.Demand) {
 
 // balanceShares brings every tenant's lag up to date, and acts on it.
 func (l *Leader) balanceShares() {
-	if l.clock-l.shares.balanced < fair.Step || l.options.FirstComeFirstServed {
+	if l.clock-l.shares.balanced < fairqueue.Step || l.options.FirstComeFirstServed {
 		return
 	}
-	l.shares.balanced, l.use = max(l.shares.balanced+fair.Step, l.clock-fair.Step), nil
+	l.shares.balanced, l.use = max(l.shares.balanced+fairqueue.Step, l.clock-fairqueue.Step), nil
 	settings := l.state.config.Tenants
-	tenants, work, commits := make([]*tenant, len(settings)), make([]*fair.Account, len(settings)), make([]*fair.Account, len(settings))
+	tenants, work, commits := make([]*tenant, len(settings)), make([]*fairqueue.Account, len(settings)), make([]*fairqueue.Account, len(settings))
 	for i := range settings {
 		t := l.state.tenants[settings[i].Name]
 		tenants[i], work[i], commits[i] = t, &t.work, &t.landed
@@ -99,7 +99,7 @@ func (l *Leader) balanceShares() {
 	l.shares.work.Balance(work, 0)
 	l.shares.commits.Balance(commits, spare)
 	for i, t := range tenants {
-		perSecond := commits[i].Received() / fair.Horizon.Seconds()
+		perSecond := commits[i].Received() / fairqueue.Horizon.Seconds()
 		t.over = t.queued > max(perSecond, fewestWaiting)
 		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
 	}

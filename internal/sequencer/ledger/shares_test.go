@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
@@ -80,11 +80,11 @@ func TestLeadersThatFallOneAfterAnotherDoNotSpareASquatter(t *testing.T) {
 		}
 		for term := 0; term < 3 && c.reason("hog") == ""; term++ {
 			c.failOver()
-			c.pass(fair.Step / 2)
+			c.pass(fairqueue.Step / 2)
 			for i, a := range held {
 				a.submit(nil, create(fmt.Sprint("f", i))).waits()
 			}
-			c.pass(fair.Step * 3 / 4)
+			c.pass(fairqueue.Step * 3 / 4)
 		}
 		same(t, c.reason("hog"), want)
 	}

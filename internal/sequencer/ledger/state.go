@@ -10,11 +10,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/workspace/chain"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // State is what the log determines. It is not safe for concurrent use.
@@ -32,7 +32,7 @@ type State struct {
 
 	runs         runTable
 	ended        *versionTable // hash of a run's id to the index of its end
-	reservations *reserve.Table
+	reservations *reservation.Table
 
 	config  *pb.Config
 	tenants map[string]*tenant
@@ -44,7 +44,7 @@ type State struct {
 	endedNow []uint64
 	hasData  bool
 
-	hasher chain.Hasher
+	hasher hashchain.Hasher
 	buffer [256]keys.Key
 }
 
@@ -70,7 +70,7 @@ func newState(config *pb.Config) *State {
 		edited:       map[string]*editedFile{},
 		runs:         newRunTable(),
 		ended:        &versionTable{},
-		reservations: reserve.NewTable(),
+		reservations: reservation.NewTable(),
 		tenants:      map[string]*tenant{},
 	}
 	s.setConfig(config)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/tune"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -29,7 +29,7 @@ const (
 // BenchmarkDecidingThread times what the leader's one thread does for each run, with about 200,000 live:
 // Take, Flush, and encoding the records that other threads do not. Use -benchtime 600000x or more.
 func BenchmarkDecidingThread(b *testing.B) {
-	tune.HugePages()
+	goruntime.HugePages()
 	c := newCluster(b, Options{})
 	for i := range threadTenants {
 		c.send(&pb.Request{Call: &pb.Request_Configure{Configure: &pb.Configure{SetTenant: &api.Tenant{Name: "t" + strconv.Itoa(i), Weight: 1}}}}).ok()

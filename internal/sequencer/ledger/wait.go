@@ -5,7 +5,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // Calls that wait
@@ -26,10 +26,10 @@ type wait struct {
 	counts  bool // in that tally
 	call    *call
 	since   time.Duration
-	held    time.Duration  // how long its commit was in its tenant's stock
-	cost    float64        // of its commit
-	place   int            // in Leader.waiting
-	blocker *reserve.Owner // in its way since blocked, as far as countHeld has seen
+	held    time.Duration      // how long its commit was in its tenant's stock
+	cost    float64            // of its commit
+	place   int                // in Leader.waiting
+	blocker *reservation.Owner // in its way since blocked, as far as countHeld has seen
 	blocked time.Duration
 }
 
@@ -116,7 +116,7 @@ func (l *Leader) stopWaiting(r *run, response *pb.Response) {
 }
 
 // acquire reports whether a run may go ahead. It begins to wait for protected reads only within the budget.
-func (l *Leader) acquire(r *run, request reserve.Request) bool {
+func (l *Leader) acquire(r *run, request reservation.Request) bool {
 	request.Urgent = !r.owner.Waits() && !l.parking.Allows()
 	return l.state.reservations.Acquire(r.reserver(), request)
 }
@@ -126,13 +126,13 @@ func (l *Leader) noteLanding(r *run) {
 	if r.aborts == 0 && r.wait == nil {
 		l.parking.Lasted(l.now.Sub(time.Unix(0, r.UnixNs)))
 	}
-	l.parking.Landed(r.wait != nil && l.clock-r.wait.since > reserve.SlowCommit)
+	l.parking.Landed(r.wait != nil && l.clock-r.wait.since > reservation.SlowCommit)
 }
 
 // slowCommits counts the commits that have been parked for long enough to show in commit latency.
 func (l *Leader) slowCommits() (count int) {
 	for _, r := range l.waiting {
-		if r.wait.parked() && l.clock-r.wait.since > reserve.SlowCommit {
+		if r.wait.parked() && l.clock-r.wait.since > reservation.SlowCommit {
 			count++
 		}
 	}

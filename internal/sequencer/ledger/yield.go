@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/cost"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -53,7 +53,7 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	if !t.over && r.wait.parked() {
-		other.tenant.hindered = l.clock + fair.Horizon
+		other.tenant.hindered = l.clock + fairqueue.Horizon
 	}
 	flood := !t.over && other.tenant.floods(other.owner.Count())
 	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
@@ -132,7 +132,7 @@ func (l *Leader) countHeld() map[*tenant]claim {
 			c.suspended += w.cost
 		case blocker == nil:
 		case l.state.runs.logged(blocker.Serial).tenant != r.tenant && counted.counts(r, key):
-			if c.heldUp += w.cost; l.clock-w.since < fair.Horizon {
+			if c.heldUp += w.cost; l.clock-w.since < fairqueue.Horizon {
 				c.runs++
 			}
 			length := cmp.Or(r.length, max(l.now.Sub(time.Unix(0, r.UnixNs))-(l.clock-w.since), 0))

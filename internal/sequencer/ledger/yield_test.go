@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/fair"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -172,7 +172,7 @@ func TestWorkersHearWhoLags(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.setTenant(&api.Tenant{Name: "heavy", Weight: 3})
 	c.beats[0].Demands = []*pb.Demand{{Tenant: "heavy", WorkUs: 1e7, WaitingUs: 1e9}, {Tenant: api.DefaultTenant, WorkUs: 1e7, WaitingUs: 1e9}}
-	c.pass(4 * fair.Horizon)
+	c.pass(4 * fairqueue.Horizon)
 	lags := map[string]float32{}
 	for _, use := range c.beat(c.beats[0]).ok().Use {
 		lags[use.Tenant] = use.WorkLag

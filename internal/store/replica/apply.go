@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -265,7 +265,7 @@ func (a *applier) applyChunk(chunk *pb.Chunk) error {
 	if err := a.applyMutations(chunk.Mutations, chunk.Head+1, chunk.Serial); err != nil {
 		return err
 	}
-	if s := a.targets[slice.ShardOfChunks(chunk.Serial, len(a.shards))]; s != nil {
+	if s := a.targets[logfeed.ShardOfChunks(chunk.Serial, len(a.shards))]; s != nil {
 		setMessage(a.batch, chunkKey(s.number, chunk.Serial, chunk.Number), chunk)
 	}
 	return nil

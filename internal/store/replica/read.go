@@ -8,7 +8,7 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -232,7 +232,7 @@ func (r *Replica) History(request *pb.HistoryRequest) (*pb.HistoryReply, error) 
 // Chunk answers a ChunkRequest.
 func (r *Replica) Chunk(request *pb.ChunkRequest) (*pb.Chunk, error) {
 	chunk := &pb.Chunk{}
-	return chunk, r.reading(slice.ShardOfChunks(request.Serial, len(r.shards)), request.Version, request.Version, func(s *shard) error {
+	return chunk, r.reading(logfeed.ShardOfChunks(request.Serial, len(r.shards)), request.Version, request.Version, func(s *shard) error {
 		found, err := r.getMessage(chunkKey(s.number, request.Serial, request.Number), chunk)
 		if err == nil && !found {
 			return fmt.Errorf("%w: run %d has no chunk %d", storeapi.ErrInvalid, request.Serial, request.Number)

@@ -15,7 +15,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/disk/disktest"
 	"github.com/branchyard/branchyard/internal/check/storetest"
-	"github.com/branchyard/branchyard/internal/cluster/slice"
+	"github.com/branchyard/branchyard/internal/cluster/logfeed"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -65,7 +65,7 @@ func (d *disk) feed(shards ...uint32) *replica.Feed {
 	for _, shard := range shards {
 		request.FromIndex = min(request.FromIndex, d.Progress()[shard].AppliedIndex+1)
 	}
-	set, reply := must(slice.NewSet(storetest.Shards, shards)), &pb.FeedReply{ThroughIndex: uint64(len(d.log.Entries))}
+	set, reply := must(logfeed.NewSet(storetest.Shards, shards)), &pb.FeedReply{ThroughIndex: uint64(len(d.log.Entries))}
 	for index := request.FromIndex; index <= reply.ThroughIndex; index++ {
 		reply.Entries = append(reply.Entries, &pb.FeedEntry{Index: index, Batch: must(set.Cut(must(d.log.Entries[index-1].Batch.MarshalVT())))})
 	}

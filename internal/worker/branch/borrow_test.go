@@ -12,13 +12,13 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
 
 const mebibyte = 1 << 20
 
 func TestBranchesShareTheirWorkersMemory(t *testing.T) {
-	w, pool := workspace(t), memory.NewPool(4*mebibyte)
+	w, pool := workspace(t), memorypool.NewPool(4*mebibyte)
 	options := branch.Options{Memory: pool.For("red")}
 	content := strings.Repeat("x", 128<<10)
 	var branches []*branch.Branch
@@ -62,7 +62,7 @@ func TestListingValuesIsBounded(t *testing.T) {
 	}
 	w.Commit(owner)
 	tight := func(tenant *api.Tenant) *branch.Branch {
-		return w.Branch(branch.Options{Tenant: tenant, Memory: memory.NewPool(mebibyte).For("")})
+		return w.Branch(branch.Options{Tenant: tenant, Memory: memorypool.NewPool(mebibyte).For("")})
 	}
 
 	red, other := tight(&api.Tenant{Name: "red"}), tight(nil)

@@ -27,7 +27,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
@@ -81,7 +81,7 @@ type Options struct {
 	MaxReads int
 	Guard    Guard
 	// Memory bounds what all the tenant's branches hold together.
-	Memory memory.Share
+	Memory memorypool.Share
 	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
 	Charge func(time.Duration)
 	// Searches, if set, answers searches of the snapshot.

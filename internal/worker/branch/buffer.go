@@ -9,7 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
 
 const (
@@ -30,7 +30,7 @@ type Spill interface {
 type space struct {
 	world World
 	limit int64
-	share memory.Share
+	share memorypool.Share
 	// Bytes in memory: of written files, of drafts, of fetched content, and of messages and context values.
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
@@ -84,7 +84,7 @@ func (s *space) allocate() (offset int64, err error) {
 
 func (s *space) close() {
 	s.share.Give(s.borrowed)
-	s.share, s.borrowed = memory.Share{}, 0
+	s.share, s.borrowed = memorypool.Share{}, 0
 	if s.spill != nil {
 		s.spill.Close()
 	}

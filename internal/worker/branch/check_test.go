@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 )
 
 func rename(from, to string) doing { return func(b *branch.Branch) error { return b.Rename(from, to) } }
@@ -169,7 +169,7 @@ func TestTransplantingNeedsNoMemoryForWholeFiles(t *testing.T) {
 	after := w.Head()
 	land(t, w, add("NEWS", "good\n"))
 
-	pool := memory.NewPool(1 << 20)
+	pool := memorypool.NewPool(1 << 20)
 	b := w.Branch(branch.Options{Memory: pool.For("red"), MaxReads: 1})
 	for _, path := range []string{"NEWS", "model"} {
 		at := func(version uint64) branch.Blob {

@@ -8,7 +8,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // shortestThought is the least time without a new key that counts as thinking.
@@ -33,13 +33,13 @@ func (b *Branch) notePause() {
 
 // Footprint yields what a later attempt should reserve so as not to lose as this one did, and each key's name.
 // A key may come more than once. The stale keys are those on which the attempt lost.
-func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reserve.Use, name string)) {
+func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reservation.Use, name string)) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	names, lost := b.allNames(), map[keys.Key]bool{}
 	for _, s := range stale {
 		if !lost[s.Key] {
-			yield(s.Key, reserve.Lost, names[s.Key]) // before the rest, whose names may not be shown
+			yield(s.Key, reservation.Lost, names[s.Key]) // before the rest, whose names may not be shown
 		}
 		lost[s.Key] = true
 	}
@@ -51,19 +51,19 @@ func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reser
 	}
 	for _, key := range reads {
 		if !b.data.awaited[key] {
-			yield(key, reserve.Read, names[key])
+			yield(key, reservation.Read, names[key])
 		}
 	}
 	late := b.lateFootprint(yield)
 	for _, m := range mutations {
-		MutationFootprint(m, late[m.Key], lost[keys.File(m.Key)], func(key keys.Key, use reserve.Use) { yield(key, use, m.Key) })
+		MutationFootprint(m, late[m.Key], lost[keys.File(m.Key)], func(key keys.Key, use reservation.Use) { yield(key, use, m.Key) })
 	}
 	// Also what a lookup of each path will ask for, so that the next attempt waits once and not at each step.
-	b.eachPathHold(func(key keys.Key, name string) { yield(key, reserve.Read, name) })
+	b.eachPathHold(func(key keys.Key, name string) { yield(key, reservation.Read, name) })
 	for _, e := range b.entries {
 		if b.sealed == nil && e.changed && e.wasFile() && (e.replaced || b.guess(e.path).Rule.Kind == merge.None) {
-			yield(keys.File(e.path), reserve.Write, e.path)
-			yield(keys.Base(e.path), reserve.Write, e.path)
+			yield(keys.File(e.path), reservation.Write, e.path)
+			yield(keys.Base(e.path), reservation.Write, e.path)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func (b *Branch) Protect() {
 
 // lateFootprint yields the keys of the changes that the attempt began after thinking, and returns their paths.
 // There are none if it had by then seen a file that others merge into: its snapshot could not advance to them.
-func (b *Branch) lateFootprint(yield func(keys.Key, reserve.Use, string)) map[string]bool {
+func (b *Branch) lateFootprint(yield func(keys.Key, reservation.Use, string)) map[string]bool {
 	p := b.pause
 	if p.length == 0 || slices.ContainsFunc(b.entries[:p.entries], b.mayBeExcused) {
 		return nil
@@ -108,36 +108,36 @@ func (b *Branch) lateFootprint(yield func(keys.Key, reserve.Use, string)) map[st
 	for _, e := range b.entries[p.entries:] {
 		if e.changed {
 			paths[e.path] = true
-			yield(keys.File(e.path), reserve.Late, "")
-			yield(keys.Base(e.path), reserve.Late, "")
+			yield(keys.File(e.path), reservation.Late, "")
+			yield(keys.Base(e.path), reservation.Late, "")
 		}
 	}
 	for _, key := range b.otherReads[min(p.otherReads, len(b.otherReads)):] {
-		yield(key, reserve.Late, "")
+		yield(key, reservation.Late, "")
 	}
 	return paths
 }
 
 // MutationFootprint yields the keys that a mutation uses. Its file may be one that the attempt came to late, or lost.
-func MutationFootprint(m *pb.Mutation, late, lost bool, yield func(keys.Key, reserve.Use)) {
+func MutationFootprint(m *pb.Mutation, late, lost bool, yield func(keys.Key, reservation.Use)) {
 	keys.Changed(m, func(key keys.Key, blind bool) {
 		if blind {
-			yield(key, reserve.BlindWrite)
+			yield(key, reservation.BlindWrite)
 		} else {
-			yield(key, reserve.Write)
+			yield(key, reservation.Write)
 		}
 	})
-	var when reserve.Use
+	var when reservation.Use
 	if late {
-		when = reserve.Late
+		when = reservation.Late
 	}
 	for _, splice := range m.Edit.GetSplices() {
 		for _, name := range splice.Reads {
-			yield(keys.Entry(m.Key, name), reserve.Read|when)
+			yield(keys.Entry(m.Key, name), reservation.Read|when)
 		}
 		for _, name := range splice.Writes {
-			if use := reserve.Write | when; merge.IsAnchor(name) && lost {
-				yield(keys.Entry(m.Key, name), use|reserve.Lost)
+			if use := reservation.Write | when; merge.IsAnchor(name) && lost {
+				yield(keys.Entry(m.Key, name), use|reservation.Lost)
 			} else if merge.IsAnchor(name) {
 				yield(keys.Entry(m.Key, name), use)
 			}

@@ -9,19 +9,21 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // lose seals a branch, and returns what its run would remember had it lost a key.
 func lose(t *testing.T, b *branch.Branch, lost keys.Key) *pb.Footprint {
 	_, err := b.Seal()
 	must(t, err)
-	var footprint reserve.Footprint
+	var footprint reservation.Footprint
 	b.Footprint([]*pb.Stale{{Key: lost}}, footprint.Add)
 	return footprint.Encode()
 }
 
-func takesTurns(f *pb.Footprint) bool { return reserve.DefaultPolicy().Decide(1, f) == reserve.Writes }
+func takesTurns(f *pb.Footprint) bool {
+	return reservation.DefaultPolicy().Decide(1, f) == reservation.Writes
+}
 
 func TestALateWriteIsReservedWhenTheNextAttemptComesToIt(t *testing.T) {
 	w := workspace(t)
@@ -30,12 +32,12 @@ func TestALateWriteIsReservedWhenTheNextAttemptComesToIt(t *testing.T) {
 	w.Pass(time.Second)
 	must(t, write("n", "late")(first))
 	footprint := lose(t, first, keys.File("n"))
-	plan := reserve.Plan(reserve.Writes, footprint)
+	plan := reservation.Plan(reservation.Writes, footprint)
 	if !takesTurns(footprint) || !slices.Contains(plan.Exclusive, keys.File("dir/one")) || !slices.Contains(plan.Later, keys.File("n")) {
 		t.Fatalf("the plan is %+v", plan)
 	}
 
-	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Held: reserve.NewHoldings(&pb.Start{HoldsWrites: true}, footprint)}})
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, Held: reservation.NewHoldings(&pb.Start{HoldsWrites: true}, footprint)}})
 	if must(t, write("dir/one", "early")(b)); len(w.Reserved()) > 0 {
 		t.Fatal("an early write took the late ones")
 	}
@@ -70,7 +72,7 @@ func holdsUp(t *testing.T, path string, loser, other func(*branch.Branch) error)
 	a, b := w.Branch(branch.Options{}), w.Branch(branch.Options{})
 	must(t, loser(a))
 	must(t, other(b))
-	plan, touched := reserve.Plan(reserve.All, lose(t, a, keys.File(path))), false
+	plan, touched := reservation.Plan(reservation.All, lose(t, a, keys.File(path))), false
 	effects, err := b.Seal()
 	must(t, err)
 	for _, m := range effects.Mutations {

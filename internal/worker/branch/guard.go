@@ -10,7 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 const (
@@ -47,7 +47,7 @@ type Guard struct {
 	// Unexplained has keys whose change does not stop the attempt early. See reserve.Footprint.Unexplained.
 	Unexplained []keys.Key
 	// Held is what the attempt holds, and what it is yet to ask for.
-	Held *reserve.Holdings
+	Held *reservation.Holdings
 	// Handed has entries, named by path, that are true at the version where the attempt starts.
 	Handed []*pb.Entry
 }
@@ -63,7 +63,7 @@ func (g *guardState) holds(key keys.Key) bool { return g.Held.Holds(key) }
 
 func (g *guardState) noteHeld(footprint *pb.Footprint) {
 	if g.Held == nil {
-		g.Held = &reserve.Holdings{}
+		g.Held = &reservation.Holdings{}
 	}
 	g.Held.Note(slices.Concat(footprint.Reads, footprint.Writes))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 func TestAMailboxIsAQueueWhateverWasCommittedOrWaitedFor(t *testing.T) {
@@ -62,8 +62,8 @@ func TestAWaitThatRanOutConflictsWithASendButReservesNoSender(t *testing.T) {
 	if len(w.Commit(b)) == 0 {
 		t.Fatal("an attempt that found the mailbox empty committed after a send")
 	}
-	b.Footprint(nil, func(key keys.Key, hold reserve.Use, name string) {
-		if hold == reserve.Read && key == keys.Newest(strings.TrimPrefix(name, "mailbox:")) {
+	b.Footprint(nil, func(key keys.Key, hold reservation.Use, name string) {
+		if hold == reservation.Read && key == keys.Newest(strings.TrimPrefix(name, "mailbox:")) {
 			t.Errorf("the next attempt would park the senders to %s", name)
 		}
 	})

@@ -9,7 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -123,7 +123,7 @@ func (s *session) keeping(e *ending) error {
 		return err
 	}
 	for _, content := range s.effects.Contents {
-		if _, err := s.place(nil, snapshot.Upload{Body: content.Mutation.Body, Data: content.Data, Source: content.Source}, true); err != nil {
+		if _, err := s.place(nil, storeclient.Upload{Body: content.Mutation.Body, Data: content.Data, Source: content.Source}, true); err != nil {
 			return err
 		}
 	}

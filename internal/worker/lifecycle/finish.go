@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -44,7 +44,7 @@ func (r *Run) sendFinish(e *ending) error {
 	receipt.Detail, receipt.Conflicts = r.Output.secrets.mask(e.detail), e.conflicts
 	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
 	finish := &pb.Finish{Receipt: receipt}
-	var uploads []snapshot.Upload
+	var uploads []storeclient.Upload
 	finish.Output, uploads = r.runBody(uploads, r.Output.encode(nil))
 	finish.KeptChanges, uploads = r.runBody(uploads, e.kept)
 	request := &pb.Request{Call: &pb.Request_Finish{Finish: finish}}

@@ -4,16 +4,16 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
-	"github.com/branchyard/branchyard/internal/worker/lookback"
+	"github.com/branchyard/branchyard/internal/worker/history"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 var _ agent.History = socket{}
 
-func (k socket) past() lookback.Past {
+func (k socket) past() history.Past {
 	s := k.session
-	return lookback.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant}, Head: k.Origin()}
+	return history.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant}, Head: k.Origin()}
 }
 
 func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {

@@ -20,10 +20,10 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -35,7 +35,7 @@ type Host struct {
 	// InlineBytes is the size up to which a body travels in the log.
 	InlineBytes int
 	// Memory is what branches borrow from. Nil means no bound.
-	Memory *memory.Pool
+	Memory *memorypool.Pool
 	// Charge, if set, hears of the CPU time that the worker spends on the run's files.
 	Charge func(time.Duration)
 
@@ -60,7 +60,7 @@ type Sequencer interface {
 type Stores interface {
 	builtin.History
 	Shards() int
-	Stage(ctx context.Context, tenant string, uploads []snapshot.Upload) ([]*pb.StageProof, error)
+	Stage(ctx context.Context, tenant string, uploads []storeclient.Upload) ([]*pb.StageProof, error)
 }
 
 // Clock tells the time, and schedules.

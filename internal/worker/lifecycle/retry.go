@@ -12,7 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // namedConflicts is how many of one attempt's conflicts its receipt names.
@@ -39,7 +39,7 @@ func (r *Run) prepare() error {
 func (r *Run) nameReserved() error {
 	b := r.look(r.ctx, r.attempt.Load().head)
 	defer b.Close()
-	write := func(file string) { r.footprint.Add(keys.File(file), reserve.Write, r.Output.secrets.mask(file)) }
+	write := func(file string) { r.footprint.Add(keys.File(file), reservation.Write, r.Output.secrets.mask(file)) }
 	for _, pattern := range r.spec.Reserve {
 		matches, err := b.Glob(pattern)
 		if err != nil {
@@ -57,7 +57,7 @@ func (r *Run) nameReserved() error {
 }
 
 func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
-	b.Footprint(stale, func(key keys.Key, use reserve.Use, name string) {
+	b.Footprint(stale, func(key keys.Key, use reservation.Use, name string) {
 		r.footprint.Add(key, use, r.Output.secrets.mask(name))
 	})
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -43,7 +43,7 @@ type Run struct {
 	chunks  atomic.Uint32 // logged so far
 
 	// Only whoever drives the run uses the rest.
-	footprint reserve.Footprint
+	footprint reservation.Footprint
 	repairs   uint32 // of the current branch
 	ordinal   uint32 // of the last body staged
 	staged    staging

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -44,7 +44,7 @@ func (r *refusing) Enter(context.Context, bool) (func(), error) {
 	return func() { r.inSlot = false }, nil
 }
 
-func (r *refusing) Stage(context.Context, string, []snapshot.Upload) ([]*pb.StageProof, error) {
+func (r *refusing) Stage(context.Context, string, []storeclient.Upload) ([]*pb.StageProof, error) {
 	r.stagedInSlot = r.stagedInSlot || r.inSlot
 	return nil, errors.New("the stores refuse")
 }

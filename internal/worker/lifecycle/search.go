@@ -3,7 +3,7 @@ package lifecycle
 import (
 	"time"
 
-	"github.com/branchyard/branchyard/internal/workspace/memory"
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 )
@@ -19,7 +19,7 @@ const (
 
 // Searches gives runs the committed workspace to search.
 type Searches interface {
-	For(tenant string, share memory.Share, charge func(time.Duration)) search.Source
+	For(tenant string, share memorypool.Share, charge func(time.Duration)) search.Source
 }
 
 func (r *Run) searchSource() search.Source {

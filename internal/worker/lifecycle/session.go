@@ -12,7 +12,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reserve"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // errAgain ends a session whose run goes on with a new branch.
@@ -139,7 +139,7 @@ func (s *session) guard() branch.Guard {
 	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
 	return branch.Guard{
 		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token,
-		Held: reserve.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,
+		Held: reservation.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,
 	}
 }
 

@@ -5,22 +5,22 @@ import (
 	"context"
 	"slices"
 
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // A staging is the bodies that a run last staged. The stores keep them until the run ends, and an attempt that lost
 // over a file which it only read is often followed by one that writes the same bytes. That one sends nothing.
 type staging struct {
-	uploads []snapshot.Upload // without their bytes
+	uploads []storeclient.Upload // without their bytes
 	proofs  []*pb.StageProof
 	// The proofs are trusted only while no shard can have moved, since a store deletes a shard that leaves it.
 	epoch uint64
 }
 
 // adopt reports whether uploads are the bodies that are staged, and if so gives them those bodies' names.
-func (s *staging) adopt(uploads []snapshot.Upload, epoch uint64) bool {
-	same := func(a, b snapshot.Upload) bool {
+func (s *staging) adopt(uploads []storeclient.Upload, epoch uint64) bool {
+	same := func(a, b storeclient.Upload) bool {
 		return a.Shard == b.Shard && bytes.Equal(a.Body.Sha256, b.Body.Sha256)
 	}
 	if s.epoch != epoch || !slices.EqualFunc(s.uploads, uploads, same) {
@@ -33,7 +33,7 @@ func (s *staging) adopt(uploads []snapshot.Upload, epoch uint64) bool {
 }
 
 // stage returns proofs that a majority of each shard's stores have synced the uploads.
-func (r *Run) stage(ctx context.Context, uploads []snapshot.Upload) ([]*pb.StageProof, error) {
+func (r *Run) stage(ctx context.Context, uploads []storeclient.Upload) ([]*pb.StageProof, error) {
 	if len(uploads) == 0 {
 		return nil, nil
 	}
@@ -45,16 +45,16 @@ func (r *Run) stage(ctx context.Context, uploads []snapshot.Upload) ([]*pb.Stage
 	if err != nil {
 		return nil, err
 	}
-	r.staged = staging{make([]snapshot.Upload, len(uploads)), proofs, epoch}
+	r.staged = staging{make([]storeclient.Upload, len(uploads)), proofs, epoch}
 	for i, upload := range uploads {
-		r.staged.uploads[i] = snapshot.Upload{Shard: upload.Shard, Body: upload.Body}
+		r.staged.uploads[i] = storeclient.Upload{Shard: upload.Shard, Body: upload.Body}
 	}
 	return proofs, nil
 }
 
 // stageAndCall stages bodies and sends the request that refers to them, again whenever the stores
 // that vouched for them no longer count.
-func (r *Run) stageAndCall(ctx context.Context, uploads []snapshot.Upload, proofs *[]*pb.StageProof, staged func(), request *pb.Request) (*pb.Response, error) {
+func (r *Run) stageAndCall(ctx context.Context, uploads []storeclient.Upload, proofs *[]*pb.StageProof, staged func(), request *pb.Request) (*pb.Response, error) {
 	for {
 		var err error
 		if *proofs, err = r.stage(ctx, uploads); err != nil {

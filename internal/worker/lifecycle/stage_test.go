@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -43,7 +43,7 @@ func (l *losing) Call(_ context.Context, request *pb.Request) (*pb.Response, err
 }
 
 // Stage returns a proof that names the body.
-func (l *losing) Stage(_ context.Context, _ string, uploads []snapshot.Upload) ([]*pb.StageProof, error) {
+func (l *losing) Stage(_ context.Context, _ string, uploads []storeclient.Upload) ([]*pb.StageProof, error) {
 	l.staged = append(l.staged, uploads[0].Body.Ordinal)
 	return []*pb.StageProof{{Incarnations: []uint64{uint64(uploads[0].Body.Ordinal)}}}, nil
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/snapshot"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -81,7 +81,7 @@ func (s *session) submit(staged func()) error {
 }
 
 // placeContents is place for each file of some effects. A chunk can hold no deltas.
-func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads []snapshot.Upload, err error) {
+func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads []storeclient.Upload, err error) {
 	room, largest := limits.LoggedBytes/2-effects.LoggedBytes, int64(s.host.InlineBytes)
 	if s.attempt.Load().holds() && effects.FileBytes <= inlineReserved {
 		largest = inlineReserved
@@ -101,7 +101,7 @@ func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads [
 			room -= int64(body.Size)
 		}
 		shard := keys.ShardOfPath(content.Mutation.Key, s.host.Stores.Shards())
-		if uploads, err = s.place(uploads, snapshot.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
+		if uploads, err = s.place(uploads, storeclient.Upload{Shard: shard, Body: body, Data: content.Data, Source: content.Source}, inline); err != nil {
 			return nil, err
 		}
 	}
@@ -117,7 +117,7 @@ func (r *Run) limitedSinceStart() bool {
 }
 
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
-func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bool) ([]snapshot.Upload, error) {
+func (r *Run) place(uploads []storeclient.Upload, upload storeclient.Upload, inline bool) ([]storeclient.Upload, error) {
 	body := upload.Body
 	body.Delta = nil
 	if r.host.Charge != nil {
@@ -149,11 +149,11 @@ func (r *Run) place(uploads []snapshot.Upload, upload snapshot.Upload, inline bo
 }
 
 // runBody is place for bytes that live with the run's receipt. No bytes make no body.
-func (r *Run) runBody(uploads []snapshot.Upload, data []byte) (*pb.Body, []snapshot.Upload) {
+func (r *Run) runBody(uploads []storeclient.Upload, data []byte) (*pb.Body, []storeclient.Upload) {
 	if len(data) == 0 {
 		return nil, uploads
 	}
-	upload := snapshot.Upload{Shard: keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), Body: &pb.Body{Size: uint64(len(data))}, Data: data}
+	upload := storeclient.Upload{Shard: keys.ShardOfName(r.spec.Id, r.host.Stores.Shards()), Body: &pb.Body{Size: uint64(len(data))}, Data: data}
 	uploads, _ = r.place(uploads, upload, len(data) <= max(r.host.InlineBytes, inlineOutput)) // only a Source can fail
 	return upload.Body, uploads
 }

@@ -7,7 +7,7 @@ import (
 	"os"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/pause"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 )
 
 // Check is one thing that a worker needs from its machine.
@@ -70,7 +70,7 @@ func trySandbox(mount bool, inspect func(init int) error) error {
 }
 
 func tryPause(init int) error {
-	if err := pause.Allowed(init); err != nil {
+	if err := freeze.Allowed(init); err != nil {
 		return fmt.Errorf("%w. Repairs and typed changes to open files need it: keep kernel.yama.ptrace_scope under 3, and run no tracer on the worker", err)
 	}
 	return nil

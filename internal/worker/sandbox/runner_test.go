@@ -21,7 +21,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/check/hosttest"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/proxy"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
 )
 
 func init() {
@@ -89,7 +89,7 @@ func TestProxyServesOnlyAllowedHosts(t *testing.T) {
 	allowed, other := httptest.NewServer(hello), httptest.NewServer(hello)
 	defer allowed.Close()
 	defer other.Close()
-	gate, err := proxy.New([]string{allowed.Listener.Addr().String()})
+	gate, err := egress.New([]string{allowed.Listener.Addr().String()})
 	if err != nil {
 		t.Fatal(err)
 	}

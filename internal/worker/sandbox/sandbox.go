@@ -13,8 +13,8 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/pause"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -155,7 +155,7 @@ func (s *sandbox) setUp() (err error) {
 	if len(devices) > 0 {
 		s.device, err = mount.Open(devices[0], mount.Options{
 			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
-			Pause: pause.Under(s.initPID, s.tenant.Charge).During,
+			Pause: freeze.Under(s.initPID, s.tenant.Charge).During,
 		})
 	}
 	if err != nil {

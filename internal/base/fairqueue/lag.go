@@ -1,0 +1,93 @@
+package fairqueue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Lag
+//
+// An ideal server would divide whatever the cluster delivers by weighted max-min among the tenants that have work
+// waiting. A tenant's lag is what that server would have given it, less what it got. Lag comes only from deliveries,
+// so a stall makes none, and it is never more than the tenant has waiting, so idling earns none. It fades over the
+// horizon, because repaying an old debt in full would leave the others short in a later window.
+
+const (
+	// Step is how often a Book must be balanced.
+	Step = 200 * time.Millisecond
+	// Horizon is the window of the promise.
+	Horizon = 10 * time.Second
+	steps   = int(Horizon / Step)
+)
+
+// An Account is one tenant's part of one resource. Amounts are in any one unit.
+type Account struct {
+	// Weight, and the work that is due and not done, as of the next Balance.
+	Weight, Waiting float64
+
+	served, wanted, earned float64 // in this step
+	recent                 [steps]float64
+	received, lag          float64
+}
+
+// Serve counts work that was done for the tenant.
+func (a *Account) Serve(amount float64) { a.served += amount }
+
+// Earned returns what the ideal server gave the tenant in the last step.
+func (a *Account) Earned() float64 { return a.earned }
+
+// Received returns what the tenant got over the horizon.
+func (a *Account) Received() float64 { return a.received }
+
+// Lag returns the part of its share over the horizon that the tenant lacks.
+// It is between -1 and 1, and negative for a tenant that got what others were due.
+//
+// A small share is all noise, so it counts as larger by damping.
+func (a *Account) Lag(damping float64) float64 { return a.part(a.lag, damping) }
+
+// Part returns what Lag would be, undamped, if the tenant lacked only this amount.
+func (a *Account) Part(lacking float64) float64 { return a.part(lacking, 0) }
+
+func (a *Account) part(lacking, damping float64) float64 {
+	if lacking == 0 {
+		return 0
+	}
+	return lacking / (max(a.received+lacking, a.received, -lacking) + damping)
+}
+
+// Owed returns the waiting work that the ideal server would have done.
+func (a *Account) Owed() float64 { return max(a.lag, 0) }
+
+// A Book keeps the accounts of one resource in step. The zero value is ready to use.
+type Book struct {
+	step    int
+	wanting []*Account
+}
+
+// Balance ends a step. The ideal server divides all that was served in it, and spare, which could have been.
+func (b *Book) Balance(accounts []*Account, spare float64) {
+	total, weight, wanting := spare, 0.0, b.wanting[:0]
+	for _, a := range accounts {
+		a.lag, a.earned = a.lag-a.lag/float64(steps), 0
+		if a.wanted = a.served + a.Waiting - a.lag; a.wanted > 0 {
+			weight, wanting = weight+a.Weight, append(wanting, a)
+		}
+		total += a.served
+	}
+	slices.SortStableFunc(wanting, func(x, y *Account) int { return cmp.Compare(x.wanted/x.Weight, y.wanted/y.Weight) })
+	for _, a := range wanting {
+		a.earned = min(a.wanted, max(total, 0)*a.Weight/weight)
+		a.lag, total, weight = a.lag+a.earned, total-a.earned, weight-a.Weight
+	}
+	for _, a := range accounts {
+		a.lag = min(a.lag-a.served, a.Waiting)
+		a.recent[b.step%steps], a.served, a.received = a.served, 0, 0
+		for _, served := range a.recent {
+			a.received += served
+		}
+		// A young book scales what it has seen up to half a horizon, or every tenant would look idle to it.
+		a.received = max(a.received, 0) * max(float64(steps/2)/float64(b.step+1), 1)
+	}
+	b.step, b.wanting = b.step+1, wanting
+}

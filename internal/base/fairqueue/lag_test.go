@@ -1,0 +1,44 @@
+package fairqueue
+
+import (
+	"math"
+	"testing"
+)
+
+// play balances a book for four horizons, in each step of which the accounts are served these amounts.
+func play(book *Book, accounts []*Account, served ...float64) {
+	for range 4 * steps {
+		for i, a := range accounts {
+			a.Serve(served[i])
+		}
+		book.Balance(accounts, 0)
+	}
+}
+
+func TestLagIsThePartOfAMaxMinShareThatIsLacking(t *testing.T) {
+	short, modest, flood := &Account{Weight: 3, Waiting: 1e6}, &Account{Weight: 4}, &Account{Weight: 1, Waiting: 1e6}
+	play(&Book{}, []*Account{short, modest, flood}, 45, 20, 35) // the modest tenant leaves 80, of which 60 and 20 are due
+	for a, want := range map[*Account]float64{short: 0.25, modest: 0, flood: -15.0 / 35} {
+		if got := a.Lag(0); math.Abs(got-want) > 0.01 {
+			t.Errorf("the tenant of weight %v lags by %.3f, want %.3f", a.Weight, got, want)
+		}
+	}
+}
+
+func TestNeitherIdlingNorAStallMakesLag(t *testing.T) {
+	book, idle, flood := &Book{}, &Account{Weight: 1}, &Account{Weight: 1, Waiting: 1e6}
+	play(book, []*Account{idle, flood}, 0, 100)
+	idle.Waiting = 1e6
+	play(book, []*Account{idle, flood}, 0, 0)
+	if idle.Lag(0) != 0 || flood.Lag(0) != 0 {
+		t.Errorf("the lags are %v and %v", idle.Lag(0), flood.Lag(0))
+	}
+}
+
+func TestATenantIsOwedNoMoreThanItHasWaiting(t *testing.T) {
+	parked, flood := &Account{Weight: 1, Waiting: 3}, &Account{Weight: 1, Waiting: 1e6}
+	play(&Book{}, []*Account{parked, flood}, 0, 100)
+	if parked.Owed() != 3 || parked.Lag(0) != 1 {
+		t.Errorf("with three waiting it is owed %v, and lags by %v", parked.Owed(), parked.Lag(0))
+	}
+}

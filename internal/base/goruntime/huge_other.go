@@ -1,0 +1,6 @@
+//go:build !linux
+
+package goruntime
+
+// HugePages does nothing here.
+func HugePages() {}

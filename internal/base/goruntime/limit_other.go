@@ -1,0 +1,6 @@
+//go:build !linux
+
+package goruntime
+
+// FitMachine does nothing here.
+func FitMachine() {}

@@ -1,0 +1,8 @@
+//go:build !linux || race
+
+package goruntime
+
+import "net"
+
+// Socket returns conn. The race detector must see reads and writes, to know that a reply comes after its request.
+func Socket(conn net.Conn) net.Conn { return conn }

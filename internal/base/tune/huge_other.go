@@ -1,6 +1,0 @@
-//go:build !linux
-
-package tune
-
-// HugePages does nothing here.
-func HugePages() {}

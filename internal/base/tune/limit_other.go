@@ -1,6 +1,0 @@
-//go:build !linux
-
-package tune
-
-// FitMachine does nothing here.
-func FitMachine() {}

@@ -1,0 +1,301 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
+)
+
+const (
+	// startTime is how long a sandbox takes to start, and stopTime how long a doomed attempt takes to hear of it.
+	startTime, stopTime = 12 * time.Millisecond, 32 * time.Millisecond
+	// fileTime is how long it takes to read a file, or to stage one.
+	fileTime    = 300 * time.Microsecond
+	filesAtOnce = 256
+	// freshFor is how long a snapshot stays where it is, and manyKeys how many make a doomed attempt go on while it finds more.
+	freshFor, manyKeys = 250 * time.Millisecond, 128
+)
+
+// An agent is one run and its worker.
+type agent struct {
+	*world
+	*trace.Run
+	born, own time.Duration // own is what one pass of its script thinks
+	footprint reservation.Footprint
+	current   *attempt
+}
+
+// An attempt stands for a branch and the program on it. Each method is a stage, and schedules the next.
+type attempt struct {
+	*agent
+	id          *pb.Attempt
+	start       *pb.Start
+	held        *reservation.Holdings
+	unexplained []keys.Key
+	step        int
+	watcher     *watcher
+
+	fork              uint64
+	began, advanced   time.Duration
+	served            []touch
+	mutations         []*pb.Mutation
+	stale             []*pb.Stale // of what was served
+	pinned, protected bool
+
+	// Its longest pause so far came after these many touches and mutations.
+	longest                       time.Duration
+	earlyServed, earlyMutations   int
+	thinking, calling, over, done bool
+}
+
+func (a *agent) timeLimit() time.Duration {
+	return time.Duration(cmp.Or(a.TimeoutMs, a.files.header.TimeoutMs)) * time.Millisecond
+}
+
+// call sends a request until it has a final answer. The run's end is heard from the log.
+func (a *agent) call(id *pb.Attempt, request *pb.Request, then func(*pb.Response)) {
+	request.Tenant, request.Attempt = a.Tenant, id
+	a.send(request, func(response *pb.Response) {
+		switch response.Status {
+		case pb.Response_ENDED:
+		case pb.Response_WAITING, pb.Response_NOT_LEADER:
+			a.call(id, request, then)
+		case pb.Response_OK, pb.Response_CONFLICT:
+			then(response)
+		default:
+			panic(fmt.Sprintf("run %s sent %v and got %v", a.ID, request, response))
+		}
+	})
+}
+
+func (a *agent) accept() {
+	accept := &pb.Accept{
+		Run: a.ID, Node: workerName, Incarnation: incarnation, AbsentAtIndex: a.index, PlainRetry: a.plain, TimeoutMs: uint32(a.timeLimit().Milliseconds()),
+	}
+	a.call(nil, &pb.Request{Call: &pb.Request_Accept{Accept: accept}}, func(response *pb.Response) { a.begin(response, nil) })
+}
+
+func (a *agent) begin(response *pb.Response, footprint *pb.Footprint) {
+	start := response.Start
+	a.current = &attempt{
+		agent: a, start: start, fork: response.Head, began: a.now, advanced: a.now, held: reservation.NewHoldings(start, footprint), unexplained: a.footprint.Unexplained(start),
+		id: &pb.Attempt{Run: a.ID, Serial: start.Serial, Number: start.Attempt, Incarnation: incarnation},
+	}
+	a.current.watcher = &watcher{a.current}
+	a.bySerial[start.Serial] = a
+	a.current.wait(startTime, a.current.proceed)
+}
+
+// protect holds what the attempt has read, and then lets it think for the rest of its time.
+func (a *attempt) protect(rest time.Duration) {
+	wanted := &pb.Footprint{}
+	for _, t := range a.served {
+		wanted.Reads = append(wanted.Reads, cmp.Or(t.hold, t.key))
+	}
+	a.protected, a.calling = true, true
+	a.call(a.id, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(*pb.Response) {
+		a.calling = false
+		a.stopIfDoomed()
+		a.wait(rest, a.proceed)
+	})
+}
+
+func (a *attempt) end() { a.over, a.watcher.attempt = true, nil }
+
+func (a *attempt) wait(delay time.Duration, then func()) {
+	a.after(delay, func() {
+		if !a.over {
+			then()
+		}
+	})
+}
+
+func (a *attempt) proceed() {
+	a.thinking = false
+	s, found := a.nextStretch()
+	if !found {
+		a.done = true
+		a.wait(time.Duration(len(a.mutations))*fileTime, a.submit)
+		return
+	}
+	a.admit(s.touches, func() {
+		a.serve(s.touches)
+		a.wait(time.Duration(len(s.touches))*fileTime, func() { a.pause(s) })
+	})
+}
+
+func (a *attempt) pause(s stretch) {
+	if s.pause > max(a.longest, 100*time.Millisecond) {
+		a.longest, a.earlyServed, a.earlyMutations = s.pause, len(a.served), len(a.mutations)
+	}
+	switch {
+	case s.fails:
+		a.wait(s.pause, func() { a.finish(&api.Receipt{Reason: api.ReasonExit}) })
+	case s.pause > 0:
+		a.thinking = true
+		a.stopIfDoomed()
+		if due := a.began + time.Duration(a.start.ProtectAfterMs)*time.Millisecond - a.now; a.start.ProtectAfterMs > 0 && !a.plain && !a.protected && due < s.pause {
+			a.wait(due, func() { a.protect(s.pause - max(due, 0)) })
+		} else {
+			a.wait(s.pause, a.proceed)
+		}
+	default:
+		a.proceed()
+	}
+}
+
+// admit holds what must be held before keys are served, and advances the snapshot if it can.
+func (a *attempt) admit(touches []touch, then func()) {
+	wanted := &pb.Footprint{}
+	if a.held != nil {
+		for _, t := range touches {
+			if t.hold != 0 {
+				wanted.Reads = append(wanted.Reads, t.hold)
+			}
+		}
+		wanted.Writes = a.held.Due(wanted.Reads)
+		wanted.Reads = slices.DeleteFunc(wanted.Reads, func(key keys.Key) bool { return !a.start.Reserving || a.held.Holds(key) })
+	}
+	if len(wanted.Reads)+len(wanted.Writes) == 0 {
+		if !a.plain && a.now-a.advanced > freshFor {
+			a.advance()
+		}
+		then()
+		return
+	}
+	a.calling = true
+	a.call(a.id, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(response *pb.Response) {
+		if a.calling = false; response.Status == pb.Response_CONFLICT {
+			a.lose(response.Stale)
+		} else if len(a.stale) > 0 {
+			a.lose(a.stale)
+		} else {
+			a.held.Note(slices.Concat(wanted.Reads, wanted.Writes))
+			a.advance()
+			then()
+		}
+	})
+}
+
+func (a *attempt) advance() {
+	if !a.pinned {
+		a.fork, a.advanced = a.files.head, a.now
+	}
+}
+
+func (a *attempt) serve(touches []touch) {
+	if a.served == nil {
+		a.served = touches
+	} else {
+		a.served = append(a.served, touches...)
+	}
+	for _, t := range touches {
+		if version := a.files.changedAt(t.key); version > a.fork {
+			a.noteStale(t.key, version)
+		} else if !a.plain {
+			a.files.watch(t.key, a)
+		}
+	}
+}
+
+// noteStale hears that something served has changed.
+func (a *attempt) noteStale(key keys.Key, version uint64) {
+	a.pinned = true
+	if !a.plain && slices.ContainsFunc(a.served, func(t touch) bool { return t.key == key && !t.merges }) {
+		a.stale = append(a.stale, &pb.Stale{Key: key, Version: version})
+		a.stopIfDoomed()
+	}
+}
+
+func (a *attempt) stopIfDoomed() {
+	if len(a.stale) == 0 {
+		return
+	}
+	a.wait(stopTime, func() {
+		goesOn := !a.thinking && len(a.served) >= manyKeys ||
+			slices.ContainsFunc(a.stale, func(s *pb.Stale) bool { return slices.Contains(a.unexplained, s.Key) })
+		if !a.done && !a.calling && (a.start.Reserving || !goesOn) {
+			a.lose(a.stale)
+		}
+	})
+}
+
+func (a *attempt) submit() {
+	commit := &pb.Commit{Fork: a.fork, Reads: make([]keys.Key, 0, len(a.served)), Mutations: a.mutations}
+	for _, t := range a.served {
+		if !t.merges {
+			commit.Reads = append(commit.Reads, t.key)
+		}
+	}
+	for _, m := range a.mutations {
+		if m.Edit.GetBaseSize() > 0 {
+			m.Edit.BaseVersion = a.files.editedAt(m.Key, a.fork)
+		}
+	}
+	a.call(a.id, &pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit}}}, func(response *pb.Response) { a.lose(response.Stale) })
+}
+
+func (a *attempt) lose(stale []*pb.Stale) {
+	var conflicts []*api.Conflict
+	for _, s := range stale {
+		conflicts = append(conflicts, &api.Conflict{Path: strconv.FormatUint(s.Key, 36), Version: s.Version})
+	}
+	if a.end(); a.start.Attempt == limits.Attempts {
+		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})
+		return
+	}
+	retry := &pb.Retry{Conflicts: conflicts}
+	if !a.plain {
+		a.remember(stale)
+		retry.Footprint = a.footprint.Encode()
+	}
+	a.call(a.id, &pb.Request{Call: &pb.Request_Retry{Retry: retry}}, func(response *pb.Response) { a.begin(response, retry.Footprint) })
+}
+
+// remember is branch.Footprint for a modelled attempt.
+func (a *attempt) remember(stale []*pb.Stale) {
+	add := func(key keys.Key, use reservation.Use) { a.footprint.Add(key, use, "") }
+	for i, s := range stale {
+		if !slices.ContainsFunc(stale[:i], func(other *pb.Stale) bool { return other.Key == s.Key }) {
+			add(s.Key, reservation.Lost)
+		}
+	}
+	for _, t := range a.served {
+		add(cmp.Or(t.hold, t.key), reservation.Read)
+	}
+	canBeLate := a.longest > 0 && !slices.ContainsFunc(a.served[:a.earlyServed], func(t touch) bool { return t.merges })
+	early := map[keys.Key]bool{}
+	for _, t := range a.served[:a.earlyServed] {
+		early[t.key] = true
+	}
+	for i, m := range a.mutations {
+		key := keys.File(m.Key)
+		if m.Op == pb.Mutation_PUT_CONTEXT {
+			key = keys.Context(m.Key)
+		}
+		late := canBeLate && i >= a.earlyMutations && !early[key]
+		if late {
+			add(key, reservation.Late)
+			add(keys.Base(m.Key), reservation.Late)
+		}
+		if a.done || m.Op == pb.Mutation_PUT_FILE {
+			branch.MutationFootprint(m, late, slices.ContainsFunc(stale, func(s *pb.Stale) bool { return s.Key == key }), add)
+		}
+	}
+}
+
+func (a *attempt) finish(receipt *api.Receipt) {
+	receipt.Outcome = api.Aborted
+	a.end()
+	a.call(a.id, &pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: receipt}}}, nil)
+}

@@ -1,0 +1,108 @@
+// Command model plays a trace against the real ledger on a simulated clock, to compare reservation policies over
+// hours of load and hundreds of mixes.
+//
+// Agents are modelled and the sequencer is real. An attempt touches the keys that its script would, and makes the calls
+// that a worker would. Every call takes one step of 4 ms, and nothing queues for a core or a disk.
+//
+//	go run ./internal/check/loadmodel -scenario tidewater -scale 1 -duration 10m
+//	go run ./internal/check/loadmodel -scenario random-mix -seed 7 -plain
+//	go run ./internal/check/loadmodel -trace convoy.jsonl -failover 20s
+//	go run ./internal/check/loadmodel -mixes 100 -seed 1000
+package main
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/bench/trace"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
+)
+
+// settings describe one experiment.
+type settings struct {
+	trace.Options
+	drain            time.Duration
+	plain, mount     bool
+	failover, outage time.Duration
+	policy           reservation.Policy
+}
+
+func defaults() settings {
+	return settings{
+		Options: trace.Options{Scenario: "tidewater", Seed: 1, Scale: 1, Duration: 10 * time.Minute},
+		drain:   30 * time.Minute, outage: 2 * time.Second, policy: reservation.DefaultPolicy(),
+	}
+}
+
+func (s settings) world() (*world, error) {
+	source, err := trace.Generate(&s.Options)
+	if err != nil {
+		return nil, err
+	}
+	return newWorld(s, source), nil
+}
+
+func (s settings) play() (*report, error) {
+	w, err := s.world()
+	if err != nil {
+		return nil, err
+	}
+	return w.play()
+}
+
+func (s settings) playFile(path string) (*report, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	source, err := trace.Open(file)
+	if err != nil {
+		return nil, err
+	}
+	return newWorld(s, source).play()
+}
+
+func main() {
+	debug.SetGCPercent(400)
+	if err := run(); err != nil {
+		fmt.Fprintln(os.Stderr, "model:", err)
+		os.Exit(1)
+	}
+}
+
+func run() error {
+	s := defaults()
+	flag.StringVar(&s.Scenario, "scenario", s.Scenario, "one of the benchmark's open-loop scenarios")
+	flag.StringVar(&s.Variant, "variant", "", "the scenario's variant")
+	flag.Int64Var(&s.Seed, "seed", s.Seed, "seed of the trace, or of the first of the mixes")
+	flag.Float64Var(&s.Scale, "scale", s.Scale, "scales the arrival rate and the numbers of files and keys")
+	flag.DurationVar(&s.Duration, "duration", s.Duration, "how long runs arrive")
+	flag.DurationVar(&s.drain, "drain", s.drain, "the longest wait for receipts after that")
+	flag.BoolVar(&s.plain, "plain", false, "plain retry: six optimistic tries")
+	flag.BoolVar(&s.mount, "mount", false, "files under a rule are rewritten, as in a mount, and not edited by typed calls")
+	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
+	flag.DurationVar(&s.outage, "outage", s.outage, "for how long there is then no leader")
+	file := flag.String("trace", "", "play this file instead of a scenario")
+	mixes := flag.Int("mixes", 0, "play this many random mixes, each beside plain retry, at scales from 0.01 to -scale")
+	reserveAfter := flag.Uint("reserve-after", uint(s.policy.ReserveAfter), "aborts after which a run holds all that it touches")
+	flag.BoolVar(&s.policy.Turns, "turns", s.policy.Turns, "a run that lost a key that it changes holds what it changes")
+	flag.BoolVar(&s.policy.Protect, "protect", s.policy.Protect, "slow attempts hold their reads")
+	flag.Parse()
+	s.policy.ReserveAfter = uint32(*reserveAfter)
+	if *mixes > 0 {
+		return survey(s, *mixes, os.Stdout)
+	}
+	play := s.play
+	if *file != "" {
+		play = func() (*report, error) { return s.playFile(*file) }
+	}
+	r, err := play()
+	if err == nil {
+		r.print(os.Stdout)
+	}
+	return err
+}

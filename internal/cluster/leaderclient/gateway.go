@@ -1,0 +1,13 @@
+package leaderclient
+
+import "github.com/branchyard/branchyard/internal/cluster/rpc"
+
+// Gateway returns the node's own gateway, or the next that answers, or nil.
+func (l *Link) Gateway() *rpc.Client {
+	for _, address := range l.gateways() {
+		if client := l.node.Peers.To(address); client.Silence() < patience {
+			return client
+		}
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package leaderclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// Interval is the time between heartbeats of a node that serves.
+	Interval = 500 * time.Millisecond
+	// A node that is starting reports more often, so that a cluster comes up quickly.
+	startingInterval = 25 * time.Millisecond
+	startingPeriod   = 5 * time.Second
+	// heartbeatTimeout bounds one try, so that what a heartbeat reports is never very old.
+	heartbeatTimeout = 2 * time.Second
+)
+
+// A lease is one registration with the leader.
+type lease struct {
+	incarnation uint64
+	granted     chan struct{}
+	ctx         context.Context
+	fence       context.CancelFunc
+}
+
+func newLease(incarnation uint64) *lease {
+	ctx, fence := context.WithCancel(context.Background())
+	return &lease{incarnation, make(chan struct{}), ctx, fence}
+}
+
+// Lease waits until the node is registered. It returns the incarnation, and a context that ends when the
+// leader says that it was given up for lost. A worker or gateway then registers as a new incarnation.
+// A store or sequencer registers as the same one.
+func (l *Link) Lease(ctx context.Context) (uint64, context.Context, error) {
+	current := l.currentLease()
+	select {
+	case <-current.granted:
+		return current.incarnation, current.ctx, nil
+	case <-ctx.Done():
+		return 0, nil, ctx.Err()
+	}
+}
+
+func (l *Link) currentLease() *lease {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.lease
+}
+
+// Config returns the newest configuration known here, which is empty at first. Do not change it.
+func (l *Link) Config() *pb.Config { return l.view.Load().config }
+
+// Changed returns a channel that is closed at the next change of Config. Take it before reading Config.
+func (l *Link) Changed() <-chan struct{} { return l.view.Load().replaced }
+
+// ConfigAtLeast waits for a configuration with this epoch or a later one.
+func (l *Link) ConfigAtLeast(ctx context.Context, epoch uint64) (*pb.Config, error) {
+	for {
+		current := l.view.Load()
+		if current.config.Epoch >= epoch {
+			return current.config, nil
+		}
+		l.Poke()
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// Use returns what each tenant had used across the cluster at the last heartbeat.
+func (l *Link) Use() []*pb.TenantUse { return *l.use.Load() }
+
+// Poke brings the next heartbeat forward.
+func (l *Link) Poke() {
+	select {
+	case l.poke <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Link) beat(ctx context.Context) {
+	for started := time.Now(); ctx.Err() == nil; {
+		wait := Interval
+		if ready := l.beatOnce(ctx); !ready && time.Since(started) < startingPeriod {
+			wait = startingInterval
+		}
+		select {
+		case <-time.After(wait):
+		case <-l.poke:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *Link) beatOnce(ctx context.Context) (ready bool) {
+	current, settings := l.currentLease(), l.node.Settings
+	beat := &pb.Heartbeat{
+		Node: &pb.Node{
+			Name: settings.Name, Role: settings.Role, Address: settings.Address, HttpAddress: settings.HTTPAddress,
+			Incarnation: current.incarnation, Cores: uint32(goruntime.Cores),
+		},
+		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(goruntime.CPU().Microseconds()),
+	}
+	l.report(beat)
+	l.registration.Claim(beat)
+	beat.WholeUse = l.told == nil
+	beat.Use = slices.DeleteFunc(beat.Use, func(use *pb.TenantUse) bool { return use.CpuUs == l.told[use.Tenant] })
+
+	ctx, cancel := context.WithTimeout(ctx, heartbeatTimeout)
+	defer cancel()
+	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
+	if err != nil {
+		l.node.SetHealth(false, join("cannot reach a leading sequencer", beat.Note))
+		return false
+	}
+	switch l.registration.Note(beat, response); {
+	case response.Status == pb.Response_FENCED && beat.First:
+		l.Poke()
+		return false
+	case response.Status == pb.Response_FENCED:
+		l.node.Log.Warn("the cluster gave this node up for lost; registering again")
+		l.node.SetHealth(false, "given up for lost")
+		l.renew(current)
+		return false
+	case response.Status != pb.Response_OK:
+		l.node.SetHealth(false, response.Error)
+		return false
+	}
+	l.use.Store(&response.Use)
+	l.noteTold(beat, response)
+	if response.Config.GetEpoch() > beat.ConfigEpoch {
+		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
+	}
+	l.tryOwnGateway()
+	l.connectAhead()
+	select {
+	case <-current.granted:
+	default:
+		close(current.granted)
+	}
+	l.node.SetHealth(beat.Ready, beat.Note)
+	return beat.Ready
+}
+
+// connectAhead connects one of many workers to one more store. The first load would otherwise start the
+// handshakes of all workers at once, which can hold a store up for seconds.
+func (l *Link) connectAhead() {
+	stores := slices.DeleteFunc(slices.Clone(l.Config().Nodes), func(n *pb.Node) bool { return n.Role != identity.Store || n.Lost })
+	if l.turn++; l.relayed() && len(stores) > 0 {
+		l.node.Peers.To(stores[(l.node.Incarnation>>1+l.turn)%uint64(len(stores))].Address).Connect()
+	}
+}
+
+// noteTold remembers which totals the leader has. A new leader says that it lacks some, and is then sent all.
+func (l *Link) noteTold(beat *pb.Heartbeat, response *pb.Response) {
+	if !response.KnowsUse {
+		l.told = nil
+		return
+	}
+	if l.told == nil {
+		l.told = map[string]uint64{}
+	}
+	for _, use := range beat.Use {
+		l.told[use.Tenant] = use.CpuUs
+	}
+}
+
+func (l *Link) renew(lost *lease) {
+	incarnation := lost.incarnation
+	if l.node.Role == identity.Worker || l.node.Role == identity.Gateway {
+		incarnation = node.NewIncarnation()
+	}
+	l.mutex.Lock()
+	l.lease = newLease(incarnation)
+	l.mutex.Unlock()
+	lost.fence()
+}
+
+func join(problem, note string) string {
+	if note == "" {
+		return problem
+	}
+	return problem + ": " + note
+}

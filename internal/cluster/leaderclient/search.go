@@ -1,0 +1,174 @@
+package leaderclient
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+var getHead = &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}}
+
+// replace starts a search unless one is under way or has already replaced failed. The result is closed when it ends.
+func (l *Link) replace(failed *route) <-chan struct{} {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.search != nil {
+		return l.search
+	}
+	found := make(chan struct{})
+	if l.target.Load() != failed {
+		close(found)
+		return found
+	}
+	l.search = found
+	go func() {
+		target := l.find()
+		l.mutex.Lock()
+		l.target.Store(target)
+		l.search = nil
+		l.mutex.Unlock()
+		close(found)
+		if target.Client != failed.Client {
+			l.abandon(failed.Client)
+		}
+	}()
+	return found
+}
+
+// abandon moves the calls that wait on a former target. It may have just spoken and yet hear nothing, and then
+// it never got them. A store or sequencer has other business on that connection, and so waits for silence.
+func (l *Link) abandon(former *rpc.Client) {
+	onlyOurs := l.node.Role == identity.Worker || l.node.Role == identity.Gateway
+	for start := time.Now(); time.Since(start) < 3*patience && l.target.Load().Client != former; time.Sleep(retryDelay) {
+		if onlyOurs || former.Silence() >= patience {
+			former.Reset()
+			return
+		}
+	}
+}
+
+// find asks every candidate for the head, over and over, and returns the first route that can give it.
+func (l *Link) find() *route {
+	answers := make(chan *route, 1)
+	var asked, hinted sync.Map // routes, and addresses
+	ask := func(way route) {
+		if _, waiting := asked.LoadOrStore(way, true); waiting {
+			return
+		}
+		way.method().Go(way.Client, getHead, func(response *pb.Response, err error) {
+			asked.Delete(way)
+			switch {
+			case err != nil:
+			case response.Status != pb.Response_NOT_LEADER:
+				select {
+				case answers <- &route{way.Client, way.detour, cmp.Or(response.LeaderAddress, way.Address())}:
+				default:
+				}
+			case response.LeaderAddress != "":
+				hinted.Store(response.LeaderAddress, true)
+			}
+		})
+	}
+	for start := time.Now(); ; {
+		for _, address := range l.candidates(time.Since(start)) {
+			ask(route{Client: l.node.Peers.To(address)})
+		}
+		for address := range hinted.Range {
+			ask(route{Client: l.node.Peers.To(address.(string))})
+		}
+		if time.Since(start) >= detourAfter {
+			for _, address := range l.node.Sequencers(l.Config()) {
+				ask(route{Client: l.node.Peers.To(address), detour: true})
+			}
+		}
+		select {
+		case found := <-answers:
+			return found
+		case <-l.done:
+			return l.target.Load()
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+// candidates returns who might reach the leader. A relayed worker asks one gateway at a time, first its own and
+// then any, and goes to the sequencers only while it knows no live gateway.
+// Any other worker asks a gateway too, once it has searched for a while.
+func (l *Link) candidates(searched time.Duration) []string {
+	sequencers := l.node.Sequencers(l.Config())
+	if l.node.Role != identity.Worker || !l.relayed() && searched < patience {
+		return sequencers
+	}
+	gateways := slices.DeleteFunc(l.gateways(), func(address string) bool { return l.node.Peers.To(address).Silence() >= patience })
+	switch {
+	case len(gateways) == 0:
+		return sequencers
+	case !l.relayed():
+		return append(sequencers, gateways[rand.IntN(len(gateways))])
+	case searched < patience/3:
+		return gateways[:1]
+	}
+	return []string{gateways[rand.IntN(len(gateways))]}
+}
+
+// tryOwnGateway moves a relayed worker to its own gateway, if it is elsewhere and that one reaches the leader.
+func (l *Link) tryOwnGateway() {
+	target, gateways := l.target.Load(), l.gateways()
+	if !l.relayed() || len(gateways) == 0 || target.Address() == gateways[0] {
+		return
+	}
+	Sequence.Go(l.node.Peers.To(gateways[0]), getHead, func(response *pb.Response, err error) {
+		if err == nil && response.Status == pb.Response_OK {
+			l.replace(target)
+		}
+	})
+}
+
+// gateways returns the addresses of the live ones, in an order of this node's own. So workers spread
+// evenly whichever gateway came first, and few move when one comes or goes.
+func (l *Link) gateways() (addresses []string) {
+	for _, known := range l.Config().Nodes {
+		if known.Role == identity.Gateway && !known.Lost {
+			addresses = append(addresses, known.Address)
+		}
+	}
+	rank := func(address string) uint64 { return xxhash.Sum64String(l.node.Name + " " + address) }
+	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(rank(a), rank(b)) })
+	return addresses
+}
+
+// relayed reports whether this is one of so many workers that gateways must gather their calls for the leader.
+func (l *Link) relayed() bool {
+	return l.node.Role == identity.Worker && l.Config().OmittedWorkers > directWorkers
+}
+
+// watch looks for another target when this one falls silent, long before its connection is given up,
+// and for the direct way while it is on a detour. A gateway that is cut off from the leader is not silent,
+// so a relayed worker also looks when none of its calls is answered.
+func (l *Link) watch(ctx context.Context) {
+	ticker := time.NewTicker(patience / 3)
+	defer ticker.Stop()
+	for unanswered := time.Duration(0); ; {
+		select {
+		case <-ticker.C:
+			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() {
+				unanswered = 0
+			}
+			if target := l.target.Load(); target.detour || target.Silence() >= patience || unanswered >= patience {
+				unanswered = 0
+				l.replace(target)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

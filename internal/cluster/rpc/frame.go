@@ -1,0 +1,118 @@
+// Package rpc carries calls between nodes, over one mutual-TLS connection for each pair.
+//
+// Any number of calls share a connection. Senders encode straight into its buffer, and one goroutine
+// writes out whatever has gathered while the previous write was under way. So a lone call leaves at
+// once. Under load that goroutine rests between writes (see package pace), so that many share a system call.
+//
+// A failed call may or may not have been carried out. Every method must be safe to repeat.
+package rpc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// Protocol is negotiated in the TLS handshake, so that nodes with different framing never talk.
+const Protocol = "branchyard/1"
+
+// MaxMessage bounds one request or reply, in bytes.
+const MaxMessage = 256 << 20
+
+const (
+	headerSize = 4 + 1 + 2 + 8 // length, kind, method, call
+	// Larger buffers are dropped after use, so that one big message does not pin its size.
+	keptBuffer = 4 << 20
+)
+
+type kind byte
+
+const (
+	kindRequest kind = iota + 1 // with call 0, no reply is wanted
+	kindReply
+	kindError
+	kindCancel
+	kindPing
+	kindPong
+)
+
+// ErrUnreachable marks a call that failed because its connection did.
+var ErrUnreachable = errors.New("node unreachable")
+
+// ErrBacklog is returned by the calls that cannot wait, when the peer is not keeping up.
+var ErrBacklog = errors.New("too much is waiting to be sent")
+
+// RemoteError is an error that the handler returned.
+type RemoteError string
+
+func (e RemoteError) Error() string { return string(e) }
+
+// Message is implemented by generated message types.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+type header struct {
+	kind   kind
+	method uint16
+	call   uint64
+}
+
+// text is the payload of an error frame, and with no length of a control frame.
+type text string
+
+func (t text) SizeVT() int                                   { return len(t) }
+func (t text) MarshalToSizedBufferVT(to []byte) (int, error) { return copy(to, t), nil }
+func (t text) UnmarshalVT([]byte) error                      { return errors.ErrUnsupported }
+
+func appendFrame(to []byte, h header, payload Message, size int) ([]byte, error) {
+	start := len(to)
+	frame := slices.Grow(to, headerSize+size)[:start+headerSize+size]
+	binary.LittleEndian.PutUint32(frame[start:], uint32(size))
+	frame[start+4] = byte(h.kind)
+	binary.LittleEndian.PutUint16(frame[start+5:], h.method)
+	binary.LittleEndian.PutUint64(frame[start+7:], h.call)
+	if _, err := payload.MarshalToSizedBufferVT(frame[start+headerSize:]); err != nil {
+		return to, err
+	}
+	return frame, nil
+}
+
+// readFrames hands each frame to handle, which must not keep the payload.
+func readFrames(in io.Reader, handle func(header, []byte)) error {
+	var raw [headerSize]byte
+	var buffer []byte
+	for {
+		if _, err := io.ReadFull(in, raw[:]); err != nil {
+			return err
+		}
+		size := int(binary.LittleEndian.Uint32(raw[:]))
+		if size > MaxMessage {
+			return fmt.Errorf("the peer announced a message of %d bytes", size)
+		}
+		payload := slices.Grow(buffer[:0], size)[:size]
+		if _, err := io.ReadFull(in, payload); err != nil {
+			return err
+		}
+		handle(header{kind(raw[4]), binary.LittleEndian.Uint16(raw[5:]), binary.LittleEndian.Uint64(raw[7:])}, payload)
+		if cap(payload) <= keptBuffer {
+			buffer = payload
+		}
+	}
+}
+
+// progressReader reports each read, so that a peer busy with one long message counts as alive.
+type progressReader struct {
+	io.Reader
+	report func(bytes int)
+}
+
+func (r progressReader) Read(into []byte) (int, error) {
+	n, err := r.Reader.Read(into)
+	r.report(n)
+	return n, err
+}

@@ -1,0 +1,307 @@
+package storeclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// A store has at most stageWindow requests of one call in hand, each of about stageBytes at most.
+	stageWindow, stageBytes = 4, 2 << 20
+	// stageRetry paces the stores that failed, and the look at whether the shards have moved.
+	stageRetry = 50 * time.Millisecond
+	// A store that takes nothing, as when its disk is full, rests for twice as many of those each time, up to longestRest.
+	longestRest = 32
+)
+
+var errMoved = errors.New("the shards moved")
+
+// An Upload is one body to stage.
+type Upload struct {
+	// Shard is keys.ShardOfPath for a file, and keys.ShardOfName of the run's id for its output and kept changes.
+	Shard int
+	// Body has its size, hash, serial and ordinal set.
+	Body *pb.Body
+	// Data holds the bytes, unless Source does. Neither may change until Stage returns.
+	Data   []byte
+	Source io.ReaderAt
+}
+
+// Stage sends bodies to every replica of their shards, and returns once a majority of each has synced them,
+// with one proof for each shard. Staging the same uploads again is safe.
+func (c *Client) Stage(ctx context.Context, tenant string, uploads []Upload) ([]*pb.StageProof, error) {
+	for len(uploads) > 0 {
+		r, err := c.placed(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s := &staging{client: c, tenant: tenant, routes: r}
+		if err := s.plan(uploads); err != nil {
+			return nil, err
+		}
+		if proofs, err := s.run(ctx); !errors.Is(err, errMoved) {
+			return proofs, err
+		}
+	}
+	return nil, nil
+}
+
+// A staging is one call to Stage. Each store is fed at its own pace, so a slow one holds back nobody; it
+// gets from its peers whatever it still lacks when the majority is done.
+type staging struct {
+	client    *Client
+	tenant    string
+	routes    *routes
+	shards    []int
+	transfers []transfer
+	inbox     *inbox[stageAnswer]
+	last      parcel // most stores are sent the same as the one before
+}
+
+// A cursor is the next piece to send of some uploads.
+type cursor struct {
+	upload int
+	piece  uint32
+}
+
+// A parcel is the request that covers some uploads from one cursor up to another.
+type parcel struct {
+	uploads  []*Upload
+	from, to cursor
+	request  *pb.StageRequest
+}
+
+// A transfer is everything that goes to one store. It counts only if one incarnation synced all of it.
+type transfer struct {
+	store       *store
+	uploads     []*Upload
+	next        cursor
+	inFlight    int
+	incarnation uint64
+	failure     error // set until the transfer goes on
+	// again has the starts of the parcels that failed. Sending only those lets a crowded store make progress.
+	again     []cursor
+	restarted bool
+	// rest is how long its last rest was, and rested how much of the next has passed. Both count stageRetry.
+	rest, rested int
+}
+
+type stageAnswer struct {
+	transfer    int
+	from        cursor
+	incarnation uint64
+	err         error
+}
+
+func (t *transfer) complete() bool {
+	return t.failure == nil && t.inFlight == 0 && !t.hasMore()
+}
+
+func (t *transfer) hasMore() bool { return len(t.again) > 0 || t.next.upload < len(t.uploads) }
+
+// tick lets a transfer that failed go on, once it has rested.
+func (t *transfer) tick() {
+	if t.failure == nil || t.inFlight > 0 {
+		return
+	}
+	if t.rested++; t.restarted {
+		*t = transfer{store: t.store, uploads: t.uploads}
+	} else if t.rested >= min(2*t.rest, longestRest) {
+		t.failure, t.rest, t.rested = nil, t.rested, 0
+	}
+}
+
+// transferTo returns a pointer that lasts until the next call.
+func (s *staging) transferTo(to *store) *transfer {
+	for i := range s.transfers {
+		if s.transfers[i].store == to {
+			return &s.transfers[i]
+		}
+	}
+	s.transfers = append(s.transfers, transfer{store: to})
+	return &s.transfers[len(s.transfers)-1]
+}
+
+func (s *staging) plan(uploads []Upload) error {
+	const usual = 3
+	s.shards, s.transfers = make([]int, 0, usual), make([]transfer, 0, usual)
+	for i := range uploads {
+		upload := &uploads[i]
+		if upload.Shard >= len(s.routes.groups) || upload.Source == nil && uint64(len(upload.Data)) != upload.Body.Size {
+			return fmt.Errorf("body %d.%d has the wrong shard or size", upload.Body.Serial, upload.Body.Ordinal)
+		}
+		if !slices.Contains(s.shards, upload.Shard) {
+			s.shards = append(s.shards, upload.Shard)
+		}
+		for _, to := range s.routes.groups[upload.Shard].stores {
+			t := s.transferTo(to)
+			t.uploads = append(slices.Grow(t.uploads, min(usual, len(uploads)-i)), upload)
+		}
+	}
+	s.inbox = newInbox[stageAnswer](stageWindow * len(s.transfers))
+	return nil
+}
+
+func (s *staging) run(ctx context.Context) ([]*pb.StageProof, error) {
+	tick := time.NewTicker(stageRetry)
+	defer tick.Stop()
+	var last error
+	for {
+		for len(s.inbox.answers) > 0 {
+			a := <-s.inbox.answers
+			t := &s.transfers[a.transfer]
+			if t.inFlight--; a.err == nil && t.incarnation != 0 && t.incarnation != a.incarnation {
+				a.err, t.restarted = errors.New("it restarted"), true
+			}
+			if t.incarnation = cmp.Or(a.incarnation, t.incarnation); a.err != nil {
+				t.again = append(t.again, a.from)
+				if final := storeapi.Final(a.err); final != nil {
+					return nil, final
+				}
+				t.failure, last = a.err, fmt.Errorf("%s: %w", t.store.name, a.err)
+			} else {
+				t.rest = 0
+			}
+		}
+		awaited := s.lacking()
+		if awaited == 0 {
+			return s.proofs(), nil
+		}
+		for i := range s.transfers {
+			if err := s.send(i); err != nil {
+				return nil, err
+			} else if t := &s.transfers[i]; t.hasMore() && t.failure == nil {
+				awaited = 1
+			}
+		}
+		if s.inbox.await(awaited) {
+			continue
+		}
+		select {
+		case <-s.inbox.wake:
+		case <-tick.C:
+			if s.moved() {
+				return nil, errMoved
+			}
+			for i := range s.transfers {
+				s.transfers[i].tick()
+			}
+		case <-ctx.Done():
+			return nil, gaveUp(ctx, last)
+		}
+	}
+}
+
+func (s *staging) moved() bool {
+	now := s.client.currentRoutes()
+	return slices.ContainsFunc(s.shards, func(shard int) bool {
+		a, b := s.routes.groups[shard], now.groups[shard]
+		return a.replicas != b.replicas || !slices.Equal(a.stores, b.stores)
+	})
+}
+
+// send fills a transfer's window.
+func (s *staging) send(number int) (err error) {
+	t, in := &s.transfers[number], s.inbox
+	for t.failure == nil && t.inFlight < stageWindow && t.hasMore() {
+		from := t.next
+		if len(t.again) > 0 {
+			from, t.again = t.again[0], t.again[1:]
+		}
+		if s.last.from != from || !slices.Equal(s.last.uploads, t.uploads) {
+			if s.last, err = s.parcelOf(t.uploads, from); err != nil {
+				return err
+			}
+		}
+		if t.inFlight++; from == t.next {
+			t.next = s.last.to
+		}
+		storeapi.Stage.Go(t.store.wire, s.last.request, func(reply *pb.StageReply, err error) {
+			in.put(stageAnswer{number, from, reply.GetIncarnation(), err}, err != nil)
+		})
+	}
+	return nil
+}
+
+func (s *staging) parcelOf(uploads []*Upload, from cursor) (parcel, error) {
+	next, pieces := from, make([]*pb.Piece, 0, min(len(uploads)-from.upload, 1024))
+	for size := 0; size < stageBytes && next.upload < len(uploads); {
+		upload := uploads[next.upload]
+		piece, err := upload.piece(next.piece)
+		if err != nil {
+			return parcel{}, err
+		}
+		pieces, size = append(pieces, piece), size+64+len(piece.Data)
+		if next.piece++; next.piece == storeapi.Pieces(upload.Body.Size) {
+			next = cursor{upload: next.upload + 1}
+		}
+	}
+	return parcel{uploads, from, next, &pb.StageRequest{Tenant: s.tenant, Pieces: pieces}}, nil
+}
+
+func (u *Upload) piece(number uint32) (*pb.Piece, error) {
+	piece := &pb.Piece{Shard: uint32(u.Shard), Serial: u.Body.Serial, Ordinal: u.Body.Ordinal, Number: number}
+	start := uint64(number) * storeapi.PieceSize
+	end := min(u.Body.Size, start+storeapi.PieceSize)
+	if u.Source == nil {
+		piece.Data = u.Data[start:end]
+		return piece, nil
+	}
+	piece.Data = make([]byte, end-start)
+	if n, err := u.Source.ReadAt(piece.Data, int64(start)); n < len(piece.Data) {
+		return nil, fmt.Errorf("read a body to stage: %w", err)
+	}
+	return piece, nil
+}
+
+// lacking returns how many more transfers must complete, at the least.
+func (s *staging) lacking() (most int) {
+	for _, shard := range s.shards {
+		g, count := s.routes.groups[shard], 0
+		for _, replica := range g.stores[:g.replicas] {
+			if s.transferTo(replica).complete() {
+				count++
+			}
+		}
+		most = max(most, g.quorum-count)
+	}
+	return most
+}
+
+func (s *staging) proofs() []*pb.StageProof {
+	proofs := make([]*pb.StageProof, len(s.shards))
+	for i, shard := range s.shards {
+		stores := s.routes.groups[shard].stores
+		proofs[i] = &pb.StageProof{Shard: uint32(shard), Incarnations: make([]uint64, 0, len(stores))}
+		for _, to := range stores {
+			if t := s.transferTo(to); t.complete() {
+				proofs[i].Incarnations = append(proofs[i].Incarnations, t.incarnation)
+			}
+		}
+	}
+	return proofs
+}
+
+// JoinProofs returns the proofs that hold for the bodies of two calls to Stage together. Two calls
+// often reach different majorities, and then these fall short: stage what commits together in one call.
+func JoinProofs(a, b []*pb.StageProof) []*pb.StageProof {
+	joined := slices.Clone(a)
+	for _, proof := range b {
+		i := slices.IndexFunc(joined, func(p *pb.StageProof) bool { return p.Shard == proof.Shard })
+		if i < 0 {
+			joined = append(joined, proof)
+			continue
+		}
+		both := slices.DeleteFunc(slices.Clone(proof.Incarnations), func(n uint64) bool { return !slices.Contains(joined[i].Incarnations, n) })
+		joined[i] = &pb.StageProof{Shard: proof.Shard, Incarnations: both}
+	}
+	return joined
+}

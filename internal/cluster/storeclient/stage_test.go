@@ -1,0 +1,60 @@
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A store that turns away every other request never takes a whole transfer at one go.
+func TestACrowdedStoreIsSentEachPieceUntilItHasItAndNoMore(t *testing.T) {
+	var mutex sync.Mutex
+	calls, synced := 0, map[uint32]int{}
+	crowded := func(server *rpc.Server) {
+		storeapi.Stage.HandleAsync(server, func(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if calls++; calls%2 == 0 {
+				reply(nil, errors.New("too much is waiting"))
+				return
+			}
+			for _, piece := range request.Pieces {
+				synced[piece.Number]++
+			}
+			reply(&pb.StageReply{Incarnation: 1}, nil)
+		})
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	data := make([]byte, 6*stageBytes)
+	must(clientOf(t, crowded).Stage(ctx, "", []Upload{{Body: &pb.Body{Serial: 1, Size: uint64(len(data))}, Source: bytes.NewReader(data)}}))
+	mutex.Lock()
+	defer mutex.Unlock()
+	for piece := range storeapi.Pieces(uint64(len(data))) {
+		if synced[piece] != 1 {
+			t.Errorf("piece %d was synced %d times", piece, synced[piece])
+		}
+	}
+}
+
+func TestAStoreThatTakesNothingIsAskedEverLessOften(t *testing.T) {
+	var waiting transfer
+	var asked []int
+	for tick := 1; tick <= 100; tick++ {
+		waiting.failure = errors.New("the disk is full")
+		if waiting.tick(); waiting.failure == nil {
+			asked = append(asked, tick)
+		}
+	}
+	if want := []int{1, 3, 7, 15, 31, 63, 95}; !slices.Equal(asked, want) {
+		t.Errorf("it was asked again at ticks %v, want %v", asked, want)
+	}
+}

@@ -1,0 +1,123 @@
+package agentserver
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// fields are the parts of a frame.
+type fields = [][]byte
+
+const anyNumber = -1
+
+var verbs = map[string]struct {
+	arguments int
+	call      func(b Branch, f fields) (fields, error)
+}{
+	"read": {1, func(b Branch, f fields) (fields, error) {
+		data, err := b.ReadFile(string(f[0]))
+		return fields{data}, err
+	}},
+	"read_many": {anyNumber, func(b Branch, f fields) (fields, error) {
+		paths := make([]string, len(f))
+		for i := range f {
+			paths[i] = string(f[i])
+		}
+		files, err := b.ReadFiles(paths)
+		return each(files, func(file agent.File) fields { return fields{flag(file.Found), file.Data} }), err
+	}},
+	"stat": {1, func(b Branch, f fields) (fields, error) {
+		info, err := b.Stat(string(f[0]))
+		return fields{decimal(int64(info.Mode)), decimal(info.Size), decimal(info.MtimeNs)}, err
+	}},
+	"list": {1, func(b Branch, f fields) (fields, error) {
+		entries, err := b.List(string(f[0]))
+		return each(entries, func(entry agent.DirEntry) fields { return fields{[]byte(entry.Name), flag(entry.Dir)} }), err
+	}},
+	"write":  {2, func(b Branch, f fields) (fields, error) { return nil, b.WriteFile(string(f[0]), f[1]) }},
+	"remove": {1, func(b Branch, f fields) (fields, error) { return nil, b.Remove(string(f[0])) }},
+	"rename": {2, func(b Branch, f fields) (fields, error) { return nil, b.Rename(string(f[0]), string(f[1])) }},
+
+	"append": {2, func(b Branch, f fields) (fields, error) { return nil, b.Append(string(f[0]), f[1]) }},
+	"line": {2, numbered(func(b Branch, f fields, number int64) (fields, error) {
+		return optional(b.Line(string(f[0]), int(number)))
+	})},
+	"set_line": {3, numbered(func(b Branch, f fields, number int64) (fields, error) {
+		return nil, b.SetLine(string(f[0]), int(number), string(f[2]))
+	})},
+	"entry": {2, func(b Branch, f fields) (fields, error) { return optional(b.Entry(string(f[0]), string(f[1]))) }},
+	"set_entry": {3, func(b Branch, f fields) (fields, error) {
+		return nil, b.SetEntry(string(f[0]), string(f[1]), string(f[2]))
+	}},
+	"edit": {2, func(b Branch, f fields) (fields, error) { return nil, b.EditFile(string(f[0]), f[1]) }},
+
+	"counter_add": {2, numbered(func(b Branch, f fields, amount int64) (fields, error) {
+		return nil, b.CounterAdd(string(f[0]), amount)
+	})},
+	"counter_get": {1, func(b Branch, f fields) (fields, error) {
+		value, err := b.CounterGet(string(f[0]))
+		return fields{[]byte(value)}, err
+	}},
+
+	"context_get":    {1, func(b Branch, f fields) (fields, error) { return optional(b.ContextGet(string(f[0]))) }},
+	"context_put":    {2, func(b Branch, f fields) (fields, error) { return nil, b.ContextPut(string(f[0]), f[1]) }},
+	"context_delete": {1, func(b Branch, f fields) (fields, error) { return nil, b.ContextDelete(string(f[0])) }},
+	"context_list": {1, func(b Branch, f fields) (fields, error) {
+		pairs, err := b.ContextList(string(f[0]))
+		return each(pairs, func(pair agent.Pair) fields { return fields{[]byte(pair.Key), pair.Value} }), err
+	}},
+
+	"send":     {2, func(b Branch, f fields) (fields, error) { return nil, b.Send(string(f[0]), f[1]) }},
+	"receive":  {1, func(b Branch, f fields) (fields, error) { return optional(b.Receive(string(f[0]))) }},
+	"messages": {1, func(b Branch, f fields) (fields, error) { return b.Messages(string(f[0])) }},
+
+	"expect_repair": {0, func(b Branch, _ fields) (fields, error) { return nil, b.ExpectRepair() }},
+	"submit":        {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Submit()) }},
+	"stale":         {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Stale()) }},
+	"submit_or_restart": {0, func(b Branch, _ fields) (fields, error) {
+		restarted, err := b.SubmitOrRestart()
+		return optional("restarted", restarted, err)
+	}},
+}
+
+// numbered parses a call's second argument.
+func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {
+	return func(b Branch, f fields) (fields, error) {
+		number, err := strconv.ParseInt(string(f[1]), 10, 64)
+		if err != nil {
+			return nil, invalid(fmt.Errorf("%.40q is not a 64-bit integer", f[1]))
+		}
+		return call(b, f, number)
+	}
+}
+
+func optional[T string | []byte](value T, found bool, err error) (fields, error) {
+	if !found {
+		return nil, err
+	}
+	return fields{[]byte(value)}, err
+}
+
+func each[T any](items []T, encode func(T) fields) (all fields) {
+	for _, item := range items {
+		all = append(all, encode(item)...)
+	}
+	return all
+}
+
+func staleFields(stale []agent.Stale, err error) (fields, error) {
+	return each(stale, func(s agent.Stale) fields {
+		return fields{[]byte(s.Path), decimal(int64(s.Version)), []byte(s.Run), []byte(s.Diff)}
+	}), err
+}
+
+func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+
+func flag(set bool) []byte {
+	if set {
+		return []byte("1")
+	}
+	return []byte("0")
+}

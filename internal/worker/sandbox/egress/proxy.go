@@ -1,0 +1,162 @@
+// Package egress lets sandboxes reach the hosts that their tenant is allowed.
+//
+// It speaks only HTTP CONNECT, which is what clients send to an HTTPS_PROXY, and never sees inside the
+// tunnel. It resolves a name once and dials the address that it checked, so a name cannot change between.
+package egress
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/access"
+)
+
+const (
+	maxRequestBytes = 16 << 10
+	// connectTime bounds reading the request, and then resolving and dialling.
+	connectTime = 30 * time.Second
+)
+
+// errForbidden marks a destination that the allowlist does not permit.
+var errForbidden = errors.New("the tenant may not reach")
+
+// Proxy serves HTTP CONNECT for one allowlist.
+type Proxy struct {
+	allowed access.Hosts
+	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	dial    func(ctx context.Context, network, address string) (net.Conn, error)
+	// ownAddresses lists this machine's, where the cluster's own ports are.
+	ownAddresses func() ([]net.Addr, error)
+}
+
+// New parses an allowlist. An entry is a name, a pattern such as *.example.com, or an IP address,
+// with an optional :port. The default port is 443.
+func New(hosts []string) (*Proxy, error) {
+	allowed, err := access.ParseHosts(hosts)
+	if err != nil {
+		return nil, err
+	}
+	return &Proxy{
+		allowed: allowed, resolve: net.DefaultResolver.LookupNetIP, dial: new(net.Dialer).DialContext,
+		ownAddresses: net.InterfaceAddrs,
+	}, nil
+}
+
+// Serve handles one client's connection until it or ctx ends. It fits sandbox.Command.Proxy.
+func (p *Proxy) Serve(ctx context.Context, client net.Conn) {
+	defer client.Close()
+	defer context.AfterFunc(ctx, func() { client.Close() })()
+
+	// Deadlines and writes fail only on a closed connection, which the next read reports.
+	_ = client.SetReadDeadline(time.Now().Add(connectTime))
+	bounded := &io.LimitedReader{R: client, N: maxRequestBytes}
+	reader := bufio.NewReader(bounded)
+	request, err := http.ReadRequest(reader)
+	if err != nil {
+		refuse(client, http.StatusBadRequest, errors.New("that is not an HTTP request"))
+		return
+	}
+	if request.Method != http.MethodConnect {
+		refuse(client, http.StatusMethodNotAllowed, errors.New("only CONNECT is served: use an https address"))
+		return
+	}
+	server, err := p.connect(ctx, request.Host)
+	if errors.Is(err, errForbidden) {
+		refuse(client, http.StatusForbidden, err)
+		return
+	} else if err != nil {
+		refuse(client, http.StatusBadGateway, err)
+		return
+	}
+	defer server.Close()
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+
+	_ = client.SetReadDeadline(time.Time{})
+	_, _ = io.WriteString(client, "HTTP/1.1 200 Connection established\r\n\r\n")
+	bounded.N = 0 // the reader now gives only what the client sent early
+	var both sync.WaitGroup
+	both.Go(func() { relay(server, io.MultiReader(reader, client)) })
+	relay(client, server)
+	both.Wait()
+}
+
+// connect dials a host:port, if the allowlist permits it.
+func (p *Proxy) connect(ctx context.Context, target string) (net.Conn, error) {
+	wanted, err := access.ParseDestination(target)
+	if err != nil || !p.allowed.Permits(wanted) {
+		return nil, fmt.Errorf("%w %s: it is not among the tenant's allowed hosts", errForbidden, target)
+	}
+	ctx, cancel := context.WithTimeout(ctx, connectTime)
+	defer cancel()
+	addresses := []netip.Addr{wanted.Address}
+	if wanted.Name != "" {
+		if addresses, err = p.resolve(ctx, "ip", wanted.Name); err != nil || len(addresses) == 0 {
+			return nil, fmt.Errorf("cannot resolve %s", wanted.Name)
+		}
+	}
+	own, err := p.ownAddresses()
+	if err != nil {
+		return nil, err
+	}
+	var dialErr error
+	for _, address := range addresses {
+		address = address.Unmap()
+		if private(address, own) && !p.allowed.Permits(access.Destination{Address: address, Port: wanted.Port}) {
+			continue
+		}
+		var server net.Conn
+		if server, dialErr = p.dial(ctx, "tcp", netip.AddrPortFrom(address, wanted.Port).String()); dialErr == nil {
+			return server, nil
+		}
+	}
+	if dialErr != nil {
+		return nil, fmt.Errorf("cannot connect to %s: %w", target, dialErr)
+	}
+	return nil, fmt.Errorf("%w %s: it resolves to a private address that the operator has not listed", errForbidden, target)
+}
+
+// refuse gives the reason in the status line too, since many clients show nothing else.
+func refuse(client net.Conn, status int, reason error) {
+	line := strconv.QuoteToASCII(reason.Error())
+	body := "branchyard proxy: " + reason.Error() + "\n"
+	fmt.Fprintf(client, "HTTP/1.1 %d %s\r\nContent-Type: text/plain\r\nContent-Length: %d\r\nConnection: close\r\n\r\n%s",
+		status, line[1:len(line)-1], len(body), body)
+}
+
+// relay copies one direction of a tunnel, and passes its end on.
+func relay(to net.Conn, from io.Reader) {
+	_, err := io.Copy(to, from)
+	if half, ok := to.(interface{ CloseWrite() error }); !ok || err != nil || half.CloseWrite() != nil {
+		to.Close()
+	}
+}
+
+// private reports whether an address is off the public internet, or is one of this machine's own.
+func private(address netip.Addr, own []net.Addr) bool {
+	if !address.IsGlobalUnicast() || address.IsPrivate() || address.Zone() != "" {
+		return true
+	}
+	inRange := func(prefix string) bool { return netip.MustParsePrefix(prefix).Contains(address) }
+	isOwn := func(candidate net.Addr) bool {
+		network, ok := candidate.(*net.IPNet)
+		return ok && network.IP.Equal(address.AsSlice())
+	}
+	return slices.ContainsFunc(reserved, inRange) || slices.ContainsFunc(own, isOwn)
+}
+
+// reserved are the ranges that are not on the public internet, or that wrap an IPv4 address,
+// beyond those that netip knows.
+var reserved = []string{
+	"0.0.0.0/8", "100.64.0.0/10", "192.0.0.0/24", "198.18.0.0/15", "240.0.0.0/4",
+	"::/96", "64:ff9b::/32", "2001::/32", "2002::/16", "fec0::/10",
+}

@@ -1,0 +1,86 @@
+// Package memorypool shares a worker's memory among the tenants whose runs hold large things in it.
+//
+// Anyone may fill the pool. Once it is full, a tenant may still take up to an equal part of it, so one
+// tenant's greed fails only its own calls. The total can then pass the pool's size, by a factor that grows
+// only with the logarithm of the number of tenants: the second may add a half, the third a third.
+package memorypool
+
+import (
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// A Pool counts bytes. It allocates nothing, and is safe for concurrent use.
+type Pool struct {
+	size int64
+
+	mu    sync.Mutex
+	total int64
+	held  map[string]int64 // only tenants that hold something
+}
+
+// NewPool returns an empty pool.
+func NewPool(size int64) *Pool { return &Pool{size: size, held: map[string]int64{}} }
+
+// Used returns how much is taken.
+func (p *Pool) Used() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.total
+}
+
+// A Share is one tenant's way into a pool. The zero Share, and that of a nil pool, has no bound.
+type Share struct {
+	pool   *Pool
+	tenant string
+}
+
+// For returns a tenant's share.
+func (p *Pool) For(tenant string) Share { return Share{p, tenant} }
+
+// Held returns how much the tenant has taken.
+func (s Share) Held() int64 {
+	if s.pool == nil {
+		return 0
+	}
+	s.pool.mu.Lock()
+	defer s.pool.mu.Unlock()
+	return s.pool.held[s.tenant]
+}
+
+// Take counts more bytes, or returns an error that wraps limits.ErrExceeded and ENOMEM.
+func (s Share) Take(bytes int64) error {
+	p := s.pool
+	if p == nil || bytes == 0 {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	held, tenants := p.held[s.tenant], int64(len(p.held))
+	if held == 0 {
+		tenants++
+	}
+	if p.total+bytes > p.size && held+bytes > p.size/tenants {
+		return fmt.Errorf("%w: the runs of tenant %s hold %d MiB of this worker's memory, and it has no room for %d KiB more: %w",
+			limits.ErrExceeded, s.tenant, held>>20, bytes>>10, syscall.ENOMEM)
+	}
+	p.held[s.tenant], p.total = held+bytes, p.total+bytes
+	return nil
+}
+
+// Give returns bytes that were taken.
+func (s Share) Give(bytes int64) {
+	p := s.pool
+	if p == nil || bytes == 0 {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.total -= bytes
+	if p.held[s.tenant] -= bytes; p.held[s.tenant] == 0 {
+		delete(p.held, s.tenant)
+	}
+}

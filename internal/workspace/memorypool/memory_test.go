@@ -1,0 +1,27 @@
+package memorypool_test
+
+import (
+	"errors"
+	"syscall"
+	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/memorypool"
+)
+
+func TestOneTenantsGreedFailsOnlyItself(t *testing.T) {
+	pool := memorypool.NewPool(100)
+	greedy, modest := pool.For("greedy"), pool.For("modest")
+	for _, step := range []struct {
+		share   memorypool.Share
+		bytes   int64
+		granted bool
+	}{{greedy, 101, false}, {greedy, 100, true}, {greedy, 1, false}, {modest, 50, true}, {modest, 1, false}} {
+		if err := step.share.Take(step.bytes); (err == nil) != step.granted || err != nil && !errors.Is(err, syscall.ENOMEM) {
+			t.Fatalf("%+v gave %v", step, err)
+		}
+	}
+	greedy.Give(100)
+	if err := modest.Take(50); err != nil || pool.Used() != 100 {
+		t.Fatalf("alone, a tenant got %v with %d in use", err, pool.Used())
+	}
+}

@@ -1,0 +1,153 @@
+package reservation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// Batches
+//
+// Runs that hold their reads nearly all read the popular keys. If they start one by one, those keys are never free and
+// their writers starve. If each waits for every writer, it never finds all its keys free and starves itself. So readers
+// and writers alternate, as under a phase-fair lock.
+//
+// A reader that meets a writer's intent opens a batch, and later readers of any of its keys join. The batch waits for the
+// readers that were holding writers up when it opened, then for the writers that wait at that moment, and then starts
+// as one. A batch grows with the backlog while its turn takes no longer, so a backlog of readers clears in one turn.
+
+// regroup is how long a new leader gives waiting writers to call again, before it lets readers join others that hold a key.
+const regroup = time.Second
+
+type batch struct {
+	members []*Owner
+	keys    []keys.Key
+	// What it last found in its way, and at which of its keys.
+	blocker *Owner
+	scanned int
+
+	opened, drained time.Duration
+	// The table's count of tickets when it opened, and when the readers had gone. The second is zero until then.
+	openedAt, drainedAt uint64
+}
+
+// joinBatch reports whether a request to start now waits with a batch.
+func (t *Table) joinBatch(o *Owner, request Request) bool {
+	var met []*batch
+	var ahead *Owner
+	for _, key := range request.Shared {
+		if l := t.locks[key]; l != nil {
+			ahead = cmp.Or(ahead, first(l.intents, func(other *Owner) bool { return other != o }))
+			if t.now < regroup && len(l.readers) > 0 {
+				ahead = cmp.Or(ahead, l.readers[0])
+			}
+			if l.batch != nil && !slices.Contains(met, l.batch) {
+				met = append(met, l.batch)
+			}
+		}
+	}
+	if met == nil && ahead == nil {
+		return false
+	}
+	t.Withdraw(o)
+	joined := t.merge(met)
+	for _, key := range request.Shared {
+		if l := t.lock(key); l.batch == nil {
+			l.batch, joined.keys = joined, append(joined.keys, key)
+		}
+	}
+	o.wait = &wait{purpose: Start, batch: joined, changes: slices.Concat(request.Exclusive, request.Later)}
+	joined.members, joined.blocker = append(joined.members, o), cmp.Or(joined.blocker, ahead)
+	return true
+}
+
+// merge returns the oldest of the batches, with all the others' members. Given none, it opens one.
+func (t *Table) merge(batches []*batch) *batch {
+	if len(batches) == 0 {
+		t.batches = append(t.batches, &batch{opened: t.now, openedAt: t.nextTicket()})
+		return t.batches[len(t.batches)-1]
+	}
+	oldest := slices.MinFunc(batches, func(a, b *batch) int { return cmp.Compare(a.openedAt, b.openedAt) })
+	for _, b := range batches {
+		if b == oldest {
+			continue
+		}
+		for _, key := range b.keys {
+			t.locks[key].batch = oldest
+		}
+		for _, o := range b.members {
+			o.wait.batch = oldest
+		}
+		oldest.keys, oldest.members, b.keys, b.members = append(oldest.keys, b.keys...), append(oldest.members, b.members...), nil, nil
+	}
+	return oldest
+}
+
+// Tick sets the table's clock, which counts from the start of the leader's term, and starts the batches that are due.
+func (t *Table) Tick(now time.Duration) {
+	t.now = now
+	t.batches = slices.DeleteFunc(t.batches, func(b *batch) bool {
+		if len(b.members) > 0 && !t.due(b) {
+			return false
+		}
+		for _, o := range b.members {
+			t.admit(o)
+		}
+		for _, key := range b.keys {
+			t.update(key, func(l *lock) { l.batch = nil })
+		}
+		return true
+	})
+}
+
+// admit takes a member out of its batch. One that changes what the batch reads goes first, or it would have to sit out the turn.
+func (t *Table) admit(o *Owner) {
+	w, b := o.wait, o.wait.batch
+	w.goesFirst = slices.ContainsFunc(w.changes, func(key keys.Key) bool { return t.locks[key] != nil && t.locks[key].batch == b })
+	o.ticket, w.batch, w.changes, w.admitted = t.nextTicket(), nil, nil, true
+	t.wake(o)
+}
+
+func (t *Table) due(b *batch) bool {
+	holdingUpAWriter := func(l *lock) *Owner {
+		return first(l.readers, func(o *Owner) bool {
+			return len(l.intents) > 0 && !o.Yields && o.granted < max(b.openedAt, b.drainedAt)
+		})
+	}
+	if t.now < regroup || t.waits(b, holdingUpAWriter) {
+		return false
+	}
+	if b.drainedAt == 0 {
+		b.drained, b.drainedAt = t.now, t.nextTicket()
+		for _, key := range b.keys {
+			for _, yielding := range t.locks[key].readers {
+				t.wakeDependents(yielding)
+			}
+		}
+	}
+	writer := func(l *lock) *Owner {
+		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
+	}
+	// Some writer always thinks for long, so they get half as long as the readers took.
+	return t.now-b.drained >= (b.drained-b.opened)/2 || !t.waits(b, writer)
+}
+
+// waits reports whether a batch has anyone in its way at any of its keys.
+func (t *Table) waits(b *batch, inTheWay func(*lock) *Owner) bool {
+	for range b.keys {
+		if b.blocker = inTheWay(t.locks[b.keys[b.scanned]]); b.blocker != nil {
+			return true
+		}
+		b.scanned = (b.scanned + 1) % len(b.keys)
+	}
+	return false
+}
+
+func first(owners []*Owner, test func(*Owner) bool) *Owner {
+	if i := slices.IndexFunc(owners, test); i >= 0 {
+		return owners[i]
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package reservation
+
+import (
+	"cmp"
+	"slices"
+)
+
+// breakCycle looks for a cycle through an owner that has just gone to sleep, and breaks it.
+//
+// Each waiter sleeps on one owner, so a cycle is found by following one chain. A deadlock
+// that the chains do not show yet shows once the owners outside it have gone.
+//
+// Nobody is aborted here. One waiter is let past the owner that it sleeps on, choosing the link that does
+// least harm: a place in line, which protects nothing; else a request for keys, after which two owners hold the same
+// key and may both still land; and only among parked commits, a commit, which overrides the holder that has
+// the most aborts to spare. The token's holder never sleeps, so it is on no cycle and is never overridden.
+func (t *Table) breakCycle(o *Owner) {
+	if len(o.dependents) == 0 {
+		return
+	}
+	cycle := []*Owner{o}
+	for next := o.wait.blocker; next != o; next, _ = next.Blocker() {
+		if next == nil {
+			return
+		}
+		cycle = append(cycle, next)
+	}
+	passer := slices.MinFunc(cycle, func(a, b *Owner) int {
+		x, y := a.wait.blocker, b.wait.blocker
+		return cmp.Or(cmp.Compare(a.wait.harm(), b.wait.harm()), cmp.Compare(x.Aborts, y.Aborts), cmp.Compare(y.Serial, x.Serial))
+	})
+	t.LetPass(passer)
+}
+
+// LetPass lets a waiter past the owner that it sleeps on, which must not have the token.
+func (t *Table) LetPass(o *Owner) {
+	o.wait.passed = append(o.wait.passed, o.wait.blocker)
+	t.wake(o)
+}
+
+// harm ranks what letting a waiter past its obstacle would cost. One that waits to start holds nothing, so a cycle
+// through it always has a harmless link, and it never passes a holder: there is never a second token.
+func (w *wait) harm() int {
+	switch {
+	case !w.holds():
+		return 0
+	case w.purpose != Commit:
+		return 1
+	}
+	return 2
+}

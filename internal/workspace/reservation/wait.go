@@ -1,0 +1,339 @@
+package reservation
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
+
+// Waiting
+//
+// A waiter sleeps on one other owner: the first that it found in its way. When that one moves on, the waiter becomes
+// ready and its caller asks again. A line on one key is thus a chain in which each sleeps on the one before, so a
+// release wakes one waiter however long the line is.
+//
+// Waiting must not spread, or parked commits park others until nothing moves. So a waiter stands in the way of as few
+// as will still let it through in the end:
+//
+//   - A commit waits only for holders.
+//   - A writer that waits declares an intent on its keys. That sends later readers of them to a batch, and stops nobody else.
+//   - One that waits for an exclusive holder gets in line at that key, and keeps the places that it has in other lines.
+//     It gives them all up while it waits for a reader, which may take much longer than a turn.
+//   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
+//   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
+//     came before them, that would change more keys, that holds the key, that a batch waits for, or that is Urgent.
+
+// A Purpose says what a request is for.
+type Purpose uint8
+
+const (
+	// Start takes a footprint before an attempt begins. The owner holds nothing.
+	Start Purpose = iota
+	// Extend takes more keys during an attempt.
+	Extend
+	// Commit changes the Exclusive keys. It takes no time, so only holders are in its way.
+	Commit
+)
+
+// A Request lists keys that its owner does not hold yet, or that it would change.
+type Request struct {
+	Purpose           Purpose
+	Shared, Exclusive []keys.Key
+	// Later has the keys that a starting attempt will ask for, exclusively, after it has thought.
+	Later []keys.Key
+	// Firm marks a start at the level All or above.
+	Firm bool
+	// Urgent passes every reader that yields.
+	Urgent bool
+}
+
+type wait struct {
+	purpose Purpose
+	obstacle
+	place     int // among its blocker's dependents
+	ready     bool
+	declared  bool       // its intents
+	lines     []keys.Key // those that it is in
+	batch     *batch     // that it waits with
+	admitted  bool       // its batch has started
+	changes   []keys.Key // what it will change, while it waits with a batch
+	goesFirst bool       // it changes what its batch reads
+	passed    []*Owner
+}
+
+type obstacle struct {
+	blocker *Owner
+	key     keys.Key
+	kind    obstacleKind
+}
+
+type obstacleKind uint8
+
+const (
+	aReader obstacleKind = iota
+	aWriter
+	aPlaceInLine
+)
+
+func (o obstacle) holds() bool { return o.kind <= aWriter }
+
+// Acquire reports whether the owner may go ahead now. If so the caller must Hold the keys or commit, and
+// then call Leave. If not, the owner waits, and Ready returns it when it is worth asking again.
+// The table keeps no reference to the request.
+func (t *Table) Acquire(o *Owner, request Request) bool {
+	if o.token {
+		return true
+	}
+	if o.wait != nil && o.wait.purpose != request.Purpose {
+		t.Leave(o)
+	}
+	if o.wait == nil {
+		o.wait = &wait{purpose: request.Purpose}
+	}
+	w := o.wait
+	if w.batch != nil {
+		return false
+	}
+	previous := w.obstacle
+	t.detach(o)
+	found := t.readerInTheWay(o, request)
+	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && t.joinBatch(o, request) {
+		return false
+	}
+	if o.ticket == 0 {
+		o.ticket = t.nextTicket()
+	}
+	if found.blocker == nil {
+		found = t.writerInTheWay(o, request)
+	}
+	if found.blocker == nil {
+		t.declare(o, request.Later)
+		return true
+	}
+	if !w.declared {
+		w.declared = true
+		t.declare(o, request.Exclusive)
+		t.declare(o, request.Later)
+	}
+	t.sleep(o, found)
+	if found != previous { // callers ask again every few seconds
+		if o.yielding() {
+			t.wakeDependents(o)
+		}
+		t.breakCycle(o)
+	}
+	return false
+}
+
+// Leave ends the owner's wait, if it has one. Its intents stay.
+func (t *Table) Leave(o *Owner) {
+	w := o.wait
+	if w == nil {
+		return
+	}
+	if w.batch != nil {
+		w.batch.members = without(w.batch.members, o)
+	}
+	t.detach(o)
+	t.leaveLines(o)
+	o.wait = nil
+}
+
+// Withdraw ends the owner's wait and its intents, so that only what it holds is in anyone's way.
+func (t *Table) Withdraw(o *Owner) {
+	t.Leave(o)
+	for _, key := range o.intents {
+		t.update(key, func(l *lock) {
+			i := l.intentsBefore(o.ticket)
+			l.intents = slices.Delete(l.intents, i, i+1)
+		})
+	}
+	o.intents, o.ticket = nil, 0
+}
+
+// Ready returns an owner whose obstacle has gone, or nil. Commits come first, and then the oldest.
+func (t *Table) Ready() *Owner {
+	if !t.sorted {
+		t.ready = slices.DeleteFunc(t.ready, func(o *Owner) bool { return o.wait == nil })
+		slices.SortFunc(t.ready, func(a, b *Owner) int {
+			return cmp.Or(cmp.Compare(a.wait.precedence(), b.wait.precedence()), cmp.Compare(b.Serial, a.Serial))
+		})
+		t.sorted = true
+	}
+	for len(t.ready) > 0 {
+		last := len(t.ready) - 1
+		o := t.ready[last]
+		t.ready[last], t.ready = nil, t.ready[:last]
+		if o.wait != nil && o.wait.ready {
+			o.wait.ready = false
+			return o
+		}
+	}
+	return nil
+}
+
+func (w *wait) precedence() int {
+	if w.purpose == Start && !w.goesFirst {
+		return -1
+	}
+	return int(w.purpose)
+}
+
+// Waits reports whether the owner is in line. A nil owner is not.
+func (o *Owner) Waits() bool { return o != nil && o.wait != nil }
+
+// Blocker returns whom the owner sleeps on, and on which key. It returns nil for one that waits with a batch, which nobody
+// may be let out of: it would hold popular keys alone, and make every writer of them wait for a second turn.
+func (o *Owner) Blocker() (*Owner, keys.Key) {
+	if !o.Waits() {
+		return nil, 0
+	}
+	return o.wait.blocker, o.wait.key
+}
+
+// Obstacle returns whom a waiter sleeps on, if anyone, and whether that one is only earlier in line.
+func (o *Owner) Obstacle() (blocker *Owner, earlierInLine bool) {
+	blocker, _ = o.Blocker()
+	return blocker, blocker != nil && !o.wait.holds()
+}
+
+// WaitsFor returns whom the owner or its batch waits for, if it knows.
+func (o *Owner) WaitsFor() *Owner {
+	if blocker, _ := o.Blocker(); !o.Waits() || o.wait.batch == nil {
+		return blocker
+	}
+	if last := o.wait.batch.blocker; last != nil && (last.Count() > 0 || last.ticket != 0) { // or it has ended since
+		return last
+	}
+	return nil
+}
+
+func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
+
+func (o *Owner) yielding() bool {
+	return o.Yields && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
+}
+
+// last returns the last of the owners that the waiter must wait for, of those that count.
+func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts func(*Owner) bool) obstacle {
+	for _, other := range slices.Backward(owners) {
+		if other != o && counts(other) && (other.token || !slices.Contains(o.wait.passed, other)) {
+			return obstacle{other, key, kind}
+		}
+	}
+	return obstacle{}
+}
+
+// find returns the first obstacle at any of the keys.
+func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obstacle {
+	for _, key := range wanted {
+		if l := t.locks[key]; l != nil {
+			if found := at(key, l); found.blocker != nil {
+				return found
+			}
+		}
+	}
+	return obstacle{}
+}
+
+func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
+	reader := func(key keys.Key, l *lock) obstacle {
+		urgent := request.Urgent || slices.Contains(l.writers, o) || l.batch != nil && l.batch.drainedAt != 0
+		return o.last(l.readers, key, aReader, func(other *Owner) bool {
+			cameLater := o.ticket != 0 && other.granted >= o.ticket
+			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
+			return !other.Yields || !urgent && !cameLater && !smaller && !other.yielding()
+		})
+	}
+	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
+}
+
+func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
+	holder := func(key keys.Key, l *lock) obstacle {
+		return o.last(l.writers, key, aWriter, func(other *Owner) bool { return !other.yielding() })
+	}
+	turn := func(key keys.Key, l *lock) obstacle {
+		return cmp.Or(o.last(l.line[:l.olderInLine(o)], key, aPlaceInLine, (*Owner).Waits), holder(key, l))
+	}
+	if request.Purpose == Commit {
+		return t.find(request.Exclusive, holder)
+	}
+	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
+}
+
+func (l *lock) intentsBefore(ticket uint64) int {
+	i, _ := slices.BinarySearchFunc(l.intents, ticket, func(o *Owner, ticket uint64) int { return cmp.Compare(o.ticket, ticket) })
+	return i
+}
+
+func (l *lock) olderInLine(o *Owner) int {
+	i, _ := slices.BinarySearchFunc(l.line, o.Serial, func(o *Owner, serial uint64) int { return cmp.Compare(o.Serial, serial) })
+	return i
+}
+
+func (t *Table) nextTicket() uint64 {
+	t.tickets++
+	return t.tickets
+}
+
+func (t *Table) declare(o *Owner, changed []keys.Key) {
+	for _, key := range changed {
+		l := t.lock(key)
+		if i := l.intentsBefore(o.ticket); i == len(l.intents) || l.intents[i] != o {
+			l.intents, o.intents = slices.Insert(l.intents, i, o), append(o.intents, key)
+		}
+	}
+}
+
+func (t *Table) sleep(o *Owner, found obstacle) {
+	w, blocker := o.wait, found.blocker
+	w.obstacle, w.place = found, len(blocker.dependents)
+	blocker.dependents = append(blocker.dependents, o)
+	if found.kind == aReader || w.purpose == Commit {
+		t.leaveLines(o)
+		return
+	}
+	l := t.locks[found.key]
+	if i := l.olderInLine(o); i == len(l.line) || l.line[i] != o {
+		l.line, w.lines = slices.Insert(l.line, i, o), append(w.lines, found.key)
+	}
+}
+
+func (t *Table) detach(o *Owner) {
+	w := o.wait
+	if w.blocker != nil {
+		dependents := w.blocker.dependents
+		last := len(dependents) - 1
+		dependents[last].wait.place = w.place
+		dependents[w.place] = dependents[last]
+		dependents[last], w.blocker.dependents = nil, dependents[:last]
+	}
+	w.obstacle, w.ready = obstacle{}, false
+}
+
+func (t *Table) leaveLines(o *Owner) {
+	if len(o.wait.lines) == 0 {
+		return
+	}
+	for _, key := range o.wait.lines {
+		t.update(key, func(l *lock) {
+			i := l.olderInLine(o)
+			l.line = slices.Delete(l.line, i, i+1)
+		})
+	}
+	o.wait.lines = nil
+	t.wakeDependents(o)
+}
+
+func (t *Table) wake(o *Owner) {
+	t.detach(o)
+	o.wait.ready = true
+	t.ready, t.sorted = append(t.ready, o), false
+}
+
+func (t *Table) wakeDependents(o *Owner) {
+	for len(o.dependents) > 0 {
+		t.wake(o.dependents[len(o.dependents)-1])
+	}
+}
