@@ -14,6 +14,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
 | [validator-table](validator-table.md) | How are last-changed versions kept? |
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
+| [landing-any-mix](landing-any-mix.md) | Which reservations land any mix of runs, and not only the benchmark's? It replaced the policy of the entries on either side |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [calls](calls.md) | How do nodes call each other? |
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |

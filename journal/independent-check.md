@@ -1,7 +1,7 @@
 # An independent check of the promises
 
 **Problem.** `bench`, `chaos` and the simulation were written alongside the system, and could share its blind spots.
-[`audit/`](../audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
+[`audit/`](../internal/check/audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
 public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run it.
 
 The checks of [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core

@@ -98,3 +98,62 @@ This rig did not reproduce eb55a06's fall to 55%, and is too noisy to show 90%.
 Of 200 fresh mixes (`-from 2001`, before the bound on busy runs followed the window), 126 had a short window for some tenant, and 59 for one that never floods. None of those was refused within its share.
 Where a flood reserves or rewrites others' files, those counts are 77 and 39 of 100. Elsewhere they are 49 and 20 of 100.
 The old mechanism was never put in this model, so nothing here says that it did better or worse.
+
+## The settings as built
+
+**Admission control.** Each worker has one queue for each tenant, served by start-time fair queuing. A tenant is charged for its CPU,
+reads, commits and failed attempts, except those that lost to another tenant. A run waits there before it is accepted, and leaves
+with a sandbox and a seat in the *window* of busy runs. A run that sleeps, or waits for another, has no seat.
+
+- The window is congestion control. It has up to 24 seats a core, or 192 on a small worker, and shrinks while small commits and reads take over 80 ms, or 20 ms
+  when a tenant within its share runs beside a backlog. It tolerates 1.5 times the latency that it sees with the fewest seats.
+- Once runs that wake from sleep crowd the window, new ones start at about the rate at which runs end.
+- A started run cannot be preempted. So a tenant that holds less than its weight's part of the sandboxes, or of the 8 computing runs that a core may have (fewer while the window is small),
+  starts even when those are all taken. Sandboxes never pass three times `--slots`, nor what the limit on open files has room for. The last tenth of that is kept for such tenants.
+
+**Lag.** The leader compares what each tenant got in the last 10 s with what an ideal fair server would have given it. The
+difference, as a part of its share, is its *lag*. Workers hear it twice a second. Each 5% doubles the tenant's weight, in the queue
+and in its CPU cgroup, up to four times, and being ahead halves it likewise.
+
+**Yielding.** On a saturated cluster, lag in commits decides conflicts between tenants.
+
+| a tenant that | may |
+| --- | --- |
+| lags by 10% | reserve from its first abort, and pass tenants that lag less in line for a reservation |
+| lags by 16% behind other tenants' reservations | abort their holders. A sixth attempt, or a first one with `--reserve`, is killed (`fairness`) instead |
+| has no backlog | abort the holders of a tenant that has one, unless that tenant lags and they hold 64 keys at most. For 10 s it then starts no other such holder |
+
+While workers have no backlog, a holder yields only to 20 commits of one tenant that it parked within 10 s.
+
+**Pacing.** Runs that last seconds end in clumps. A tenant with a backlog, and a share of under about 150 commits in 10 s, therefore
+has a few finished commits held, to land when it falls behind. None waits over 5 s. The receipt's `levelled_us` gives the wait, which `parked_us` includes.
+
+**Refusals.** A queue for sandboxes may be as short as twice the tenant's part of them, or 32. Once a worker has refused a tenant, the gateway refuses for it, and checks that tenant's ids together every 50 ms.
+
+**Telling busy from asleep.** Without cgroups a sandbox counts as busy for 20 ms. An agent that sleeps first is seen to compute only if its tenant's runs usually take 50 ms of CPU.
+
+## Each kind of flood
+
+    branchyard up --allow-inline
+    branchyard bench noisy-tenant --variant V --duration 20s --rate 200                    # process
+    branchyard bench noisy-tenant --variant V --duration 16s --rate 900 --agents inline
+
+Five quiet tenants of weights 1 to 8, and one of weight 4 that floods at ten times its share. The cluster and the client ran on 6 cores of a very busy
+virtual machine, once for each cell, on versions a few commits apart. A cell has the [worst window](../docs/benchmarks.md#fair-shares) of any tenant, and the worst quiet tenant's commit p99.
+No quiet tenant was refused.
+
+| the flood wastes | process agents | inline agents |
+| --- | --- | --- |
+| commits | 95%, 19 ms | 98%, 49 ms |
+| CPU | 93%, 40 ms | 99%, 26 ms |
+| reads | 96%, 41 ms | 88%, **133 ms** |
+| bytes (`--rate 150`) | 96%, 37 ms | not run |
+| paths | 95%, 32 ms | 90%, **147 ms** |
+| messages | 95%, 32 ms | 98%, 41 ms |
+| failures | 94%, 35 ms | 99%, 18 ms |
+| sandboxes | 96%, 16 ms | 98%, 25 ms |
+| conflicts | 95%, 25 ms | 97%, 55 ms |
+| reservations | **43%** for the flood, 46 ms | **49%** for the flood, 84 ms |
+| each in turn, for 40 s (`--rate 150`) | 86%, 25 ms | not run |
+
+Beside a flood of inline commits, others waited 80 ms to start at the median, and 260 ms at p99.

@@ -63,3 +63,5 @@ stale result. The test named each, and `verify` failed.
 The first version scanned again when more than 8,192 paths had changed, since a scan is then cheaper for one search. With 200 agents at once on a busy
 machine, none landed in ten minutes. We did not trace it. The likely cause is that scans shared the stores page by page, so that each took long enough to leave a gap that called for
 another. Gaps are now followed in strides, from a list of changes that a worker's searches share, and a scan keeps its place for 16 pages. The two were changed together.
+
+As built, there is one lull at a time, and a rest as long after each. If the worker did not return, the rest is four times as long.
