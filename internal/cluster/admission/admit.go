@@ -34,16 +34,6 @@ const (
 	inlinePlaces = 50_000
 )
 
-// A pool is something of which a worker has only so much.
-type pool int
-
-const (
-	inline pool = iota
-	sandboxes
-	busySeats
-	pools
-)
-
 // Options describes a worker.
 type Options struct {
 	Cores, Sandboxes int
@@ -82,8 +72,10 @@ type Controller struct {
 	active []*line // those that have runs
 	weight float64 // of those
 	used   [pools]int
-	queued int     // offers, and attempts that wait for a place
-	now    float64 // virtual time: the tag of the last start
+	// perWeight is the places that fall to each unit of weight among the tenants that wait, as of the last tick.
+	perWeight [pools]float64
+	queued    int     // offers, and attempts that wait for a place
+	now       float64 // virtual time: the tag of the last start
 
 	ticks     int
 	lastStart int // in ticks
@@ -178,24 +170,6 @@ func (c *Controller) mayStart(q *queue) bool {
 	return c.hasRoom(q.line, q.pool) && (len(q.attempts) > 0 || c.hasRoom(q.line, busySeats))
 }
 
-// hasRoom reports whether a tenant may take more of a pool.
-//
-// Anyone may fill it. But a run that has started cannot be stopped, so a flood of long ones would keep everyone else
-// waiting. A tenant that holds less than its part therefore need not wait, and one that lags may hold more than that.
-// The overdraft drains, since nobody else starts until the pool is back under its capacity.
-func (c *Controller) hasRoom(l *line, p pool) bool {
-	used, capacity, held := c.used[p], c.capacity[p], float64(l.held[p])
-	part := c.part(l, p)
-	return used < capacity || held < part && used < c.limit[p] || held < part*l.boost && used < min(2*capacity, c.unreserved(p))
-}
-
-// unreserved leaves the last tenth of a pool's limit to tenants that hold less than their parts.
-func (c *Controller) unreserved(p pool) int { return c.limit[p] - c.limit[p]/10 }
-
-func (c *Controller) part(l *line, p pool) float64 {
-	return float64(c.capacity[p]) * l.weight / c.weight
-}
-
 func (c *Controller) start(q *queue) (*Offer, *Ticket) {
 	offer := c.take(q)
 	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1}
@@ -239,6 +213,7 @@ func (c *Controller) Tick() {
 	})
 	c.window.tick(c.ticks, slices.ContainsFunc(c.active, c.backlogged), len(c.active) > 1)
 	c.capacity[busySeats] = int(max(overrun*c.window.size, c.window.most))
+	c.dividePlaces()
 	c.dispatch()
 	// While nothing starts, a backlog is the cluster's doing, and the time counts against nobody.
 	stalled := c.ticks-c.lastStart > backlogTicks

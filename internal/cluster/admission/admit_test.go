@@ -264,6 +264,23 @@ func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
 	}
 }
 
+func TestALaggingTenantDrawsOnThePartsThatOthersLeave(t *testing.T) {
+	for lag, want := range map[float64]int{0: 8, doublingLag / 2: 12, 1: 16} {
+		m := newModel(false)
+		m.SetShare("inline", 16, 0)
+		m.offer("inline", 1, 0)
+		m.SetShare("sleepers", 1, lag)
+		m.offerAs(Offer{Tenant: "sleepers", Sandbox: true}, 30, 0)
+		for range 3 * longTicks {
+			m.Tick()
+		}
+		m.offerAs(Offer{Tenant: "quiet", Sandbox: true}, 1, 0)
+		if m.started("sleepers") != want || m.started("quiet") != 1 {
+			t.Errorf("at a lag of %v, %d sleepers started, and %d others", lag, m.started("sleepers"), m.started("quiet"))
+		}
+	}
+}
+
 // Each tenant outweighs all before it and lags, and urgent attempts follow, so they take every overdraft that there is.
 func TestNoOverdraftPassesTheMostSandboxes(t *testing.T) {
 	for _, most := range []int{40, 41, 50, 79, 100, 120} {
