@@ -27,11 +27,7 @@ func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
 		t.Run(string(flood), func(t *testing.T) {
 			t.Parallel()
 			r := play(short(uint64(1+i), flood), false)
-			least := fairness.Promised
-			if flood == contending { // a known shortfall: 79%, in the window that ends 2 s after this mix's outage
-				least = 0.75
-			}
-			if r.SaturatedWindows == 0 || r.worst() < least || r.refused > 0 || r.commitP99 > 100*time.Millisecond {
+			if r.SaturatedWindows == 0 || r.worst() < fairness.Promised || r.refused > 0 || r.commitP99 > 100*time.Millisecond {
 				t.Errorf("%d windows were saturated; %v", r.SaturatedWindows, r)
 			}
 		})

@@ -211,7 +211,7 @@ func (c *Controller) Tick() {
 		}
 		return !l.active
 	})
-	c.window.tick(c.ticks, slices.ContainsFunc(c.active, c.backlogged), len(c.active) > 1)
+	c.window.tick(c.ticks, c.used[busySeats], slices.ContainsFunc(c.active, c.backlogged), len(c.active) > 1)
 	c.capacity[busySeats] = int(max(overrun*c.window.size, c.window.most))
 	c.dividePlaces()
 	c.dispatch()

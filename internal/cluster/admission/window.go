@@ -78,11 +78,11 @@ func (w *window) observe(latency time.Duration, within bool) {
 	}
 }
 
-func (w *window) tick(now int, backlog, shared bool) {
+func (w *window) tick(now, busy int, backlog, shared bool) {
 	w.seated -= w.seatedAt[now%longTicks]
 	w.seatedAt[now%longTicks] = 0
 	w.resize(backlog && shared)
-	w.pace(backlog)
+	w.pace(busy, backlog)
 }
 
 func (w *window) resize(contested bool) {
@@ -102,12 +102,12 @@ func (w *window) resize(contested bool) {
 	w.answered = false
 }
 
-func (w *window) pace(backlog bool) {
-	// A stall says nothing of capacity.
+func (w *window) pace(busy int, backlog bool) {
+	// A stall says nothing of capacity. The runs that it holds stay busy after they have left their seats.
 	if w.silent++; w.ended > 0 {
 		w.silent = 0
 	}
-	if w.silent < longTicks || float64(w.seated) < w.size {
+	if w.silent < longTicks || float64(busy) < w.size {
 		w.usual += (w.ended - w.usual) / usualTicks
 		w.load += gain * (float64(w.seated)/w.size - w.load)
 	}
