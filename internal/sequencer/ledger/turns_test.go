@@ -8,6 +8,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // retryLate reports the loss of a file that the attempt first needed after thinking.
@@ -131,4 +132,21 @@ func TestProtectedReadsParkCommitsOnlyWithinTheBudget(t *testing.T) {
 	c.start("b").submit(nil, create("b")).waits()
 	c.pass(time.Second)
 	c.start("one too many").submit(nil, create("c")).commits()
+}
+
+// The reader may be an agent that polls for the very file, and ends only once it has been stopped.
+func TestProtectedReadsParkACommitOnlySoLong(t *testing.T) {
+	c := settled(t)
+	for i := range 300 {
+		c.start(fmt.Sprint("quick", i)).submit(nil).commits()
+	}
+	poller, writer := c.start("poller"), c.start("writer")
+	poller.reserve(files("done"), nil).ok()
+	for waited := time.Duration(0); waited < reservation.LongestProtection; waited += time.Second {
+		writer.submit(nil, create("done")).waits()
+		c.pass(time.Second)
+	}
+	c.pass(time.Second)
+	same(t, c.ends["writer"].GetReceipt().GetOutcome(), api.Committed)
+	poller.check().is(pb.Response_CONFLICT)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/cost"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/fairqueue"
@@ -42,14 +43,17 @@ func (l *Leader) outrun(r *run) bool {
 	}))
 }
 
-// makeWay removes what a run waits for, if its tenant outranks that run's.
+// makeWay removes what a run waits for, if its tenant outranks that run's, or if it has waited long for a protected read.
 func (l *Leader) makeWay(r *run) {
 	blocker, isFence := r.owner.Obstacle()
 	if blocker == nil {
 		return
 	}
 	other, t := l.state.runs.logged(blocker.Serial), r.tenant
-	if other.tenant == t {
+	if r.owner.WaitsForProtectedRead() && l.clock-r.wait.since >= reservation.LongestProtection && len(other.chunks) == 0 {
+		l.state.reservations.LetPass(r.owner)
+		return
+	} else if other.tenant == t {
 		return
 	}
 	if !t.over && r.wait.parked() {

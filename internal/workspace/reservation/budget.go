@@ -21,6 +21,8 @@ const (
 	parkedShare, budgetWindow = 0.009, 2 * time.Minute
 	// slowShare of the attempts that commit run for long enough to be protected, though none that is under leastAtStake.
 	slowShare, leastAtStake = 0.05, time.Second
+	// LongestProtection bounds one writer's wait. The attempt may be waiting for that very write, and never end by itself.
+	LongestProtection = time.Minute
 	// soonest leaves an attempt time to make its first reads.
 	soonest = 100 * time.Millisecond
 )

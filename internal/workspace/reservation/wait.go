@@ -209,6 +209,11 @@ func (o *Owner) WaitsFor() *Owner {
 	return nil
 }
 
+// WaitsForProtectedRead reports whether all that a waiter sleeps on is a read of an attempt below the level All.
+func (o *Owner) WaitsForProtectedRead() bool {
+	return o.Waits() && o.wait.blocker != nil && o.wait.blocker.Yields && o.wait.kind == aReader
+}
+
 func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
 
 func (o *Owner) yielding() bool {
