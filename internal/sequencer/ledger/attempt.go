@@ -140,11 +140,12 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 }
 
 // nextLevel returns how much a run holds after an abort. That never falls, in line or from one attempt to the next.
+// Reserving makes up no share if it means joining a batch that has already waited for longer than an attempt takes.
 func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reservation.Level {
 	if r.PlainRetry {
 		return reservation.Optimistic
 	}
-	if r.began.GetReserving() || l.outrun(r) {
+	if r.began.GetReserving() || l.outrun(r) && l.state.reservations.BatchWait(footprint.GetReads()) <= r.length {
 		r.level = max(r.level, reservation.All)
 	}
 	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))

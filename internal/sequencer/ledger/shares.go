@@ -101,14 +101,14 @@ func (l *Leader) balanceShares() {
 	for i, t := range tenants {
 		perSecond := commits[i].Received() / fairqueue.Horizon.Seconds()
 		t.over = t.queued > max(perSecond, fewestWaiting)
-		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing, received+commits[i].Received()
+		queued, waiting, received = queued+t.queued, waiting+t.heldUp+t.losing-claims[t].losing, received+commits[i].Received()
 	}
 	// With capacity to spare, only a fresh pile of a tenant's runs makes others yield: not a large commit, nor what
 	// is left waiting as the load ends.
 	full := queued >= max(saturatedPart*received, fewestWaiting)
 	for _, t := range tenants {
 		claim := claims[t]
-		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing, t.landed.Owed()) >= fewestWaiting
+		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing-claim.losing, t.landed.Owed()) >= fewestWaiting
 		switch t.blocked = 0; {
 		case full:
 			t.blocked = claim.heldUp + claim.inTurn()

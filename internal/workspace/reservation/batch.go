@@ -63,6 +63,16 @@ func (t *Table) joinBatch(o *Owner, request Request) bool {
 	return true
 }
 
+// BatchWait returns how long the batch has waited that a reader of some keys would join, if there is one.
+func (t *Table) BatchWait(read []keys.Key) (longest time.Duration) {
+	for _, key := range read {
+		if l := t.locks[key]; l != nil && l.batch != nil {
+			longest = max(longest, t.now-l.batch.opened)
+		}
+	}
+	return longest
+}
+
 // merge returns the oldest of the batches, with all the others' members. Given none, it opens one.
 func (t *Table) merge(batches []*batch) *batch {
 	if len(batches) == 0 {
