@@ -108,7 +108,7 @@ func (l *Leader) removeNode(name string) error {
 		}
 	}
 	for r := range s.runs.all() {
-		if r.Node == name {
+		if r.Node == name && !r.orphaned {
 			return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, r.Run)
 		}
 	}

@@ -143,3 +143,19 @@ func TestARunThatLosesItsWorkerInLineLeavesTheLine(t *testing.T) {
 	receipt := c.restart("a").submit(nil, put("x")).commits()
 	same(t, fmt.Sprint(receipt.Attempts, receipt.ConflictAborts), "3 1")
 }
+
+// The list of runs shows an orphan on no worker, so a drain has nothing left to wait for.
+func TestALostWorkerIsRemovedWhileItsRunsWaitToRestart(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.startRestartable("a", 0)
+	c.configure(&pb.Configure{RemoveNode: "w"}).is(pb.Response_INVALID)
+	c.stop("w")
+	c.pass(11 * time.Second)
+	c.configure(&pb.Configure{RemoveNode: "w"}).ok()
+	c.failOver()
+	c.boot("heir", roleWorker, 5)
+	accept := &pb.Accept{Run: "a", Node: "heir", Incarnation: 5, Nonce: 1, Digest: testDigest, Restart: true}
+	heir := &agent{cluster: c, attempt: &pb.Attempt{Run: "a", Incarnation: 5}}
+	heir.began(c.send(&pb.Request{Call: &pb.Request_Accept{Accept: accept}}))
+	same(t, heir.holding(nil, nil).submit(nil, create("x")).commits().LostWorker, "w")
+}
