@@ -1,0 +1,40 @@
+# Side by side with earlier versions
+
+**The question.** Polls, staging of small rewrites and most of a sandbox's set-up had gone, and searches, restarts and a new measure of shares had come. Each was measured by itself,
+often on a busy machine. This is their sum, on quiet 32-core virtual machines. The commands are in [the manual](../docs/performance.md). Versions took turns, with a new cluster and a fresh seed each time.
+
+| measure | earlier, each run | now, each run | ratio of medians | goal |
+| --- | --- | --- | ---: | ---: |
+| `commit-path` on 16 cores, commits/s: PostgreSQL, and 060bfb1 | 8,833, 9,118, 9,512 | 17,309, 17,884, 17,900 | 1.96 | 3 |
+| eb55a06, and the same runs | 15,963, 18,960, 20,213 | | 0.94 | |
+| d1aa4df and 0cf7f44, for 5 s with 1,024 agents | 8,776, 9,907, 10,370 | 15,350, 17,728, 19,073 | 1.79 | |
+| the machine's ms for a sandboxed run: eb55a06, and 90c6f63 | 25.4, 27.2, 29.8 | 19.4, 20.5, 20.7 | 0.76 | 0.5 |
+| `--agents mount` against `process`, both at 90c6f63 | | 29.8, 30.4, 30.5 | 1.48 | 1.3 |
+| a quiet cluster's sequencers, cores: eb55a06, and 90c6f63 | 0.21, 0.22, 0.25 | 0.13, 0.15, 0.15 | 0.66 | 0.1 cores |
+
+**Every goal in the table is missed.** 0cf7f44 was built with a compiler's profile that still had the packages' old paths, and so was the plot against cores.
+
+**`commit-path` gained nothing.** Its runs end before they would poll, and replace their files outright. The gateways' CPU for a commit rose from 63 to 83 µs, in every pair of runs.
+We did not profile that. The other roles are within eb55a06's range, but for `bench`, at 59 µs against 48.
+
+**Where a sandboxed run's gain is,** as medians in ms:
+
+| | eb55a06 | 90c6f63 |
+| --- | ---: | ---: |
+| workers' own processes | 5.6 | 3.7 |
+| stores | 3.1 | 1.3 |
+| sequencers | 2.4 | 2.6 |
+| gateways | 0.6 | 0.6 |
+| agents, sandboxes, the kernel's threads and `bench` | 15.5 | 12.3 |
+
+The last row includes any gain in the scripted agent's own start, which was not measured apart here. Removing the polls did not make the sequencers cheaper at 800 runs a second.
+eb55a06's worst run was on a machine that waited 15 s for its host, had a backlog, and failed the check of fairness.
+
+## Two traps
+
+**Busy time has two readings.** We took elapsed time less idle, waiting and stolen time. The sum of the busy columns of `/proc/stat` is lower: 21.7 to 27.9 ms for eb55a06, 16.7 to 17.0 now,
+and 27.4 to 27.7 with the mount. By that reading the ratios are 0.70 and 1.64.
+
+**A short drain can fail the check of fairness on an idle cluster.** One quiet run of three did, at 90c6f63: `tidewater --scale 0.005 --duration 14s --drain 1s --agents inline --seed 11347`.
+A tenant is said to get none of a share of 0.2 ms of CPU. It repeats with that seed, and with `--drain 30s` no window is even saturated. The likely cause is that
+runs which the drain killed count as demand that was never met. The judge was not changed.
