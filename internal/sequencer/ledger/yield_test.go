@@ -146,26 +146,45 @@ func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
 	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
 }
 
+// loseTo has the run lose to a new commit of a tenant's, and ask to try again.
+func (a *agent) loseTo(tenant string, alsoRead ...string) *answer {
+	path := fmt.Sprint("p", a.index)
+	version := a.startAs(tenant, path).submit(nil, create(path)).commits().Version
+	footprint := &pb.Footprint{Reads: files(append(alsoRead, path)...)}
+	retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: path, Version: version}}, Footprint: footprint}
+	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}})
+}
+
+// outrunByFlood has many of a tenant's runs lose twice to the flood.
+func (c *cluster) outrunByFlood(t *testing.T, tenant string) {
+	for i := range 200 {
+		a := c.startAs(tenant, fmt.Sprint(tenant, i))
+		for range 2 {
+			same(t, a.began(a.loseTo("flood")).start.LostToOthers, tenant != "flood")
+		}
+	}
+	c.flow(2, map[string]int{"flood": 100})
+}
+
 func TestATenantThatKeepsLosingToAnotherReservesAtOnce(t *testing.T) {
 	c := flooded(t)
-	lose := func(a *agent, to string) {
-		path := fmt.Sprint("p", c.index)
-		version := c.startAs(to, path).submit(nil, create(path)).commits().Version
-		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: path, Version: version}}, Footprint: &pb.Footprint{Reads: files(path)}}
-		a.began(a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}))
-		same(t, a.start.LostToOthers, to != a.tenant)
-	}
 	for tenant, reserves := range map[string]bool{api.DefaultTenant: true, "flood": false} {
-		for i := range 200 {
-			a := c.startAs(tenant, fmt.Sprint(tenant, i))
-			lose(a, "flood")
-			lose(a, "flood")
-		}
-		c.flow(2, map[string]int{"flood": 100})
+		c.outrunByFlood(t, tenant)
 		next := c.startAs(tenant, tenant+"next")
-		lose(next, "flood")
-		same(t, next.start.Reserving, reserves)
+		same(t, next.began(next.loseTo("flood")).start.Reserving, reserves)
 	}
+}
+
+func TestAnOutrunTenantStaysOutOfABatchThatIsSlowerThanItsRuns(t *testing.T) {
+	c := flooded(t)
+	c.start("reader").holding(files("hot"), nil)
+	c.start("writer").submit(nil, create("hot")).waits()
+	c.start("opens").retry("", files("hot"), nil).waits()
+	c.outrunByFlood(t, api.DefaultTenant)
+
+	elsewhere, there := c.start("elsewhere"), c.start("there")
+	same(t, elsewhere.began(elsewhere.loseTo("flood")).start.Reserving, true)
+	same(t, there.began(there.loseTo("flood", "hot")).start.Reserving, false)
 }
 
 func TestWorkersHearWhoLags(t *testing.T) {
