@@ -11,7 +11,7 @@ leader, every small rewrite on a new worker was aborted: `a body of 1495 bytes c
 | **stores, sequencers, workers, gateways** | 0 | passed, 700 commits |
 | stores, sequencers, gateways, workers | 0 | passed, 693 commits |
 
-Each was tried once. The last two had more kinds of work: a contended file, merged edits, large files, and reads through eb55a06's command line.
+Each was tried once, and the chosen order again on later code: no failure in 786 commits. The last two had more kinds of work: a contended file, merged edits, large files, and reads through eb55a06's command line.
 
 **What was chosen.** A role is upgraded before those that send it something new. Stores apply what sequencers log, sequencers judge what
 workers submit, and workers execute what gateways place. The third order worked too, but would offer new calls, such as opening a branch, to workers that do not know them.
