@@ -7,6 +7,7 @@ often on a busy machine. This is their sum, on quiet 32-core virtual machines. T
 | --- | --- | --- | ---: | ---: |
 | `commit-path` on 16 cores, commits/s: PostgreSQL, and 060bfb1 | 8,833, 9,118, 9,512 | 17,309, 17,884, 17,900 | 1.96 | 3 |
 | eb55a06, and the same runs | 15,963, 18,960, 20,213 | | 0.94 | |
+| eb55a06 and 522a9c2, on a noisier machine | 13,301, 15,338, 17,127 | 14,619, 15,396, 17,387 | 1.00 | |
 | d1aa4df and 0cf7f44, for 5 s with 1,024 agents | 8,776, 9,907, 10,370 | 15,350, 17,728, 19,073 | 1.79 | |
 | the machine's ms for a sandboxed run: eb55a06, and 90c6f63 | 25.4, 27.2, 29.8 | 19.4, 20.5, 20.7 | 0.76 | 0.5 |
 | `--agents mount` against `process`, both at 90c6f63 | | 29.8, 30.4, 30.5 | 1.48 | 1.3 |
@@ -14,7 +15,7 @@ often on a busy machine. This is their sum, on quiet 32-core virtual machines. T
 
 **Every goal in the table is missed.** 0cf7f44 was built with a compiler's profile that still had the packages' old paths, and so was the plot against cores.
 
-**`commit-path` gained nothing.** Its runs end before they would poll, and replace their files outright. The gateways' CPU for a commit rose from 63 to 83 µs, in every pair of runs.
+**`commit-path` gained nothing.** Its runs end before they would poll, and replace their files outright. The gateways' CPU for a commit rose from 63 to 83 µs, and it rose in all six pairs of runs.
 We did not profile that. The other roles are within eb55a06's range, but for `bench`, at 59 µs against 48.
 
 **Where a sandboxed run's gain is,** as medians in ms:
