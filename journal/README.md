@@ -7,8 +7,11 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | --- | --- |
 | [full-size](full-size.md) | What happened on one machine at the full rate, and on 49? |
 | [two-hundred-and-fifty-workers](two-hundred-and-fifty-workers.md) | What broke at the full size, and what mended it? |
+| [five-times-the-size](five-times-the-size.md) | What broke on separate machines at one, five and ten times that size? |
 | [research](research.md) | What was settled before any code, and where was it measured again? |
 | [baseline](baseline.md) | How fast was the first version that was right? |
+| [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
+| [side-by-side](side-by-side.md) | How does today's version compare with those two? |
 | **Ordering** | |
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
@@ -16,6 +19,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
 | [landing-any-mix](landing-any-mix.md) | Which reservations land any mix of runs, and not only the benchmark's? It replaced the policy of the entries on either side |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
+| [protected-reads-and-patient-agents](protected-reads-and-patient-agents.md) | Why does a writer pass protected reads after a minute? |
 | [calls](calls.md) | How do nodes call each other? |
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |
 | [what-outlives-its-time](what-outlives-its-time.md) | What keeps an old proof, copy, call or voter from counting? |
@@ -48,6 +52,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [large-commits](large-commits.md) | Can a tenant with one 800-file commit get its share in every window? |
+| [lag-and-sandboxes](lag-and-sandboxes.md) | What can lag do when sandboxes are the limit? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
 | **Sandboxes** | |
 | [sharing-memory](sharing-memory.md) | Whose run ends when a worker is short of memory? |

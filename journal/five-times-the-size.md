@@ -1,0 +1,1 @@
+# Five and ten times the size
