@@ -146,10 +146,10 @@ func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
 	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
 }
 
-// loseTo has the run lose to a new commit of a tenant's, and ask to try again.
-func (a *agent) loseTo(tenant string, alsoRead ...string) *answer {
+// loseToFlood has the run lose to a new commit of the flood's, and ask to try again.
+func (a *agent) loseToFlood(alsoRead ...string) *answer {
 	path := fmt.Sprint("p", a.index)
-	version := a.startAs(tenant, path).submit(nil, create(path)).commits().Version
+	version := a.startAs("flood", path).submit(nil, create(path)).commits().Version
 	footprint := &pb.Footprint{Reads: files(append(alsoRead, path)...)}
 	retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: path, Version: version}}, Footprint: footprint}
 	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}})
@@ -160,7 +160,7 @@ func (c *cluster) outrunByFlood(t *testing.T, tenant string) {
 	for i := range 200 {
 		a := c.startAs(tenant, fmt.Sprint(tenant, i))
 		for range 2 {
-			same(t, a.began(a.loseTo("flood")).start.LostToOthers, tenant != "flood")
+			same(t, a.began(a.loseToFlood()).start.LostToOthers, tenant != "flood")
 		}
 	}
 	c.flow(2, map[string]int{"flood": 100})
@@ -171,7 +171,7 @@ func TestATenantThatKeepsLosingToAnotherReservesAtOnce(t *testing.T) {
 	for tenant, reserves := range map[string]bool{api.DefaultTenant: true, "flood": false} {
 		c.outrunByFlood(t, tenant)
 		next := c.startAs(tenant, tenant+"next")
-		same(t, next.began(next.loseTo("flood")).start.Reserving, reserves)
+		same(t, next.began(next.loseToFlood()).start.Reserving, reserves)
 	}
 }
 
@@ -183,8 +183,8 @@ func TestAnOutrunTenantStaysOutOfABatchThatIsSlowerThanItsRuns(t *testing.T) {
 	c.outrunByFlood(t, api.DefaultTenant)
 
 	elsewhere, there := c.start("elsewhere"), c.start("there")
-	same(t, elsewhere.began(elsewhere.loseTo("flood")).start.Reserving, true)
-	same(t, there.began(there.loseTo("flood", "hot")).start.Reserving, false)
+	same(t, elsewhere.began(elsewhere.loseToFlood()).start.Reserving, true)
+	same(t, there.began(there.loseToFlood("hot")).start.Reserving, false)
 }
 
 func TestWorkersHearWhoLags(t *testing.T) {
