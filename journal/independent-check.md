@@ -4,8 +4,70 @@
 [`audit/`](../internal/check/audit) was written apart, by a model that wrote none of the system, from the promises, the manual and the
 public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run it.
 
-The checks of [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
+The checks of [`522a9c2`](#the-check-of-522a9c2), [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
 virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
+
+## The check of `522a9c2`
+
+A model that wrote none of the system ran five trials once each: **161 faults and 476,662 commits, with no wrong answer. Promise 4 was missed in four.**
+[guarantees.md](../docs/guarantees.md#results) has a row for each. Those on one machine had the seeds 7121, 7151, 6007 and 7129, in that order. No binary was built with the profile that guides optimisation.
+
+One trial ran for 505 s on 18 separate machines, with the load `full` and the seed 90821. Each server had two cores, and 18 workers with two slots each and no cgroups shared six machines.
+A throwaway script struck fixed rounds, most of them on several roles at once. They took the leader away seven times.
+
+| count | fault |
+| ---: | --- |
+| 5 | power loss: twice of every node, one of which came back with an old disk, and once each of a sequencer, a store and a machine of workers. Nodes were frozen within 0.5 s of each other, and then lost what they had not synced |
+| 3 | partitions: one whole, one one-way, and one of a gateway from nine workers |
+| 12, 8 | kills, among them both gateways for 13 s and two stores at once; pauses of up to 13 s |
+| 2, 3, 1, 2 | disks that were empty, an old copy, damaged or full |
+| 3 | loss of 20%; delay, with repeated and reordered packets; a slow disk |
+| 3 | machines lost for good: a store, whose shards were copied elsewhere in 36 s, and then a sequencer with three workers |
+
+After every other fault, each node was up and each replica served within 2 s of the mending.
+
+| promise | on separate machines | result |
+| --- | --- | --- |
+| 1 | Receipts, the watcher, the final log and the model agree on 91,104 commits, and so do 36 replicas. No apply or revert landed twice, and 1,191 ended `already_done`. 1,615 settings read back as they were set | held |
+| 2 | 86,441 values that agents read, and 10,005 snapshots. 554 stale reads were excused, and each was listed. 1,938 repairs. 979 runs lost over a search's result. 1,790 open branches and 257 checked applies landed after a conflict | held |
+| 3 | 99,848 runs each had one receipt. 388 started again, each from a worker with a fault. 22 were lost: 7 open branches, 2 out of attempts, 6 that lost a second worker, and **7 that no worker took** | held |
+| 4 | 4,754 of 4,926 saturated windows were short | **missed** |
+| 5 | 201 runs lost five times, and none a sixth. 709 waited for longer than their time limit, with no abort. Only the 31 squatters were killed for fairness | held |
+| 6 | 218,884 refusals, all of the busy tenants or of one at its quota, and no refused run ran. With a majority of every role, the longest time without a commit was 1.0 s | held |
+
+Sandboxes are the limit in this load, so the busy tenants' sleeping runs got fewer than an ideal server of commits and CPU would give them. That happens with no fault too.
+
+| tenant | short windows | median of those | worst |
+| --- | --- | ---: | ---: |
+| the flood | 4,584 of CPU; 391 of commits | 39%; 76% | 20%; 56% |
+| steady, which has a backlog for minutes after a fault | 2,802 of CPU; 2,444 of commits | 60%; 68% | 26%; 50% |
+| the holder, whose wide commit is most of its window | 43 of CPU; 201 of commits | 73%; 75% | 63%; 8% |
+| capped, just after a blackout | 2 of commits | 75% | 75% |
+| the main tenant, the pulse, and the one behind reservations | none | | |
+
+With `cpu`, the flood got 17% of its commits and 69% of its CPU around a blackout. With `commits`, the pulse got 64% while a gateway was replaced.
+These counts cannot be compared with those below, where the reading differed and only the busy tenants were set against each other.
+
+**Seven of the flood's runs did not start again**, though workers were up. Each was accepted in the second before one machine of workers was killed and another paused for 13 s.
+They ended `worker_lost` after 15 s, as the promise allows. The cause was not found.
+
+### What the trials before it found
+
+Five more ran once each on earlier commits, with no wrong answer. `verify` passed after each.
+
+| commit | where, load and faults | commits | short windows, and the worst share | also |
+| --- | --- | ---: | --- | --- |
+| `11f3163` | separate machines, `full`, the same 42, but lost machines were only stopped | 81,476 | 4,741 of 4,933; 4% | 99 runs did not start again |
+| `90c6f63` | one machine, `full`, 40 of `basic` | 21,495 | 1,498 of 1,736; 4% | |
+| `8358e3e` | one machine, `full`, 33 of `basic` | 13,172 | 1,163 of 1,163; 4% | |
+| `8358e3e` | one machine, `cpu`, 31 of `basic` | 5,353 | 499 of 1,277; 4% | as it began, the flood landed nothing for 10 s. Later it got 52% of its CPU |
+| `8358e3e` | one machine, `commits`, 2 of `changes` | 35,793 | none of 40 | it stopped, since `node remove` failed |
+
+- **A backlogged tenant's runs seldom started again.** A restart joined the back of its tenant's queue, or was refused, and the leader killed it after 15 s. That befell 77 of the flood's 92.
+  It now goes to the front (`8358e3e`).
+- **A worker that was lost for good could not be removed** while its runs waited to restart. The drain saw none on it, and the removal counted them (`ab925ea`).
+
+With the validation of searches taken out of the real binary, `full` found 78 wrong reads in 12 s. Its other new checks were tried only on planted records.
 
 ## The check of `c2c889e`
 
@@ -15,7 +77,22 @@ Promise 4 was missed in six trials.** One of those also had a false alarm for pr
 One trial repeated [the 69 faults below](#the-check-of-d62d9c2) on 18 separate machines, with the same rounds, seed and load, and 9 short pauses to move the leader.
 The cluster settled within 4.5 s of each mending, but for the lost store, whose shards were copied elsewhere in 40 s. Eleven ran on one machine, four at a time on four cores each, under a load average
 of 25 to 190. Seven of those are the usual ones. Four were added afterwards, to measure known shortfalls on this commit and to reach more sixth attempts.
-[guarantees.md](../docs/guarantees.md#results) has a row for each trial.
+Shares were then kept by an earlier mechanism, and judged by an earlier reading.
+
+| where | load | faults | commits | promises 1, 2, 3, 5, 6 | promise 4: short windows, and the worst share |
+| --- | --- | --- | ---: | --- | --- |
+| separate machines | `clauses` | 69: 3 losses of power everywhere, 5 partitions, 12 bad disks, 3 machines lost for good, and others | 89,782 | held | **108 of 11,998; 35%** |
+| one machine | `basic` | 201 of `basic` | 36,632 | held | none of 4,624; 93% |
+| one machine | `basic` | the 3 that the audit's README names | 8,502 | held | none of 794; 92% |
+| one machine | `sandboxes` | 203 of `rough` | 35,714 | held | none of 8,783; 80% |
+| one machine | `sandboxes` | `-calm 9.9s -strike 'kill:leader pause:worker-1 3s'` | 2,708 | held | none of 275; 97% |
+| one machine | `commits` | 17 of `changes` | 208,995 | held | none of 3,820; 91% |
+| one machine | `commits` | 61 of `basic` | 190,163 | held | **173 of 3,460; 17%** |
+| one machine | `cpu` | 61 of `basic` | 5,441 | held | none of 3,227; 81% |
+| one machine | `cpu` | 60 of `basic`, seed 15 | 7,192 | held | **46 of 3,810; 75%** |
+| one machine | `cpu` | `-calm 9.9s -strike 'kill:sequencer-1,sequencer-2,sequencer-3 5s'` | 907 | held | **72 of 361; 0%** |
+| one machine, 18 workers | `neighbours` | 40 of `basic` | 19,306 | held | **143 of 3,377; 38%** |
+| one machine, 18 workers | `clauses` | 61 of `basic` | 26,610 | held | **143 of 4,449; 36%** |
 
 | promise | on separate machines | in all twelve | result |
 | --- | --- | --- | --- |
@@ -489,6 +566,9 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 | 4, 5: reservations and wide runs that hold up another tenant; kills for fairness | `neighbours` |
 | 2: metadata, context ranges, mailbox listings, renames, `lines`, `changelog`, tolerant readers, the list of excused reads | `clauses` |
 | 5: waiting is no abort, is reported and spares the time limit; fewer attempts | `clauses` |
+| 2: searches, open branches, checks that run again, and small rewrites | `full` |
+| 3: a lost worker's runs start again at most once | every load |
+| the manual: an apply or a revert takes effect once; an operator's call is not applied late | `full` |
 | 4: a fault as the flood starts | `-calm 9.9s` |
 | 6: the quota of live runs is never passed | `neighbours` |
 | 6: an accepted id is never refused; refusals for live runs | `neighbours` |
@@ -498,16 +578,17 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 ## Not covered
 
 - Physical machines, a real cut of power, and sectors torn by a device. On separate machines: shares of CPU, failed syncs and adding nodes.
-- Shares by a commit's size, charges for failed attempts and reads, more than two busy tenants, and the main tenant's own share.
-- A large commit's own share while it waits, the quota of bytes, pausing a tenant, refusals for slow stores, memory limits, and tenants' isolation.
+- Charges for reads, and more than two busy tenants.
+- That a run which may start again does: `check` only counts those. Searches with ignore files, and an open branch's input.
+- The quota of bytes, pausing a tenant, refusals for slow stores, memory limits, and tenants' isolation.
 - Mapped files, files that stay open through a typed call or a repair, an agent's own `submit`, socket-only runs, and resends through a pipeline while a tenant is refused.
-- Lockfiles, required checks, `revert`, git, backups and `retain`.
+- Lockfiles, required checks, reverts of files, git, backups and `retain`.
 - That runs waiting for a hot file hold no sandbox, and kills of queued runs.
 - That a busy tenant which is refused was over its share at that moment. `check` fails a refusal of any other tenant, and counts these.
 - That a node catches up before it votes, and that a minority stalls, except through the wrong answers that would follow.
 - A trimmed log.
 - The exact read at which the read quota stops a run, that quota across attempts that read different paths, and more than a few sixth attempts under saturation.
-- Outages of over a minute, the wait for stranded runs on workers with many sandboxes, and shares under cgroup v2.
+- Outages of over a minute, and shares under cgroup v2.
 - The manual's times: an election in half a second and a lease of 10 s. `check` allows 5 s without a commit, and three minutes for a receipt.
 - Upgrades between versions, revoked tokens, large imports, the HTTP interface with JSON, and the Python client.
 - Clusters of three sequencers, more than about 2,000 commits a second, trials longer than 15 minutes, and the figures for speed.
