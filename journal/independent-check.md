@@ -65,7 +65,7 @@ Five more ran once each on earlier commits, with no wrong answer. `verify` passe
 
 - **A backlogged tenant's runs seldom started again.** A restart joined the back of its tenant's queue, or was refused, and the leader killed it after 15 s. That befell 77 of the flood's 92.
   It now goes to the front (`8358e3e`).
-- **A worker that was lost for good could not be removed** while its runs waited to restart. The drain saw none on it, and the removal counted them (`ab925ea`).
+- **A worker that was lost for good could not be removed** while its runs waited to restart. The drain saw none on it, and the removal counted them (`ab925ea`). The trial of `changes` above repeats that one, with its seed, after the fix.
 
 With the validation of searches taken out of the real binary, `full` found 78 wrong reads in 12 s. Its other new checks were tried only on planted records.
 
