@@ -1,1 +1,48 @@
-# Five and ten times the size
+# One, five and ten times the size
+
+**The question.** The model and the deciding thread's benchmark both said that the new design would carry `tidewater` at scale 10. This is what separate machines said.
+They had 8 virtual cores each, and differed in speed by a factor of two. Every row is one run, and [the manual](../docs/performance.md#landing-agent-runs) has the last ones in full.
+
+## Scale 1, on 32 machines
+
+Five minutes with real sandboxes. "Faults" are a leader, a store and two workers killed together. Added waits are in seconds.
+
+| commit | faults | all, p99 | long, p50 and p99 | wide, p50 and p99 | what it showed |
+| --- | --- | ---: | ---: | ---: | --- |
+| 125f286 | no | 16.5 | 59 of 129 landed | | lagging tenants wounded long holders: see [landing-any-mix](landing-any-mix.md#what-went-wrong) |
+| 9d7f5e3 | yes | | 100 of 123 landed | | the backlog did not clear |
+| 90c6f63 | yes | 38.9 | 62, 127 | 33, 275 | all landed, but one tenant got 72% of its share |
+| 939152b | yes | 22.3 | 53, 148 | 14, 152 | all landed, with no violation |
+
+The last two rows have the same seed, so the fourth is a repeat of the case that was fixed, and not a fresh trial.
+
+**The third row was one more loop.** After the failover one batch of readers held 5,689 ordinary runs. Runs that waited in it counted as losing. That made their tenants look
+outrun, so their next losers reserved at once and joined the batch. Now waiting in a batch does not count, and an outrun run stays optimistic if the batch has already waited
+for longer than its own attempt takes. In the model, with a failover at 150 s and seeds 11 and 12, p99 of all fell from 21.8 and 23.6 s to 18.0 and 19.3, and wide runs' p50 from 38 and 44 s to 24 and 32.
+
+## Scale 5, on 90 machines
+
+**A cost that the benchmark lacked.** At the first try the leader was 95% busy. The count of held commits, made five times a second, walked every waiting run's obstacles,
+and was 22% of the deciding thread. The benchmark has nobody waiting. With each judged again less often when there are many (a309733), the thread was 48 to 60% busy, or 24 to 30 µs a run.
+
+That version then landed 19,711 sandboxed runs a second for ten minutes with no violation, and missed four of the headline's conditions. Live runs stayed near 115,000 for six minutes, and then
+swung between that and 280,000. The busiest worker machines were at 98%. It did not yet have the fix of the loop above, and we could not tell the two causes apart.
+
+**Long runs do not scale.** Only 733 of 1,170 had landed 150 s after arrivals stopped. About 2,200 runs of all classes were still live, and leaving slowly. We did not find out what they waited for.
+
+## Scale 10, inline
+
+1,008 worker processes and 20M files, with 40,000 runs a second offered. The second run had 90 machines, 25 stores and 10 gateways, for two minutes. **It failed, in both designs.**
+
+| | 125f286 | 939152b, with calls decided in groups |
+| --- | --- | --- |
+| the deciding thread | full, at about 27,000 runs a second | full, at 98,000 to 113,000 calls a second |
+
+In the second, 400,000 runs were live after 40 s and 1.56 million at the end. At most 2.57 million of 4.8 million had landed 35 s later, when the leader had reached 10 GB and lost its office for a few seconds.
+The kill of what was left timed out, so **this run was never checked.**
+
+The thread's profile was flat: deciding 48%, loading ahead 16%, timers 12%, taking calls 11%. No one change would give the factor that is missing.
+
+**Our wrong guess** was that the workers' window would hold back a load that the leader cannot take. It bounds the runs that are active, and those that think or wait do not count.
+So runs were accepted faster than they were decided, up to the 1.6 million slots that we had configured, and goodput fell as they piled up. The next step is for the leader's own queue
+to limit acceptance. After that, ordering would have to be split between threads.
