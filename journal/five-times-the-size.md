@@ -20,6 +20,9 @@ The last two rows have the same seed, so the fourth is a repeat of the case that
 outrun, so their next losers reserved at once and joined the batch. Now waiting in a batch does not count, and an outrun run stays optimistic if the batch has already waited
 for longer than its own attempt takes. In the model, with a failover at 150 s and seeds 11 and 12, p99 of all fell from 21.8 and 23.6 s to 18.0 and 19.3, and wide runs' p50 from 38 and 44 s to 24 and 32.
 
+**With a flood as well,** at 939152b, promises 4 and 6 were missed ([figures](../docs/performance.md#with-a-flood)). A worker sheds the runs that have waited 10 s in a queue that still grows, and takes that for proof that their tenant asks for too much.
+Our guess is that those workers had no sandbox for anybody, and that shedding should also ask the leader who is over. We have not tested either.
+
 ## Scale 5, on 90 machines
 
 **A cost that the benchmark lacked.** At the first try the leader was 95% busy. The count of held commits, made five times a second, walked every waiting run's obstacles,

@@ -43,6 +43,7 @@ The threshold is now a quantile of attempts' lengths, and a budget of 0.9% of co
   single writers (long runs' p50 was 168 s), and from the rule for shares letting members out. Now all of a batch starts at once.
 - **The rule for shares fed itself.** When a batch ends, the writers of the most-read files land together, and thousands of runs lose twice. Small tenants then lagged by chance, wounded long
   holders, and sent them to the token: 59 of 129 landed on a real cluster. A lagging tenant's runs now reserve only against one that is ahead. After a failover that took p99 from 33 s to 21.
+- **Runs that waited in a batch sent more after them.** Only a real cluster showed it: see [five-times-the-size](five-times-the-size.md).
 - **Wide runs lost to protected reads** that they had already passed, in 3.0 attempts against 2.5. Our first guess, that they lost their own reads, was wrong: holding those gained nothing.
 - **A longer turn for writers** that had missed one changed nothing that we could measure.
 
