@@ -133,6 +133,23 @@ func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
 	}
 }
 
+func TestOnlyTheLongestQueueIsRefusedForItsWait(t *testing.T) {
+	m := newModel(false)
+	flood, quiet := Offer{Tenant: "flood", Sandbox: true}, Offer{Tenant: "quiet", Sandbox: true}
+	m.offerAs(flood, 8+20, 0)
+	m.offerAs(quiet, 4+2, 0)
+	m.queue = nil // those that started sleep in their sandboxes
+	for range patience + 1 {
+		m.offer("inline", 1, time.Millisecond)
+		m.step()
+	}
+	m.offerAs(quiet, 1, 0)
+	m.offerAs(flood, 1, 0)
+	if m.refused["quiet"] != 0 || m.refused["flood"] != 20 {
+		t.Errorf("%v were refused", m.refused)
+	}
+}
+
 func (m *model) started(tenant string) (count int) {
 	for _, run := range m.queue {
 		if run.tenant == tenant {

@@ -3,6 +3,7 @@ package admission
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -140,11 +141,21 @@ func (c *Controller) overShare(q *queue) *pb.Refusal {
 }
 
 // shed refuses the runs that have waited too long, if their queue is longer than it has been.
+// A full worker makes everyone wait, so only the tenant with the longest queue for its weight is to blame.
 func (c *Controller) shed(q *queue) {
-	if q.size > q.peak || q.waited(c.progress) <= backlogTicks {
-		c.dropOlder(q, patience)
+	waited := q.waited(c.progress)
+	if q.size > q.peak || waited <= backlogTicks {
+		if waited > patience && c.isLongest(q) {
+			c.dropOlder(q, patience)
+		}
 		q.peak = q.size
 	}
+}
+
+func (c *Controller) isLongest(q *queue) bool {
+	return !slices.ContainsFunc(c.active, func(l *line) bool {
+		return float64(l.queues[q.pool].size)/l.weight > float64(q.size)/q.line.weight
+	})
 }
 
 func (c *Controller) dropOlder(q *queue, ticks int) {
