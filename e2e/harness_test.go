@@ -69,6 +69,7 @@ type cluster struct {
 }
 
 // up starts a cluster with the flags of `branchyard up`, and lets the test run beside others.
+// A test that calls it must not have subtests that do: a small machine has room for only one cluster.
 func up(t *testing.T, flags ...string) *cluster {
 	t.Helper()
 	t.Parallel()

@@ -70,8 +70,10 @@ func TestRunsThatChangeAProjectTolerateNothingInIt(t *testing.T) {
 			ended(t, c.race("second", pair[0]+awaitRival, pair[1], "--max-attempts", "1"), api.Aborted, api.ReasonConflict)
 		})
 	}
-	c := upWithProject(t, "readers = 'tolerate'\n")
-	ended(t, c.race("reader", readProject+"touch out; "+awaitRival, update, "--max-attempts", "1"), api.Committed, "")
+	t.Run("reader", func(t *testing.T) {
+		c := upWithProject(t, "readers = 'tolerate'\n")
+		ended(t, c.race("reader", readProject+"touch out; "+awaitRival, update, "--max-attempts", "1"), api.Committed, "")
+	})
 }
 
 func TestRequirementsWithNoLockfileDoNotMerge(t *testing.T) {

@@ -133,11 +133,13 @@ func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
 	}
 }
 
-func TestOnlyTheLongestQueueIsRefusedForItsWait(t *testing.T) {
+// The quiet tenant has more runs waiting than the flood, but fewer for its weight.
+func TestOnlyTheLongestQueueForItsWeightIsRefusedForItsWait(t *testing.T) {
 	m := newModel(false)
+	m.SetShare("quiet", 3, 0)
 	flood, quiet := Offer{Tenant: "flood", Sandbox: true}, Offer{Tenant: "quiet", Sandbox: true}
-	m.offerAs(flood, 8+20, 0)
-	m.offerAs(quiet, 4+2, 0)
+	m.offerAs(flood, 8+10, 0)
+	m.offerAs(quiet, 6+12, 0)
 	m.queue = nil // those that started sleep in their sandboxes
 	for range patience + 1 {
 		m.offer("inline", 1, time.Millisecond)
@@ -145,7 +147,7 @@ func TestOnlyTheLongestQueueIsRefusedForItsWait(t *testing.T) {
 	}
 	m.offerAs(quiet, 1, 0)
 	m.offerAs(flood, 1, 0)
-	if m.refused["quiet"] != 0 || m.refused["flood"] != 20 {
+	if m.refused["quiet"] != 0 || m.refused["flood"] != 10 {
 		t.Errorf("%v were refused", m.refused)
 	}
 }
