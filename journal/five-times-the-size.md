@@ -13,8 +13,9 @@ Five minutes with real sandboxes. "Faults" are a leader, a store and two workers
 | 9d7f5e3 | yes | | 100 of 123 landed | | the backlog did not clear |
 | 90c6f63 | yes | 38.9 | 62, 127 | 33, 275 | all landed, but one tenant got 72% of its share |
 | 939152b | yes | 22.3 | 53, 148 | 14, 152 | all landed, with no violation |
+| 939152b | no | 18.6 | 47, 110 | 18, 161 | the same, on a fresh seed |
 
-The last two rows have the same seed, so the fourth is a repeat of the case that was fixed, and not a fresh trial.
+The third and fourth rows have the same seed, so the fourth is a repeat of the case that was fixed, and not a fresh trial.
 
 **The third row was one more loop.** After the failover one batch of readers held 5,689 ordinary runs. Runs that waited in it counted as losing. That made their tenants look
 outrun, so their next losers reserved at once and joined the batch. Now waiting in a batch does not count, and an outrun run stays optimistic if the batch has already waited
