@@ -64,7 +64,11 @@ func TestBenchChecksSeveralMachinesTogether(t *testing.T) {
 		return append([]string{"bench", "scramble", "--duration", "2s", "--agents", "inline"}, more...)
 	}
 	c.ok(scenario("--load-only")...)
-	start := strconv.FormatInt(time.Now().Unix()+6, 10)
+	lead := 6 * time.Second // for the parts to get ready
+	if *raceNodes {
+		lead *= 5
+	}
+	start := strconv.FormatInt(time.Now().Add(lead).Unix(), 10)
 	histories := []string{filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")}
 	results := make(chan result)
 	for i, history := range histories {

@@ -32,6 +32,16 @@ func openCensus() (*census, error) {
 	return c, nil
 }
 
+// close may be called again, and beside calls of runnable, which then find nothing.
+func (c *census) close() (err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.socket >= 0 {
+		err, c.socket = unix.Close(c.socket), -1
+	}
+	return err
+}
+
 // runnable reports whether any thread in a group's folder is running, or waiting for a CPU or a disk.
 func (c *census) runnable(folder string) bool {
 	fd, err := unix.Open(folder, unix.O_RDONLY|unix.O_CLOEXEC, 0)

@@ -19,7 +19,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
@@ -191,7 +190,7 @@ func (t *Tree) Close() error {
 		err = errors.Join(err, removeGroups(lock.Name()), lock.Close())
 	}
 	if t.locks = nil; t.census != nil {
-		err, t.census = errors.Join(err, syscall.Close(t.census.socket)), nil
+		err = errors.Join(err, t.census.close())
 	}
 	return err
 }
