@@ -21,8 +21,16 @@ The third and fourth rows have the same seed, so the fourth is a repeat of the c
 outrun, so their next losers reserved at once and joined the batch. Now waiting in a batch does not count, and an outrun run stays optimistic if the batch has already waited
 for longer than its own attempt takes. In the model, with a failover at 150 s and seeds 11 and 12, p99 of all fell from 21.8 and 23.6 s to 18.0 and 19.3, and wide runs' p50 from 38 and 44 s to 24 and 32.
 
-**With a flood as well,** at 939152b, promises 4 and 6 were missed ([figures](../docs/performance.md#with-a-flood)). A worker sheds the runs that have waited 10 s in a queue that still grows, and takes that for proof that their tenant asks for too much.
-Our guess is that those workers had no sandbox for anybody, and that shedding should also ask the leader who is over. We have not tested either.
+**With a flood as well** ([the trial](../docs/performance.md#with-a-flood)), promises 4 and 6 were missed. A worker shed the runs that had waited 10 s in a queue that still grew,
+and took that for proof that their tenant asks for too much. But a full worker makes everyone wait. Now it sheds only the longest queue for its weight, as fair queuing does with packets.
+
+| the same trace and faults | refusals of other tenants than the flood | short windows of 901, and the worst | lost runs that did not restart |
+| --- | ---: | ---: | ---: |
+| 939152b | 21, of 8 tenants | 402; 70% | 16 |
+| 3cc1a39 | 0 | 435; 71% | 3 |
+
+A review of that change in admission's own model found two costs. The smaller of two floods waits for up to 53 s before it is refused, where it waited 10 s. And once a flood's whole queue
+has been shed, the next longest is blamed. Asking the leader who is over its share would avoid the second, and was not built.
 
 ## Scale 5, on 90 machines
 

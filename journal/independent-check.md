@@ -575,6 +575,14 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 | the manual: nothing of an earlier run shows in a sandbox | `neighbours`; stale files in every load |
 | the manual: nodes are added, drained, removed and restarted while commits flow, and no run fails | `changes` |
 
+## After the last rule for refusals
+
+Somebody who had not written 3cc1a39 ran `full` (seed 48611) and `sandboxes` (seed 73259) on it, once each, with `-mix basic -faults 75` on six cores of a busy machine.
+[The manual](../docs/guarantees.md#results) has both rows: no wrong answer, and promise 4 missed in the ways above. In `full`, the steady tenant was refused 812 times, and `check` does not judge whether it was over its share.
+
+`TestChaosFindsNoViolation` once failed promise 4 too, with the race detector in the nodes and a load average near 100 on 32 cores: 5 of 8 commits, in a window that ended as a store was damaged.
+The test was not changed.
+
 ## Not covered
 
 - Physical machines, a real cut of power, and sectors torn by a device. On separate machines: shares of CPU, failed syncs and adding nodes.
