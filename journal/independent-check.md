@@ -580,7 +580,7 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 Somebody who had not written 3cc1a39 ran `full` (seed 48611) and `sandboxes` (seed 73259) on it, once each, with `-mix basic -faults 75` on six cores of a busy machine.
 [The manual](../docs/guarantees.md#results) has both rows: no wrong answer, and promise 4 missed in the ways above. In `full`, the steady tenant was refused 812 times, and `check` does not judge whether it was over its share.
 
-`TestChaosFindsNoViolation` fails promise 4 with the race detector in the nodes: three times of three, at 50 to 75%, in windows that end a few seconds after commits resume from `kill:all`.
+`TestChaosFindsNoViolation` fails promise 4 with the race detector in the nodes: three times of four, at 50 to 75%, in windows that end a few seconds after commits resume from `kill:all`.
 It passes with the binary as it ships. Two guesses were wrong: it also fails alone on the machine, and the judge already dates the outage to the first commit after it. The test was not changed.
 
 ## Not covered
