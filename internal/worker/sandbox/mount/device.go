@@ -67,6 +67,7 @@ func Open(device int, options Options) (*Device, error) {
 		Name:                     "branchyard",
 		MaxWrite:                 transferBytes,
 		MaxBackground:            backgroundRequests,
+		CongestionThreshold:      congestedAt,
 		DisableXAttrs:            true,
 		EnableSymlinkCaching:     true,
 		ExplicitDataCacheControl: true,

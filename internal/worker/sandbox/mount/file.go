@@ -48,6 +48,7 @@ func (m *Mount) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.
 // Read reads part of a file.
 func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	m.window.sawRead()
+	m.reads.Add(1)
 	var count int
 	status := m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)
@@ -61,13 +62,17 @@ func (m *Mount) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Re
 
 // Write writes part of a file.
 func (m *Mount) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	mapped := in.WriteFlags&fuse.WRITE_CACHE != 0
+	if mapped {
+		m.mappedWrites.Add(1)
+	}
 	return uint32(len(data)), m.dispatch(&in.InHeader, func(r request) error {
 		file, err := m.content(r)
 		if err != nil {
 			return err
 		}
 		offset := int64(in.Offset)
-		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		if mapped {
 			return writeBack(r, file, data, offset)
 		}
 		return file.WriteAt(data, offset)

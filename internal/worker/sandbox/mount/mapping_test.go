@@ -3,6 +3,7 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"strconv"
 	"syscall"
@@ -13,7 +14,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
 )
 
-// fillMapping is "branchyard fill PATH" in a sandbox. It maps a file, closes it, and fills the mapping with x.
+// fillMapping is "branchyard fill PATHS" in a sandbox, for one path. It maps a file, closes it, and fills the mapping with x.
 // Nothing that it calls afterwards waits for the pages to be written, or could tell it that they were not.
 func fillMapping(path string) error {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
@@ -61,6 +62,47 @@ func TestTypedCallsComeAfterWritesToAMapping(t *testing.T) {
 			t.Errorf("%s left %q, want %q", test.call, got, test.content)
 		}
 	}
+}
+
+// Each file takes at least one request, so these are far more than the kernel will have in flight.
+func TestWritesToManyMappingsAreAllSubmitted(t *testing.T) {
+	for _, test := range []struct{ files, size int }{{400, 1}, {40, 1 << 18}, {3, 4 << 20}} {
+		script := fmt.Sprintf(`files=$(seq %d); truncate -s %d $files; branchyard fill "$files" count`, test.files, test.size)
+		if got := run(t, newBranch(t), script); got != strconv.Itoa(test.files*test.size) {
+			t.Errorf("%s bytes arrived, of %d files of %d", got, test.files, test.size)
+		}
+	}
+}
+
+func TestWritesToMappingsAreSubmittedWhileAnotherIsWrittenWithoutRest(t *testing.T) {
+	const script = `files=$(seq 400); truncate -s 1 $files; truncate -s 1M busy; mkfifo /tmp/began
+python3 -c "
+import mmap, os
+mapping = mmap.mmap(os.open('busy', os.O_RDWR), 0); open('/tmp/began', 'w').close()
+while True: mapping[::8192] = b'y' * 128" &
+cat /tmp/began; branchyard fill "$files" count`
+	if got := run(t, newBranch(t), script, "python3"); got != "400" {
+		t.Errorf("%s of 400 bytes arrived", got)
+	}
+}
+
+// countSealed seals a branch, and returns how many times x is in the files that it would commit.
+func countSealed(b *branch.Branch) (count int, err error) {
+	effects, err := b.Seal()
+	if err != nil {
+		return 0, err
+	}
+	for _, content := range effects.Contents {
+		data := content.Data
+		if content.Source != nil {
+			data = make([]byte, content.Mutation.Body.Size)
+			if _, err := content.Source.ReadAt(data, 0); err != nil {
+				return 0, err
+			}
+		}
+		count += bytes.Count(data, []byte("x"))
+	}
+	return count, nil
 }
 
 func TestATypedCallIsAnsweredWhileOthersKeepTheMountBusy(t *testing.T) {

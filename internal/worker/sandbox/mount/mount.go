@@ -44,6 +44,8 @@ type Mount struct {
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
 	alias    atomic.Pointer[alias]
+	// These count requests.
+	reads, mappedWrites atomic.Int64
 	// asked is set by the first request. Until then the kernel has nothing of the branch. The connection's lock guards
 	// it, and rootNames.
 	asked     bool

@@ -30,8 +30,10 @@ func TestMain(m *testing.M) {
 		os.Exit(askTyped(os.Args[2:]))
 	}
 	if len(os.Args) > 1 && os.Args[1] == "fill" {
-		if err := fillMapping(os.Args[2]); err != nil {
-			panic(err)
+		for path := range strings.FieldsSeq(os.Args[2]) {
+			if err := fillMapping(path); err != nil {
+				panic(err)
+			}
 		}
 		if len(os.Args) > 3 { // a typed call, made while the mapping is still there
 			os.Exit(askTyped(os.Args[3:]))
@@ -95,6 +97,10 @@ func serveTyped(b *branch.Branch, conn net.Conn) {
 		if effects, err = b.Seal(); err == nil && len(effects.Contents) > 0 {
 			content = effects.Contents[0].Data
 		}
+	case "count":
+		var count int
+		count, err = countSealed(b)
+		content = fmt.Append(nil, count)
 	case "restart":
 		b.Restart(b.Version(), branch.Guard{})
 	case "repair":

@@ -1,9 +1,22 @@
 package mount
 
 import (
+	"fmt"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/branchyard/branchyard/agent"
+)
+
+// Since commit 76f9377cd2ab of Linux 7.0, which stable kernels have taken too, syncfs on FUSE makes only a best effort. It passes
+// over every file that it comes to while congestedAt reads and writes are outstanding. So it is repeated until it brings
+// no page, and cannot have been congested.
+
+const (
+	// congestedAt is within what the kernel grants any user of a machine with 256 MiB.
+	congestedAt = 64
+	// unpausedSyncs is how many are tried while programs run. They may go on writing for ever.
+	unpausedSyncs = 16
 )
 
 // Sync brings the branch the pages that programs have written through mappings, if the kernel holds a file at or
@@ -11,14 +24,34 @@ import (
 //
 // Dropping the files' pages would do that too, but only a pause makes it safe: see Change.
 func (m *Mount) Sync(path string) {
-	if m.nodes.holdsFile(path) {
-		m.writeBackAll()
+	if !m.nodes.holdsFile(path) {
+		return
+	}
+	for range unpausedSyncs {
+		if m.writeBackSome() {
+			return
+		}
+	}
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	if err := m.device.options.Pause(m.writeBackAll); err != nil {
+		m.fs.Fail(fmt.Errorf("pause programs to save the pages of their mapped files: %w", err))
 	}
 }
 
+// writeBackAll needs programs to be paused.
 func (m *Mount) writeBackAll() {
+	for !m.writeBackSome() {
+		continue
+	}
+}
+
+// writeBackSome reports whether there was nothing left to write.
+func (m *Mount) writeBackSome() (clean bool) {
+	reads, writes := m.reads.Load(), m.mappedWrites.Load()
 	_ = m.device.withTop(unix.Syncfs) // it fails once the sandbox is gone, or with an error that writeBack has seen
 	m.kernel.catchUp()
+	return m.mappedWrites.Load() == writes && m.reads.Load()-reads < congestedAt
 }
 
 // holdsFile reports whether the kernel knows a regular file at or under a path.
