@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/worker/openbranch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -79,7 +80,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 					}
 				})
 				w.queue.remove(queued)
-				settle(admission, result)
+				meter.Settle(admission, result)
 				end(result, answered)
 			})
 		},
@@ -98,7 +99,7 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		defer run.open.End()
 	}
 	var failed *pb.Executed
-	if run.Run, failed = w.newRun(request, metered(w.host, admission), machine{w, run}); failed != nil {
+	if run.Run, failed = w.newRun(request, meter.Host(w.host, admission), machine{w, run}); failed != nil {
 		return failed
 	}
 	run.AddWait(waited)

@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
@@ -60,7 +61,7 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 	}
 	result, err := run(ctx, command)
 	naps.end()
-	m.run.admission.Charge(sandboxCost)
+	m.run.admission.Charge(meter.SandboxCost)
 	m.run.admission.Computed(result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {
 		err = cannotStart{err}

@@ -1,4 +1,5 @@
-package worker
+// Package meter tells admission what a run does, by wrapping the ports of its lifecycle.
+package meter
 
 import (
 	"context"
@@ -17,16 +18,16 @@ const (
 	callCost    = 60 * time.Microsecond
 	nameCost    = 8 * time.Microsecond
 	commitCost  = 400 * time.Microsecond // for each unit of a commit's cost
-	sandboxCost = 3 * time.Millisecond
+	SandboxCost = 3 * time.Millisecond
 	bytesPerUs  = 500
 )
 
 // smallRead is the most names in a read that says anything about how fast the stores are.
 const smallRead = 16
 
-// metered returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
-func metered(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
-	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission}
+// Host returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
+func Host(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
+	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission, host.Clock}
 	host.Charge = admission.Charge
 	return &host
 }
@@ -67,28 +68,30 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 type meteredStores struct {
 	lifecycle.Stores
 	admission *admission.Ticket
+	clock     lifecycle.Clock
 }
 
 func (s meteredStores) At(tenant string, version uint64) branch.Snapshot {
-	return meteredSnapshot{s.Stores.At(tenant, version), s.admission}
+	return meteredSnapshot{s.Stores.At(tenant, version), s.admission, s.clock}
 }
 
 type meteredSnapshot struct {
 	branch.Snapshot
 	admission *admission.Ticket
+	clock     lifecycle.Clock
 }
 
 func (s meteredSnapshot) Lookup(ctx context.Context, paths []string, content bool) ([]*pb.Entry, error) {
 	s.admission.Busy()
 	defer s.admission.Idle()
-	defer s.time(len(paths), time.Now())
+	defer s.time(len(paths), s.clock.Now())
 	return s.charged(s.Snapshot.Lookup(ctx, paths, content))
 }
 
 func (s meteredSnapshot) Current(ctx context.Context, space pb.Space, names []string) ([]*pb.Entry, error) {
 	s.admission.Busy()
 	defer s.admission.Idle()
-	defer s.time(len(names), time.Now())
+	defer s.time(len(names), s.clock.Now())
 	return s.charged(s.Snapshot.Current(ctx, space, names))
 }
 
@@ -112,7 +115,7 @@ func (s meteredSnapshot) ReadRange(ctx context.Context, path string, file *pb.En
 
 func (s meteredSnapshot) time(names int, start time.Time) {
 	if names <= smallRead {
-		s.admission.Answered(time.Since(start))
+		s.admission.Answered(s.clock.Now().Sub(start))
 	}
 }
 
@@ -121,8 +124,8 @@ func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, e
 	return entries, err
 }
 
-// settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
-func settle(admission *admission.Ticket, result *pb.Executed) {
+// Settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
+func Settle(admission *admission.Ticket, result *pb.Executed) {
 	if receipt := result.Receipt; receipt.GetCost() == 1 && result.CommitUs > receipt.ParkedUs {
 		admission.Answered(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
 	}
