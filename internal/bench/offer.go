@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/bench/checker"
@@ -280,10 +282,11 @@ func (o *offering) watch() {
 func (o *offering) killRest() {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(o.ctx), 10*time.Second)
 	defer cancel()
+	var kills errgroup.Group
 	for _, tenant := range o.Source.Header().Tenants {
-		if err := o.Client.KillTenant(ctx, tenant.ID); err != nil {
-			o.say("some runs may still be live: %v", err)
-			return
-		}
+		kills.Go(func() error { return o.Client.KillTenant(ctx, tenant.ID) })
+	}
+	if err := kills.Wait(); err != nil {
+		o.say("some runs may still be live: %v", err)
 	}
 }

@@ -154,6 +154,9 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 			return nil, refused{refusal}
 		}
 	}
+	if e.worker != nil && request.Digest != 0 {
+		return e.sendAgain(ctx, request)
+	}
 	return e.send(ctx, request)
 }
 

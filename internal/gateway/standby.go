@@ -6,11 +6,16 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// standByDelay paces a gateway that cannot reach the leader, or find a worker, for a run that may need a restart.
-const standByDelay = 250 * time.Millisecond
+const (
+	// standByDelay paces a gateway that cannot reach the leader, or find a worker, for a run that may need a restart.
+	standByDelay = 250 * time.Millisecond
+	// latestAcceptance is how long a silent worker keeps its lease. An orphan waits for longer than that.
+	latestAcceptance = 10 * time.Second
+)
 
 // A standByKey names a request that the gateway keeps.
 type standByKey struct {
@@ -34,12 +39,29 @@ func (e *execution) standBy() {
 				return
 			}
 		}
-		for again := true; again; again = sleep.For(g.lifetime, standByDelay) {
-			if _, err := e.StandBy(g.lifetime); err == nil {
-				return
-			}
-		}
+		e.standByAtLeader()
 	}()
+}
+
+func (e *execution) standByAtLeader() {
+	for again := true; again; again = sleep.For(e.gateway.lifetime, standByDelay) {
+		if _, err := e.StandBy(e.gateway.lifetime); err == nil {
+			return
+		}
+	}
+}
+
+// sendAgain is send for a run that another worker had. That one's acceptance may still be on its way, and leave an orphan
+// while this copy waits in a queue or after it was refused. So unless it has been to the leader by then, the gateway asks.
+func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+	late := &execution{gateway: e.gateway, caller: e.caller}
+	late.Run = dispatch.Run{Finder: e.Finder, Sender: late, Request: pb.Execute{Spec: request.Spec, Operator: request.Operator, Digest: request.Digest}}
+	timer := time.AfterFunc(latestAcceptance, late.standByAtLeader)
+	executed, err := e.send(ctx, request)
+	if err == nil && executed.Status != pb.Response_REFUSED {
+		timer.Stop()
+	}
+	return executed, err
 }
 
 // sendRestart is send for a run that has lost its worker. Its caller tries again at once, so a failure takes a while.

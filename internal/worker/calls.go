@@ -59,7 +59,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
 	w.admission.Offer(&admission.Offer{
-		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach || request.Restart, Restart: request.Restart, Bytes: request.SizeVT(),
+		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)

@@ -49,7 +49,8 @@ type Offer struct {
 	Sandbox bool
 	// Detach says that the caller waits only until the run is accepted. A few such runs start before they have a place.
 	Detach bool
-	// Restart says that the run was accepted before, and lost its worker. It has had its turn, so it goes before its tenant's new runs.
+	// Restart says that the run was accepted before, and lost its worker. It has had its turn, and the leader will not wait long,
+	// so it starts at once. Its attempt waits for a place before its tenant's new runs.
 	Restart bool
 	Bytes   int
 	Start   func(*Ticket)
@@ -126,11 +127,12 @@ func (c *Controller) Offer(offer *Offer) {
 		return
 	}
 	offer.arrived = c.progress
-	at := len(q.offers)
+	l.bytes, l.runs = l.bytes+offer.Bytes, l.runs+1
 	if offer.Restart {
-		at = 0
+		offer.Start(c.seat(q, offer))
+		return
 	}
-	q.offers, q.size, l.bytes, l.runs, c.queued = slices.Insert(q.offers, at, offer), q.size+offer.size(), l.bytes+offer.Bytes, l.runs+1, c.queued+1
+	q.offers, q.size, c.queued = append(q.offers, offer), q.size+offer.size(), c.queued+1
 	c.dispatch()
 	c.startDetached(q)
 	c.shed(q)
@@ -172,11 +174,15 @@ func (c *Controller) mayStart(q *queue) bool {
 
 func (c *Controller) start(q *queue) (*Offer, *Ticket) {
 	offer := c.take(q)
+	return offer, c.seat(q, offer)
+}
+
+func (c *Controller) seat(q *queue, offer *Offer) *Ticket {
 	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1}
 	t.seats = min(max(int(q.cost/c.seatCost), 1), c.mostSeats)
 	t.sit()
 	c.window.budget -= q.sleeping
-	return offer, t
+	return t
 }
 
 func (c *Controller) take(q *queue) *Offer {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -27,5 +28,38 @@ func TestARestartGoesBeforeItsTenantsBacklog(t *testing.T) {
 	}
 	if m.queue[0].ticket.Done(); !placed {
 		t.Error("a new run got the next sandbox")
+	}
+}
+
+func TestARestartNeedsNoTurn(t *testing.T) {
+	m := newModel(false)
+	m.offer("small", 1, maxCharge)
+	m.step()
+	m.offer("small", 100, time.Millisecond)
+	m.offer("large", 1000, time.Millisecond)
+	started := false
+	m.Offer(&Offer{Tenant: "small", Restart: true, Start: func(*Ticket) { started = true }})
+	if !started {
+		t.Error("it waits")
+	}
+}
+
+func TestRunsThatWaitForTheLeaderKeepTheirSeats(t *testing.T) {
+	m := newModel(false)
+	m.offer("a", 2000, 0)
+	for asked := 0; m.ticks < 10*longTicks; m.Tick() {
+		for ; asked < len(m.queue); asked++ {
+			m.queue[asked].ticket.Asking()
+		}
+	}
+	before := len(m.queue)
+	if before > int(m.window.most) {
+		t.Errorf("%d runs wait at the leader", before)
+	}
+	for _, run := range m.queue {
+		run.ticket.Heard(0)
+	}
+	if m.Tick(); len(m.queue) == before {
+		t.Error("no run starts once the leader has answered")
 	}
 }

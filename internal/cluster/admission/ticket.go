@@ -57,6 +57,23 @@ func (t *Ticket) Answered(latency time.Duration) {
 	}
 }
 
+// Asking says that the run waits for the leader to accept it, until Heard.
+func (t *Ticket) Asking() {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.controller.window.asking += t.seats
+}
+
+// Heard takes how long the leader's answer took. A full leader makes new runs wait first, so that is the earliest sign of it.
+func (t *Ticket) Heard(latency time.Duration) {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	w := &t.controller.window
+	if w.asking -= t.seats; latency > slowCall {
+		w.observe(latency, false)
+	}
+}
+
 // Enter reports whether the run has a place for an attempt. If not, it calls placed once it has, unless Leave comes
 // first. That must not block, or call the Controller. An urgent attempt holds reservations, so others wait for it.
 func (t *Ticket) Enter(urgent bool, placed func()) bool {

@@ -41,6 +41,7 @@ type window struct {
 	size, most float64
 	seated     int
 	seatedAt   [longTicks]int // by the tick at which they became busy
+	asking     int            // seats of runs that the leader has yet to accept. They keep them, however long that takes
 	woken      int            // seats of runs that are busy again after being idle
 
 	latency, unloaded float64 // of calls: lately, and with the fewest seats
@@ -63,11 +64,11 @@ func newWindow(cores int) window {
 func (w *window) admits(q *queue, backlogged bool, part float64) bool {
 	switch {
 	case !backlogged: // nothing stops a flood's runs from waking, so others do not wait for those
-		return float64(w.seated) < w.size || float64(q.line.held[busySeats]) < part*w.size
+		return float64(max(w.seated, w.asking)) < w.size || float64(q.line.held[busySeats]) < part*w.size
 	case w.paced:
-		return float64(w.seated-w.woken) < w.size && (w.budget > 0 || q.sleeping < gain)
+		return float64(max(w.seated-w.woken, w.asking)) < w.size && (w.budget > 0 || q.sleeping < gain)
 	}
-	return float64(w.seated) < w.size
+	return float64(max(w.seated, w.asking)) < w.size
 }
 
 // observe takes the latency of a run's slowest small call, and whether its tenant is within its share.

@@ -19,7 +19,7 @@ const summaryLength = 1024
 //
 // The sequencer cannot remember every id, and the stores may lag. So the caller says at which index the
 // stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
-func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
+func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	s := l.state
 	if r := s.runs.byID(accept.Run); r != nil {
 		switch {
@@ -42,12 +42,14 @@ func (l *Leader) accept(tenantName string, accept *pb.Accept) *pb.Response {
 	if fenced := l.checkLease(accept); fenced != nil {
 		return fenced
 	}
-	t := s.tenants[cmp.Or(tenantName, api.DefaultTenant)]
+	t := s.tenants[cmp.Or(c.request.Tenant, api.DefaultTenant)]
 	if refusal := l.admit(t, accept.Killed); refusal != nil {
 		return refusal
 	}
 	if doubt := l.refusals.doubt(accept); doubt != nil {
 		return doubt
+	} else if c.overdue {
+		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
 	accepted := &pb.Accepted{
 		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,

@@ -23,6 +23,9 @@ type call struct {
 	reply     func(*pb.Response) // nil once answered
 	work      uint64
 	lane      string         // in the fair queue
+	startsRun bool           // and so waits behind its tenant's other calls
+	overdue   bool           // it has done so for too long
+	round     int            // of the timers, when it came
 	mutations []*pb.Mutation // of a small commit
 	malformed error          // what would be wrong with its commit at any version
 	touches   []keys.Key     // some of the keys that it reads or changes
@@ -42,7 +45,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	id := request.Attempt.GetRun()
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
-		id = kind.Accept.GetRun()
+		id, c.startsRun = kind.Accept.GetRun(), !kind.Accept.GetRestart() && !kind.Accept.GetKilled()
 	case *pb.Request_Check:
 		c.touches = kind.Check.GetKeys()
 	case *pb.Request_Submit:

@@ -27,7 +27,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if err := l.checkCommit(r, submit.Commit); err != nil {
 		return invalid(err)
 	}
-	if l.suspend(r, r.tenant.Paused) {
+	if l.suspend(r, r.tenant.killedBelow != 0) {
 		return nil
 	}
 	if stale := l.validate(r, submit.Commit); len(stale) > 0 {

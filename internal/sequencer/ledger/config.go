@@ -18,8 +18,9 @@ type tenant struct {
 	attached             attached
 
 	// Only a leader sets the rest.
-	refused uint64
-	cpuUs   uint64
+	killedBelow uint64 // the serial that a kill of all its runs has reached, while one is under way
+	refused     uint64
+	cpuUs       uint64
 	standing
 }
 

@@ -69,7 +69,7 @@ func (l *Leader) setTenant(previous, next *api.Tenant, scanned *uint64) error {
 		return err
 	}
 	l.reconfigure(&pb.Reconfigured{SetTenant: next})
-	l.queue.SetWeight(next.Name, next.Weight)
+	l.intake.turns.SetWeight(next.Name, next.Weight)
 	return nil
 }
 

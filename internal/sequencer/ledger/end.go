@@ -33,28 +33,6 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
-func (l *Leader) kill(kill *pb.Kill) *pb.Response {
-	const detail = "It was killed on request. Nothing that it did was kept."
-	if kill.Run != "" {
-		response := &pb.Response{Status: pb.Response_ENDED}
-		if r := l.state.runs.byID(kill.Run); r != nil && (kill.Tenant == "" || kill.Tenant == r.Tenant) {
-			response.Receipt = l.killRun(r, api.ReasonKill, detail)
-		}
-		return response
-	}
-	if l.state.tenants[kill.Tenant] == nil {
-		return invalid(fmt.Errorf("there is no tenant %q", kill.Tenant))
-	}
-	response := &pb.Response{}
-	for r := range l.state.runs.all() {
-		if r.Tenant == kill.Tenant {
-			response.Runs = append(response.Runs, &api.LiveRun{Id: r.Run, Tenant: r.Tenant, Worker: r.Node})
-			l.killRun(r, api.ReasonKill, detail)
-		}
-	}
-	return response
-}
-
 // killRun gives a run its receipt without its worker, whose later calls are answered ENDED.
 func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}

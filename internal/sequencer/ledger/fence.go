@@ -19,20 +19,33 @@ import (
 // rememberedFences is how many decisions are kept. A call from before the oldest is superseded, whatever its subject.
 const rememberedFences = 4096
 
-func (l *Leader) decideFenced(request *pb.Request) *pb.Response {
-	s, fence := l.state, request.Fence
+func (s *State) decision(fence *pb.Fence) *pb.Fenced {
 	decided := &pb.Fenced{Subject: xxhash.Sum64String(fence.Subject), Index: s.index}
 	if fence.Id != "" {
 		decided.Id = xxhash.Sum64String(fence.Id)
 	}
+	return decided
+}
+
+// passFence returns nil if a fence is open, and otherwise the answer to its call.
+func (s *State) passFence(fence *pb.Fence) *pb.Response {
+	decided := s.decision(fence)
 	repeats := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Id == decided.Id }
 	supersedes := func(f *pb.Fenced) bool { return f.Subject == decided.Subject && f.Index >= fence.Position }
-	var response *pb.Response
 	switch {
 	case decided.Id != 0 && slices.ContainsFunc(s.fenced, repeats):
 		return &pb.Response{Config: s.config}
 	case slices.ContainsFunc(s.fenced, supersedes) || len(s.fenced) == rememberedFences && s.fenced[0].Index >= fence.Position:
 		return &pb.Response{Status: pb.Response_SUPERSEDED}
+	}
+	return nil
+}
+
+func (l *Leader) decideFenced(request *pb.Request) *pb.Response {
+	decided, response := l.state.decision(request.Fence), l.state.passFence(request.Fence)
+	switch {
+	case response != nil:
+		return response
 	case request.GetGetHead() != nil:
 		return &pb.Response{}
 	case request.GetKill() != nil:

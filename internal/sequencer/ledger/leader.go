@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
@@ -20,9 +19,6 @@ const (
 	groupCalls, groupWork = 96, 1 << 12
 	// flushBytes ends a Flush early when its commits carry their bodies.
 	flushBytes = 4 << 20
-	// queuedCalls bounds one tenant's queue. Long before that, queuedBeforeRefusal stops its new runs.
-	queuedCalls         = 1 << 17
-	queuedBeforeRefusal = 1 << 13
 	// longestStep is the most by which the leader's clock moves at once, so that a pause of its own process
 	// or a jump of the wall clock runs out nobody's lease.
 	longestStep = time.Second
@@ -71,8 +67,9 @@ type Leader struct {
 	shares     shares
 	swept      time.Duration
 
-	queue   *fairqueue.Queue[*call]
-	held    []*call // calls that wait, soonest due first
+	intake  intake
+	held    []*call // calls that wait for a run's end, soonest due first
+	inLine  []*call // likewise, those of the runs that wait
 	waiting []*run
 	records []*pb.Record
 	replies []Reply
@@ -101,7 +98,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	options.LagBytes = cmp.Or(options.LagBytes, defaultLagBytes)
 	l := &Leader{
 		state: state, options: options, policy: reservation.DefaultPolicy(), now: now, began: now, timersDue: timerPeriod,
-		queue:    fairqueue.NewQueue[*call](fairqueue.Options{FIFO: options.FirstComeFirstServed, PerTenant: queuedCalls}),
+		intake:   newIntake(),
 		members:  map[string]*member{},
 		moves:    map[int]move{},
 		ownNames: ownNames{state.head, map[ownName]uint64{}},
@@ -112,7 +109,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 	}
 	state.reservations.SetPolicy(l.policy)
 	for _, tenant := range state.config.Tenants {
-		l.queue.SetWeight(tenant.Name, tenant.Weight)
+		l.intake.turns.SetWeight(tenant.Name, tenant.Weight)
 	}
 	for _, node := range state.config.Nodes {
 		l.members[node.Name] = &member{}
@@ -130,22 +127,16 @@ func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Respo
 // Take is Handle for a call that was made on another thread.
 func (l *Leader) Take(now time.Time, taken Call) {
 	l.Tick(now)
-	c, request := taken.call, taken.request
-	lane, tenant := c.lane, l.state.tenants[c.lane]
-	switch {
-	case lane != fairqueue.Cluster && tenant == nil:
-		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", lane)))
-	case lane != fairqueue.Cluster && l.backlogged(request):
-		l.answer(c, refuse(tenant, "share", 100*time.Millisecond, "the tenant has more calls waiting than its share of the sequencer clears"))
-	case l.queue.Push(lane, c.work, c) != nil:
-		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
-	}
+	l.requeue(taken.call)
 }
 
-// backlogged reports whether a request is for a new run of a tenant whose queue is long.
-func (l *Leader) backlogged(request *pb.Request) bool {
-	return l.queue.Len() >= queuedBeforeRefusal && l.queue.Waiting(request.Tenant) >= queuedBeforeRefusal &&
-		request.GetAccept() != nil && l.state.runs.byID(request.GetAccept().Run) == nil
+func (l *Leader) requeue(c *call) {
+	switch n := l.laneOf(c.lane); {
+	case n == nil:
+		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", c.lane)))
+	case !l.intake.push(n, c):
+		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+	}
 }
 
 // Tick moves the clock. Call it every 100 ms or more often.
@@ -156,7 +147,7 @@ func (l *Leader) Tick(now time.Time) {
 
 // Pending reports whether Flush has something to do.
 func (l *Leader) Pending() bool {
-	return l.queue.Len() > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
+	return l.intake.count > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
 }
 
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
@@ -165,7 +156,7 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	var room [groupCalls]*call
 	for done, told := uint64(0), 0; done < flushWork && l.logged < flushBytes; {
 		l.tendLull()
-		group, work := l.popGroup(room[:0])
+		group, work := l.intake.popGroup(room[:0])
 		if len(group) == 0 {
 			break
 		}
@@ -200,40 +191,36 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	return batch, replies
 }
 
-// popGroup takes the next calls in turn: as many as the processor's cache has room for, or one large one.
-func (l *Leader) popGroup(group []*call) (_ []*call, work uint64) {
-	for len(group) < groupCalls && work < groupWork && l.queue.Len() > 0 {
-		_, c, _ := l.queue.Pop()
-		group, work = append(group, c), work+c.work
-	}
-	return group, work
-}
-
 // Depose answers NOT_LEADER to every call that Flush has not returned.
 // The leader and its State must not be used again.
 func (l *Leader) Depose() []Reply {
-	for _, c := range slices.Concat(l.held, l.lull.held, l.lull.line) {
+	for _, c := range slices.Concat(l.held, l.inLine, l.lull.held, l.lull.line) {
 		l.answer(c, &pb.Response{})
 	}
-	for _, c, ok := l.queue.Pop(); ok; _, c, ok = l.queue.Pop() {
-		l.answer(c, &pb.Response{})
+	for l.intake.count > 0 {
+		group, _ := l.intake.popGroup(nil)
+		for _, c := range group {
+			l.answer(c, &pb.Response{})
+		}
 	}
 	replies := l.replies
 	for i := range replies {
 		replies[i].Response = &pb.Response{Status: pb.Response_NOT_LEADER}
 	}
-	l.held, l.replies = nil, nil
+	l.held, l.inLine, l.replies = nil, nil, nil
 	return replies
 }
 
 func (l *Leader) decide(c *call) {
-	if c.request.Fence != nil {
+	if l.killedPart(c) {
+		return
+	} else if c.request.Fence != nil {
 		l.answer(c, l.decideFenced(c.request))
 		return
 	}
 	switch kind := c.request.Call.(type) {
 	case *pb.Request_Accept:
-		l.answer(c, l.accept(c.request.Tenant, kind.Accept))
+		l.answer(c, l.accept(c, kind.Accept))
 	case *pb.Request_Check, *pb.Request_Reserve, *pb.Request_Submit, *pb.Request_Retry, *pb.Request_Finish, *pb.Request_AddChunk:
 		l.decideForAttempt(c)
 	case *pb.Request_Heartbeat:

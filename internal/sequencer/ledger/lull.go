@@ -125,9 +125,8 @@ func (l *Leader) endLull() {
 		rest = 0
 	}
 	for _, c := range u.held {
-		if l.queue.Push(c.request.Tenant, 1, c) != nil { // it has paid already
-			l.answer(c, &pb.Response{Status: pb.Response_WAITING})
-		}
+		c.work = 1 // it has paid already
+		l.requeue(c)
 	}
 	u.owner, u.scope, u.held, u.restUntil = 0, nil, nil, l.clock+rest
 }

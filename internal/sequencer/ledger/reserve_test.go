@@ -235,12 +235,14 @@ func TestAFloodWaitsBehindItself(t *testing.T) {
 		for range 10_000 {
 			c.enqueue(&pb.Request{Tenant: "flood", Call: &pb.Request_GetHead{}})
 		}
-		refused, quiet, flushes := c.enqueue(c.acceptance("flood", "more")), c.enqueue(c.acceptance("", "quiet")), 0
+		more, quiet, flushes := c.enqueue(c.acceptance("flood", "more")), c.enqueue(c.acceptance("", "quiet")), 0
 		for ; quiet.Response == nil; flushes++ {
 			c.flushOnce()
 		}
 		quiet.ok()
 		same(t, flushes, wantFlushes)
-		same(t, refused.is(pb.Response_REFUSED).Refusal.Quota, "share")
+		same(t, more.Response != nil, fifo)
+		c.flush()
+		more.ok()
 	}
 }

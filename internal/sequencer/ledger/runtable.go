@@ -102,9 +102,12 @@ func (t *runTable) logged(serial uint64) *run {
 }
 
 // all yields the runs, oldest first. The caller may end any of them.
-func (t *runTable) all() iter.Seq[*run] {
+func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
+
+// from is all, but may leave out those below a serial.
+func (t *runTable) from(serial uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		for _, page := range t.pages {
+		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
 			for i := 0; page != nil && i < pageRuns; i++ {
 				if r := page.runs[i]; r != nil && !yield(r) {
 					return

@@ -33,6 +33,7 @@ type moment struct {
 func (l *Leader) runTimers() {
 	l.timersDue = l.clock + timerPeriod
 	l.answerOverdue()
+	l.intake.expire()
 	l.state.reservations.Tick(l.clock)
 	l.parking.Tick(l.clock, l.slowCommits())
 	l.balanceShares()

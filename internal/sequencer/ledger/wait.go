@@ -19,6 +19,8 @@ const (
 	holdCalls = 2 * time.Second
 	// heldCalls bounds the callers that wait for receipts.
 	heldCalls = 1 << 20
+	// askAgainAtOnce bounds the waiting runs that one round of the timers sends back, or a long line would fill the thread.
+	askAgainAtOnce = 256
 )
 
 type wait struct {
@@ -68,7 +70,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 			l.answer(previous, &pb.Response{Status: pb.Response_WAITING})
 		}
 		r.wait.call, r.wait.cost = c, waitingCost(c.request)
-		l.holdCall(c)
+		l.holdCall(&l.inLine, c)
 		if previous == nil && r.state == held {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
 		}
@@ -147,16 +149,24 @@ func (l *Leader) resumeReady() {
 	}
 }
 
-func (l *Leader) holdCall(c *call) {
+func (l *Leader) holdCall(among *[]*call, c *call) {
 	c.due = l.clock + holdCalls
-	l.held = append(l.held, c)
+	*among = append(*among, c)
 }
 
 func (l *Leader) answerOverdue() {
-	for len(l.held) > 0 && l.held[0].due <= l.clock {
-		l.answer(l.held[0], &pb.Response{Status: pb.Response_WAITING})
-		l.held[0], l.held = nil, l.held[1:]
+	l.held, l.inLine = l.sendBack(l.held, heldCalls), l.sendBack(l.inLine, askAgainAtOnce)
+}
+
+// sendBack answers up to so many of the calls that are due, and returns the rest.
+func (l *Leader) sendBack(calls []*call, most int) []*call {
+	for ; len(calls) > 0 && calls[0].due <= l.clock && most > 0; calls[0], calls = nil, calls[1:] {
+		if calls[0].reply != nil {
+			l.answer(calls[0], &pb.Response{Status: pb.Response_WAITING})
+			most--
+		}
 	}
+	return calls
 }
 
 func (l *Leader) getRun(c *call, get *pb.GetRun) {
@@ -181,5 +191,5 @@ func (l *Leader) watch(r *run, c *call) {
 		r.watchers = r.watchers[1:]
 	}
 	r.watchers = append(r.watchers, c)
-	l.holdCall(c)
+	l.holdCall(&l.held, c)
 }

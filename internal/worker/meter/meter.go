@@ -27,7 +27,7 @@ const smallRead = 16
 
 // Host returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
 func Host(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
-	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission}, meteredStores{host.Stores, admission, host.Clock}
+	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission, host.Clock}, meteredStores{host.Stores, admission, host.Clock}
 	host.Charge = admission.Charge
 	return &host
 }
@@ -35,11 +35,15 @@ func Host(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
 type meteredSequencer struct {
 	lifecycle.Sequencer
 	admission *admission.Ticket
+	clock     lifecycle.Clock
 }
 
 func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	s.admission.Charge(callCost)
 	switch call := request.Call.(type) {
+	case *pb.Request_Accept:
+		s.admission.Asking()
+		defer func(start time.Time) { s.admission.Heard(s.clock.Now().Sub(start)) }(s.clock.Now())
 	case *pb.Request_Submit:
 		s.admission.Charge(commitCost * time.Duration(cost.Of(call.Submit.Commit)))
 	case *pb.Request_Retry:

@@ -2404,7 +2404,7 @@ func (x *Recall) GetAbsentAtIndex() uint64 {
 	return 0
 }
 
-// Kill ends one run and answers ENDED, or ends every run of a tenant and answers OK with those runs.
+// Kill ends one run and answers ENDED, or ends every run of a tenant and answers OK with the last few thousand.
 type Kill struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
