@@ -60,7 +60,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 
 	go g.followUse(ctx)
 	g.serveInvalidations(ctx)
-	g.serveMirror(ctx)
 	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -86,16 +85,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 	w.link = leaderclient.Start(linked, n, func(beat *pb.Heartbeat) { w.report(beat, serving) })
 	w.sequencer = newSequencer(w.link)
 	files := storeclient.New(n.Peers, w.link.Config, cacheBytes(memoryBytes))
-	if os.Getenv("BY_MIRROR") != "" {
-		files.Mirror = func() *rpc.Client {
-			for _, other := range w.link.Config().Nodes {
-				if other.Name == "gateway-1" {
-					return n.Peers.To(other.Address)
-				}
-			}
-			return n.Peers.To("")
-		}
-	}
 	w.searches = searchclient.New(files)
 	w.host = lifecycle.Host{
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,

@@ -24,9 +24,6 @@ var ErrCollected = storeapi.ErrCollected
 
 // A Client is safe for concurrent use. A process needs one.
 type Client struct {
-	// Mirror returns the gateway that answers lookups.
-	Mirror func() *rpc.Client
-
 	peers   *rpc.Pool
 	config  func() *pb.Config
 	started time.Time

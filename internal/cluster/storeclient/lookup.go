@@ -23,16 +23,6 @@ type lookup struct {
 
 func (s Snapshot) lookup(ctx context.Context, space pb.Space, names []string, content bool) ([]*pb.Entry, error) {
 	l := &lookup{s, space, content, make([]*pb.Entry, len(names))}
-	if gateway := s.client.Mirror; gateway != nil && space == pb.Space_PATHS && content && !s.onlyCurrent && len(names) <= 64 {
-		p := &part{}
-		for place, name := range names {
-			p.names = append(p.names, wanted{place: place, name: name})
-		}
-		request, take := l.prepare([]*part{p})
-		if reply, err := storeapi.Lookup.Call(ctx, gateway(), request); err == nil && take(reply) == nil && p.done {
-			return l.entries, nil
-		}
-	}
 	for wait := minPause; ; wait = min(2*wait, maxPause) {
 		routes, err := s.client.placed(ctx)
 		if err != nil {
