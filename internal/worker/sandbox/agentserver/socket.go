@@ -44,13 +44,13 @@ type Server struct {
 func (s *Server) Serve(connection io.ReadWriter) {
 	meter := &meter{Reader: connection, large: &s.large, share: s.Memory}
 	defer meter.reset()
-	reader, writer := bufio.NewReader(meter), bufio.NewWriter(connection)
+	reader := bufio.NewReader(meter)
 	for {
 		request, err := agent.ReadFrame(reader, maxRequestFields, maxRequestBytes)
 		if errors.Is(err, agent.ErrProtocol) {
-			_ = agent.WriteFrame(writer, failure(invalid(err))) // the connection ends either way
+			_ = send(connection, failure(invalid(err))) // the connection ends either way
 		} else if errors.Is(err, limits.ErrExceeded) {
-			_ = agent.WriteFrame(writer, failure(err))
+			_ = send(connection, failure(err))
 		}
 		if err != nil {
 			return
@@ -67,11 +67,22 @@ func (s *Server) Serve(connection io.ReadWriter) {
 		} else if err := meter.cover(size(reply)); err != nil {
 			reply = failure(err)
 		}
-		if agent.WriteFrame(writer, reply) != nil {
+		if send(connection, reply) != nil {
 			return
 		}
 		meter.reset()
 	}
+}
+
+// Each write wakes the agent, so a reply should leave in one. The buffers are shared, since most agents are thinking.
+var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 128<<10) }}
+
+func send(connection io.Writer, reply fields) error {
+	writer := writers.Get().(*bufio.Writer)
+	defer writers.Put(writer)
+	defer writer.Reset(nil)
+	writer.Reset(connection)
+	return agent.WriteFrame(writer, reply)
 }
 
 // meter takes a lock, and memory, once a request has grown large.
