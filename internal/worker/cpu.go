@@ -4,13 +4,13 @@ import (
 	"context"
 	"maps"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/fairqueue"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
@@ -35,7 +35,7 @@ type cpuShares struct {
 
 func newCPUShares(groups *cgroup.Tree, fifo bool) *cpuShares {
 	// One thread stays free of burning, for heartbeats and commits.
-	gate := fairqueue.NewGate(max(1, runtime.GOMAXPROCS(0)-1), fairqueue.Options{FIFO: fifo, PerTenant: math.MaxInt})
+	gate := fairqueue.NewGate(max(1, goruntime.Cores-1), fairqueue.Options{FIFO: fifo, PerTenant: math.MaxInt})
 	return &cpuShares{groups: groups, gate: gate, fifo: fifo, burned: map[string]time.Duration{}}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/branchyard/branchyard/internal/base/disk"
+	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
@@ -73,7 +73,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		n.Log.Warn("the limit on open files leaves room for fewer sandboxes: raise it with ulimit -Hn or LimitNOFILE", "wanted", w.sandboxes, "slots", most)
 		w.sandboxes = most
 	}
-	w.admission = admission.New(admission.Options{Cores: runtime.GOMAXPROCS(0), Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
+	w.admission = admission.New(admission.Options{Cores: goruntime.Cores, Sandboxes: w.sandboxes, MostSandboxes: sandbox.Capacity(), FIFO: n.Settings.FIFO})
 	w.cpu = newCPUShares(w.runner.Groups(), n.Settings.FIFO)
 	w.branchMemory = memorypool.NewPool(branchMemory(memoryBytes))
 	w.metrics = newMetrics(w)

@@ -2,43 +2,60 @@
 package goruntime
 
 import (
-	"context"
+	"math"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
 const (
 	lookEvery = 100 * time.Millisecond
-	// A process is idle after idleLooks in a row found it using less than idleUse of a core.
-	idleLooks, idleUse = 10, 0.25
-	// It is not while more than lateShare of its goroutines' waits for a processor pass lateWait, as on a crowded machine.
+	// Processors are given up after this many looks in a row found them spare.
+	steadyLooks = 10
+	// A process plans to use plannedUse of its processors' time. Past fullUse it may need any number, and takes them all.
+	plannedUse, fullUse = 0.5, 0.85
+	// So it does when goroutines wait for long, as on a crowded machine: more than lateShare of their waits pass lateWait.
 	lateWait, lateShare = 10 * time.Millisecond, 0.05
 )
 
-// Cores is how many processors the process started with.
+// Cores is how many processors the process started with. Size things by it, since GOMAXPROCS changes.
 var Cores = runtime.GOMAXPROCS(0)
 
-// RestWhenIdle keeps a nearly idle process on one processor, with lazy timers, until ctx ends.
+// FitThreads keeps GOMAXPROCS as low as the load allows, until stop is called. On up to lazyUpTo processors, timers are lazy too.
 //
-// Whenever a goroutine becomes ready and a processor is idle, Go wakes a thread for it. A process that handles
-// a message every few milliseconds spends more on that than on the messages.
-func RestWhenIdle(ctx context.Context) {
+// Whenever a goroutine becomes ready and a processor is idle, Go wakes a thread for it. A process that passes messages
+// on readies a few goroutines for each, which have some microseconds of work apiece, so it spends more on waking threads
+// than on that work. With no processor to spare, the goroutines take turns on threads that are awake already.
+func FitThreads(lazyUpTo int) (stop func()) {
+	stopping := make(chan struct{})
+	var fitting sync.WaitGroup
+	fitting.Go(func() { fitUntil(stopping, lazyUpTo) })
+	return func() {
+		close(stopping)
+		fitting.Wait()
+	}
+}
+
+func fitUntil(stopping <-chan struct{}, lazyUpTo int) {
+	defer runtime.GOMAXPROCS(Cores)
 	ticker := time.NewTicker(lookEvery)
 	defer ticker.Stop()
-	var idle idleness
-	for before := measure(); ctx.Err() == nil; <-ticker.C {
-		now, rested := measure(), idle.rests()
-		idle.look(before, now)
-		before = now
-		switch {
-		case idle.rests() && !rested:
-			runtime.GOMAXPROCS(1)
-			LazyTimers(true)
-		case rested && !idle.rests():
-			runtime.GOMAXPROCS(Cores)
-			LazyTimers(false)
+	f, lazy := fit{most: Cores, processors: Cores}, false
+	for before := measure(); ; {
+		if lazy != (f.processors <= lazyUpTo) {
+			lazy = !lazy
+			LazyTimers(lazy)
 		}
+		select {
+		case <-ticker.C:
+		case <-stopping:
+			return
+		}
+		now := measure()
+		f.look(before, now)
+		runtime.GOMAXPROCS(f.processors)
+		before = now
 	}
 }
 
@@ -61,15 +78,21 @@ func measure() reading {
 	return r
 }
 
-// idleness counts the looks in a row that found the process idle.
-type idleness int
-
-func (i *idleness) look(before, now reading) {
-	busy := float64(now.cpu-before.cpu) >= idleUse*float64(now.at.Sub(before.at))
-	late := float64(now.lateWaits-before.lateWaits) > lateShare*float64(now.waits-before.waits)
-	if *i = min(*i+1, idleLooks); busy || late {
-		*i = 0
-	}
+// A fit chooses the number of processors. It takes more at once, and gives them up slowly.
+type fit struct {
+	most, processors   int
+	spareLooks, needed int // in a row, and the most that any of those needed
 }
 
-func (i idleness) rests() bool { return i == idleLooks }
+func (f *fit) look(before, now reading) {
+	used := float64(now.cpu-before.cpu) / float64(now.at.Sub(before.at))
+	need := min(max(int(math.Ceil(used/plannedUse)), 1), f.most)
+	late := float64(now.lateWaits-before.lateWaits) > lateShare*float64(now.waits-before.waits)
+	if late || used > fullUse*float64(f.processors) {
+		need = f.most
+	}
+	f.spareLooks, f.needed = f.spareLooks+1, max(f.needed, need)
+	if need >= f.processors || f.spareLooks == steadyLooks {
+		f.processors, f.spareLooks, f.needed = f.needed, 0, 0
+	}
+}

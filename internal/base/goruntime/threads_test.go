@@ -5,26 +5,32 @@ import (
 	"time"
 )
 
-func TestAProcessRestsSlowlyAndWakesAtOnce(t *testing.T) {
-	var idle idleness
+func TestProcessorsAreGivenUpSlowlyAndTakenAtOnce(t *testing.T) {
+	f := fit{most: 16, processors: 16}
 	for _, step := range []struct {
 		what      string
 		looks     int
-		cpu       time.Duration
+		cores     float64
 		lateWaits uint64
-		rests     bool
+		want      int
 	}{
-		{"a lull", idleLooks - 1, time.Millisecond, 0, false},
-		{"idle", 1, time.Millisecond, 0, true},
-		{"work comes", 1, lookEvery / 2, 0, false},
-		{"idle again", 50, time.Millisecond, 1, true},
-		{"goroutines wait though little is used", 1, time.Millisecond, 20, false},
+		{"a lull", steadyLooks - 1, 0.01, 0, 16},
+		{"idle", 1, 0.01, 0, 1},
+		{"a light load, with a rare long wait", 50, 0.4, 1, 1},
+		{"a little more", 1, 0.7, 0, 2},
+		{"its processors are full", 1, 1.9, 0, 16},
+		{"a load that may pass", steadyLooks - 2, 1.9, 0, 16},
+		{"a peak at its end", 1, 2.9, 0, 16},
+		{"a steady load", 1, 1.9, 0, 6},
+		{"idle again", steadyLooks, 0.01, 0, 1},
+		{"goroutines wait though little is used", 1, 0.01, 20, 16},
+		{"a heavy load", 50, 12, 0, 16},
 	} {
 		for range step.looks {
-			idle.look(reading{}, reading{time.Time{}.Add(lookEvery), step.cpu, 100, step.lateWaits})
+			f.look(reading{}, reading{time.Time{}.Add(lookEvery), time.Duration(step.cores * float64(lookEvery)), 100, step.lateWaits})
 		}
-		if idle.rests() != step.rests {
-			t.Errorf("%s: it rests: %v", step.what, idle.rests())
+		if f.processors != step.want {
+			t.Errorf("%s: %d processors, not %d", step.what, f.processors, step.want)
 		}
 	}
 }

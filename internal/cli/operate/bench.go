@@ -246,7 +246,9 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if recording == nil {
 		// The file is made first, so that a bad name does not cost a whole benchmark.
 		err = writeTo(cmp.Or(f.history, os.DevNull), func(out io.Writer) (err error) {
-			if recording, err = offer(c.Context()); err != nil || f.history == "" {
+			stop := goruntime.FitThreads(1)
+			recording, err = offer(c.Context())
+			if stop(); err != nil || f.history == "" {
 				return err
 			}
 			return recording.Write(out)

@@ -53,11 +53,13 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 				return err
 			}
 			goruntime.HugePages()
-			switch settings.Role {
-			case identity.Worker:
+			switch {
+			case settings.Role != identity.Worker:
+				defer goruntime.FitThreads(1)()
+			case settings.AllowInline: // scripts burn CPU on the worker's own processors, and commits count on a spare one
 				goruntime.LazyTimers(true)
-			case identity.Sequencer:
-				go goruntime.RestWhenIdle(command.Context())
+			default:
+				defer goruntime.FitThreads(goruntime.Cores)()
 			}
 			n, err := node.Open(settings, data, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
 			if err != nil {
