@@ -23,10 +23,15 @@ type benchReport struct {
 func (c *cluster) bench(args ...string) benchReport {
 	c.t.Helper()
 	report := decode[benchReport](c.t, c.ok(append([]string{"bench", "--json"}, args...)...))
-	if report.Committed == 0 || report.Committed < report.OughtToCommit || report.Checked.Witnesses < report.Committed {
-		c.t.Fatalf("bench %q: %+v", args, report)
-	}
+	requireEvidence(c.t, report)
 	return report
+}
+
+func requireEvidence(t *testing.T, report benchReport) {
+	t.Helper()
+	if report.Committed == 0 || report.Committed < report.OughtToCommit || report.Checked.Witnesses < report.Committed {
+		t.Fatalf("bench reported %+v", report)
+	}
 }
 
 func TestBenchReplaysTracesOneAfterAnother(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 )
@@ -14,15 +15,26 @@ import (
 // release is the commit whose stored data every later version must open.
 const release = "eb55a06"
 
-// buildRelease builds the release from the repository's history.
-func buildRelease(t *testing.T) string {
-	dir := t.TempDir()
-	build := exec.Command("sh", "-ec", `git -C .. archive "$0" | tar -xC "$1"; cd "$1"; go build -trimpath -pgo=off ./cmd/branchyard`, release, dir)
+// buildRelease builds the release from the repository's history, beside the binary under test.
+var buildRelease = sync.OnceValues(func() (string, error) {
+	dir := filepath.Join(filepath.Dir(program), release)
+	build := exec.Command("sh", "-ec", `mkdir "$1"; git -C .. archive "$0" | tar -xC "$1"; cd "$1"; go build -trimpath -pgo=off ./cmd/branchyard`, release, dir)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s, which needs a clone with its history: %v\n%s", release, err, output)
+		return "", fmt.Errorf("building %s, which needs a clone with its history: %w\n%s", release, err, output)
 	}
-	return filepath.Join(dir, "branchyard")
+	return filepath.Join(dir, "branchyard"), nil
+})
+
+// upRelease starts a cluster of the release. It returns that cluster as this version's command line sees it, and as the release's does.
+func upRelease(t *testing.T, flags ...string) (c, old *cluster) {
+	t.Parallel()
+	takeClusterSlot(t)
+	c = newCluster(t)
+	old = c.with(t)
+	old.program = succeeds(buildRelease())(t)
+	old.ok(append([]string{"up"}, flags...)...)
+	return c, old
 }
 
 // fillWorkspace stores one of everything.
@@ -73,12 +85,7 @@ func sameAs(t *testing.T, what string, got, want map[string]string) {
 }
 
 func TestDataOfTheReleaseOpensWhole(t *testing.T) {
-	t.Parallel()
-	takeClusterSlot(t)
-	c := newCluster(t)
-	old := c.with(t)
-	old.program = buildRelease(t)
-	old.ok("up")
+	c, old := upRelease(t)
 	fillWorkspace(old)
 	red, backup := old.as("red"), filepath.Join(t.TempDir(), "backup")
 	old.ok("backup", backup)

@@ -1,0 +1,115 @@
+package e2e
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+)
+
+// upgradeSteps returns the steps of a rolling upgrade, in the changelog's order. Each restarts one node.
+func upgradeSteps(c, old *cluster) (steps []func()) {
+	upgrade := func(n nodeStatus, paused ...nodeStatus) {
+		steps = append(steps, func() {
+			c.t.Logf("upgrading %s while %s leads", n.Name, old.leader().Name)
+			c.signal(syscall.SIGSTOP, paused...)
+			old.ok("node", "stop", n.Name)
+			c.signal(syscall.SIGCONT, paused...)
+			c.ok("node", "start", n.Name)
+			old.awaitWhole()
+		})
+	}
+	for _, n := range old.withRole("store") {
+		upgrade(n)
+	}
+	// The leader can hand over only to the new version, which then leads an old follower.
+	followers := old.followers()
+	upgrade(followers[0])
+	upgrade(old.leader(), followers[1])
+	upgrade(followers[1])
+	for _, n := range append(old.withRole("worker"), old.withRole("gateway")...) {
+		upgrade(n)
+	}
+	return steps
+}
+
+func (c *cluster) head() uint64 {
+	c.t.Helper()
+	return decode[struct{ Head uint64 }](c.t, c.ok("status", "--json")).Head
+}
+
+// The release's own bench is the client and the checker, so its programs are held to the release's promises throughout.
+func TestARollingUpgradePassesTheChecker(t *testing.T) {
+	c, old := upRelease(t, "--allow-inline")
+	for i, step := range upgradeSteps(c, old) {
+		flags := [][]string{{"--agents", "inline"}, {"--agents", "inline", "--repair", "0.1"}, {"--rate", "20"}}[i%3]
+		before, ended := old.head(), make(chan result, 1)
+		go func() {
+			ended <- old.try(append([]string{"bench", "scramble", "--json", "--duration", "2s", "--seed", strconv.Itoa(i + 1)}, flags...)...)
+		}()
+		eventually(t, "the benchmark's runs commit", func() bool { return len(ended) > 0 || old.head() > before+10 })
+		step()
+		got := <-ended
+		if got.code != 0 {
+			t.Fatalf("bench exited %d\n%.4000s\n%s", got.code, got.stdout, got.stderr)
+		}
+		requireEvidence(t, decode[benchReport](t, got.stdout))
+	}
+	c.bench("scramble", "--duration", "2s", "--rate", "20")
+	c.ok("verify")
+}
+
+// Shell agents do through the mount what scripted ones do not: rewrite a little of a file, and rename a large one.
+func TestARollingUpgradeFailsNoRun(t *testing.T) {
+	const script = `n=$(tail -n 1 page); sed -i "\$s/.*/$((n + 1))/" page; mv large/$n large/$((n + 1)); echo $n >> NEWS`
+	c, old := upRelease(t)
+	old.setPolicy("[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n")
+	old.sh("seq 1000 -1 0 > page; mkdir large; seq 30000 > large/0; touch NEWS")
+	large := old.ok("cat", "large/0")
+
+	var rewrites atomic.Int64
+	var stopping atomic.Bool
+	var rewriters sync.WaitGroup
+	stop := func() {
+		stopping.Store(true)
+		rewriters.Wait()
+	}
+	defer stop()
+	for range 2 {
+		rewriters.Go(func() {
+			for !stopping.Load() && !t.Failed() {
+				if got := old.try("run", "--", "sh", "-ec", script); got.code != 0 {
+					t.Errorf("a rewrite failed: %+v", got)
+				}
+				rewrites.Add(1)
+			}
+		})
+	}
+	w := newWitness(old)
+	for _, step := range upgradeSteps(c, old) {
+		step()
+		after := rewrites.Load() + 6
+		w.awaitCommits()
+		if eventually(t, "rewrites commit", func() bool { return t.Failed() || rewrites.Load() > after }); t.Failed() {
+			return
+		}
+	}
+	stop()
+	w.judge(false)
+	for id, code := range w.exitCodes {
+		if code != 0 {
+			t.Errorf("%s exited %d", id, code)
+		}
+	}
+
+	count, news := int(rewrites.Load()), ""
+	for n := range count {
+		news += fmt.Sprintln(n)
+	}
+	c.prints(news, "cat", "NEWS")
+	c.prints(fmt.Sprintln(count), "ls", "large")
+	c.prints(large, "cat", fmt.Sprint("large/", count))
+	c.sh(fmt.Sprintf("(seq 1000 -1 1; echo %d) | cmp - page", count))
+}
