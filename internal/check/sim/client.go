@@ -123,7 +123,7 @@ func (s *simulation) record(record *checker.Record, r *api.Receipt) {
 	s.Events[Conflicted] += int(r.ConflictAborts)
 	wide := r.Version > 0 && strings.HasPrefix(r.Id, "wide")
 	for event, happened := range map[Event]bool{
-		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.ConflictAborts == 5, Restarted: r.LostWorker != "",
+		Committed: r.Version > 0, Merged: len(r.Merged) > 0, Parked: r.ParkedUs > r.LevelledUs, Paced: r.LevelledUs > 0, Repaired: r.Repairs > 0, SixthAttempt: r.ConflictAborts == 5, Restarted: r.LostWorker != "",
 		WorkerLost: r.Reason == api.ReasonWorkerLost, WideCommitted: wide, Imported: r.Version > 0 && strings.HasPrefix(r.Id, "import"),
 	} {
 		if happened {

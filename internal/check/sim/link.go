@@ -6,21 +6,22 @@ import (
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
-	reallink "github.com/branchyard/branchyard/internal/cluster/leaderclient"
+	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const heartbeatInterval = 500 * time.Millisecond
 
-// link stands in for package link: it finds the leader, keeps one life's lease and follows the configuration.
+// link stands in for package leaderclient: it finds the leader, keeps one life's lease and follows the configuration.
 type link struct {
 	sim          *simulation
 	machine      *world.Machine
 	target       *sequencerNode
 	config       *pb.Config
+	use          []*pb.TenantUse // as of the last heartbeat
 	incarnation  uint64
 	registered   bool
-	registration reallink.Registration
+	registration leaderclient.Registration
 	// lease ends when the leader says that this incarnation was given up for lost.
 	lease context.Context
 	fence context.CancelFunc
@@ -59,7 +60,7 @@ func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 		}
 		return false
 	}
-	l.registered = l.registered || response.Status == pb.Response_OK
+	l.registered, l.use = l.registered || response.Status == pb.Response_OK, response.Use
 	if response.Config.GetEpoch() > l.config.Epoch {
 		l.config = response.Config
 	}
@@ -86,9 +87,9 @@ func (l *link) try(request *pb.Request) *pb.Response {
 
 // call asks until the leader answers or ctx ends.
 func (l *link) call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	for request = reallink.WithChallenge(request, 1); ctx.Err() == nil; l.sim.Sleep(2 * retryDelay) {
+	for request = leaderclient.WithChallenge(request, 1); ctx.Err() == nil; l.sim.Sleep(2 * retryDelay) {
 		if response := l.try(request); response.GetChallenge() != 0 {
-			request = reallink.WithChallenge(request, response.Challenge)
+			request = leaderclient.WithChallenge(request, response.Challenge)
 		} else if response != nil {
 			return response, nil
 		}

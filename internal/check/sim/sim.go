@@ -1,6 +1,6 @@
 // Package sim runs a whole cluster in one thread, on a make-believe network, disks and clocks, and breaks it.
 //
-// The sequencer, log, ledger, store replica, gateway's dispatch, run lifecycle, branch and scripted agent are the real code. This package
+// The sequencer, log, ledger, store replica, gateway's dispatch, admission, run lifecycle, branch and scripted agent are the real code. This package
 // supplies what their processes would: timers, calls and retries. One seed decides the cluster's shape, the work and
 // the faults. After the faults everything is healed; every run must then end, and package checker judges the history.
 package sim
@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/bench/checker"
@@ -60,6 +61,14 @@ const (
 	ShardReturned Event = "shard moved away and back"
 	CopyOutlived  Event = "copy ended by a drop of its shard"
 	GroupShrank   Event = "leader lost its disk after a removal"
+
+	Queued           Event = "run waited for admission"
+	Shed             Event = "run refused by admission"
+	Reweighed        Event = "weight corrected for lag"
+	Paced            Event = "commit paced"
+	PacedAndStale    Event = "paced commit went stale"
+	PacedAcrossTerms Event = "paced commit landed under another leader"
+	Yielded          Event = "holder yielded to another tenant"
 )
 
 // Events returns all that a simulation can count.
@@ -68,6 +77,7 @@ func Events() []Event {
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
+		Queued, Shed, Reweighed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)
@@ -92,7 +102,7 @@ type shape struct {
 	inlineBytes, snapshotBytes          int
 	keptLogBytes                        int64
 	keptVersions                        uint64
-	copyBytes                           int
+	copyBytes, sandboxes                int
 	lateCopies                          float64
 	lateReservations                    bool
 	runs                                int
@@ -126,6 +136,7 @@ type simulation struct {
 	faults   faults
 	auditor  auditor
 	operator operator
+	shares   shareWatch
 	history  checker.History
 	pending  int // runs without a receipt
 	failure  error
@@ -134,6 +145,7 @@ type simulation struct {
 // Run simulates one seed. An error is a broken promise, a panic or a stall.
 func Run(options Options) (result Result, err error) {
 	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
+	s.shares = shareWatch{map[string]uint64{}, map[string]began{}, func() {}}
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -158,6 +170,9 @@ func (s *simulation) build() {
 		keptVersions: world.Pick[uint64](w, 0, 0, 5), lateReservations: w.Chance(0.25), runs: 20 + w.IntN(80), faultyFor: w.Between(3*time.Second, world.Pick(w, 15*time.Second, 15*time.Second, 60*time.Second)),
 	}
 	s.shape.copyBytes, s.shape.lateCopies = world.Pick(w, 256, 4096, 0), world.Pick(w, 0, 0, 0.005, 0.05)
+	if s.shape.sandboxes = world.Pick(w, 4, 16, 256, 256); storyOf(s.Seed).floods() {
+		s.shape.sandboxes = floodSandboxes
+	}
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
 		s.addSequencer(true)
@@ -234,6 +249,9 @@ func (s *simulation) heal() {
 	if s.failure == nil && last.Version == 0 {
 		s.failf("stalled: a run on the healed cluster was %s: %s", last.Outcome, last.Detail)
 	}
+	s.await("admission to have every place back", 5*time.Minute, func() bool {
+		return !slices.ContainsFunc(s.workers, func(n *workerNode) bool { return !n.idle() })
+	})
 	s.history.Head = s.auditor.head
 	index := s.auditor.index
 	s.await("every node to catch up", 3*time.Minute, func() bool { return s.caughtUp(index) })

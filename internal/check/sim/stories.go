@@ -30,6 +30,8 @@ const (
 	witnessRestored
 	wideCrashes
 	lostWorkerReturns
+	floodIsPaced
+	floodYields
 	storyCount
 	storyCycle = 24
 )
@@ -48,6 +50,8 @@ func (s *simulation) startStory() {
 		witnessRestored:   func() { s.underLoad(s.restoreWitness) },
 		wideCrashes:       s.crashAtEachStepInTurn,
 		lostWorkerReturns: s.loseWorkerForAWhile,
+		floodIsPaced:      func() { s.flood(s.pacedRun, s.shelvingRun) },
+		floodYields:       func() { s.flood(s.hoardingRun, s.shelvingRun) },
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {

@@ -8,28 +8,30 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/check/sim/world"
+	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 var errNotSimulated = errors.New("the simulation has no sandboxes, imports or large files")
 
-// workerNode runs the real lifecycle, branch and scripted agent. It is every one of their ports.
+// workerNode runs the real admission, lifecycle, branch and scripted agent. It is every one of their ports.
 type workerNode struct {
 	*world.Machine
 	sim *simulation
 	// History is nil. Its methods that are not written here serve only apply and revert.
 	builtin.History
 
-	link     *link
-	settings *branch.Settings
+	admission *admission.Controller
+	link      *link
+	settings  *branch.Settings
 }
 
 func (s *simulation) addWorker() {
@@ -39,24 +41,24 @@ func (s *simulation) addWorker() {
 }
 
 func (n *workerNode) boot() error {
-	n.link, n.settings = n.sim.startLink(n.Machine, identity.Worker, func(beat *pb.Heartbeat) { beat.Ready = true }), nil
+	n.startAdmission()
+	n.link, n.settings = n.sim.startLink(n.Machine, identity.Worker, n.report), nil
 	return nil
 }
 
-func (n *workerNode) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
+func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.Executed, error) {
+	defer ticket.Done()
 	if !n.link.serves() {
-		reply(&pb.Executed{Status: pb.Response_FENCED}, nil)
-		return
+		return &pb.Executed{Status: pb.Response_FENCED}, nil
 	}
-	host := &lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Stores: n, Clock: n}
-	run, err := lifecycle.New(n.link.lease, n.link.incarnation, host, n, request)
+	host := lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Stores: n, Clock: n}
+	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket), runMachine{n.sim, ticket}, request)
 	if err != nil {
-		reply(nil, err)
-		return
+		return nil, err
 	}
-	n.Spawn(func() {
-		reply(run.Execute(n.sim.Uint64(), func() { n.sim.Note("%s is accepted on %s", request.Spec.Id, n.Name) }), nil)
-	})
+	result := run.Execute(n.sim.Uint64(), func() { n.sim.Note("%s is accepted on %s", request.Spec.Id, n.Name) })
+	meter.Settle(ticket, result)
+	return result, nil
 }
 
 // Call implements lifecycle.Sequencer.
@@ -72,6 +74,8 @@ func (n *workerNode) Call(ctx context.Context, request *pb.Request) (*pb.Respons
 	}
 	response, err := n.sim.Bug.tamper(n.Name, request, &n.sim.auditor, func(request *pb.Request) (*pb.Response, error) { return n.link.call(ctx, request) })
 	n.sim.auditAttempt(request, response)
+	n.sim.noteHeld(request, response)
+	n.sim.noteYield(request, response)
 	if retry := request.GetRetry(); retry != nil && len(retry.Conflicts) == 0 && response.GetStart().GetLostWorker() != "" {
 		if n.sim.Events[RestartBegan]++; n.sim.Chance(0.5) {
 			n.sim.Sleep(n.sim.Between(0, 5*time.Second)) // so that the lost worker may come back meanwhile
@@ -156,40 +160,3 @@ func (n *workerNode) AfterFunc(delay time.Duration, f func()) (stop func() bool)
 
 // NewLock implements lifecycle.Clock.
 func (n *workerNode) NewLock() sync.Locker { return n.sim.NewLock() }
-
-// Enter implements lifecycle.Machine. Now and then a run waits for its slot.
-func (n *workerNode) Enter(context.Context, bool) (leave func(), err error) {
-	if n.sim.Chance(0.1) {
-		n.sim.Sleep(n.sim.Between(0, 200*time.Millisecond))
-	}
-	return func() {}, nil
-}
-
-// Run implements lifecycle.Machine.
-func (n *workerNode) Run(context.Context, *lifecycle.Command) (lifecycle.Exit, error) {
-	return lifecycle.Exit{}, errNotSimulated
-}
-
-// NewSpill implements lifecycle.Machine.
-func (n *workerNode) NewSpill() (branch.Spill, error) { return nil, errNotSimulated }
-
-// ScriptClock implements lifecycle.Machine.
-func (n *workerNode) ScriptClock(ctx context.Context) script.Clock {
-	return scriptClock{ctx, n.sim.World}
-}
-
-type scriptClock struct {
-	ctx   context.Context
-	world *world.World
-}
-
-// Sleep looks at its context now and then, since waiting on one takes a goroutine.
-func (c scriptClock) Sleep(duration time.Duration) error {
-	const step = 100 * time.Millisecond
-	for ; duration > 0 && c.ctx.Err() == nil; duration -= step {
-		c.world.Sleep(min(duration, step))
-	}
-	return context.Cause(c.ctx)
-}
-
-func (c scriptClock) Burn(duration time.Duration) error { return c.Sleep(duration) }

@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/lifecycle"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/script"
+)
+
+// A worker's admission is the real one. It takes every run to need a sandbox, so that a few runs can fill a worker.
+
+func (n *workerNode) startAdmission() {
+	n.admission = admission.New(admission.Options{Cores: 1, Sandboxes: n.sim.shape.sandboxes})
+	n.Every(admission.TickInterval, func() {
+		for _, tenant := range n.link.config.Tenants {
+			var lag float32
+			if i := slices.IndexFunc(n.link.use, func(use *pb.TenantUse) bool { return use.Tenant == tenant.Name }); i >= 0 {
+				lag = n.link.use[i].WorkLag
+			}
+			if n.admission.SetShare(tenant.Name, tenant.Weight, float64(lag)) != float64(max(tenant.Weight, 1)) {
+				n.sim.Events[Reweighed]++
+			}
+		}
+		n.admission.Tick()
+	})
+}
+
+func (n *workerNode) report(beat *pb.Heartbeat) {
+	beat.Ready, beat.Demands = true, n.admission.Report(nil)
+	slices.SortFunc(beat.Demands, func(a, b *pb.Demand) int { return cmp.Compare(a.Tenant, b.Tenant) })
+}
+
+// execute carries a run out in its turn, or refuses it.
+func (n *workerNode) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
+	offered, alive := n.sim.Elapsed(), n.Alive()
+	n.admission.Offer(&admission.Offer{
+		Tenant: request.Spec.Tenant, Sandbox: true, Detach: request.Restart, Restart: request.Restart, Bytes: request.SizeVT(),
+		Refuse: func(refusal *pb.Refusal) {
+			n.sim.Events[Shed]++
+			reply(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, nil)
+		},
+		Start: func(ticket *admission.Ticket) {
+			if !alive() { // the tasks of a killed process give up their places as they unwind
+				return
+			} else if n.sim.Elapsed() > offered {
+				n.sim.Events[Queued]++
+			}
+			n.Spawn(func() { reply(n.carry(request, ticket)) })
+		},
+	})
+}
+
+// idle reports whether every place and seat is free.
+func (n *workerNode) idle() bool {
+	load := n.admission.Load()
+	return load.Queued == 0 && load.Seated == 0 && load.Sandboxes == admission.Places{}
+}
+
+// A runMachine implements lifecycle.Machine for one run.
+type runMachine struct {
+	sim    *simulation
+	ticket *admission.Ticket
+}
+
+// poll is how often a task looks at its context, since waiting on one takes a goroutine.
+const poll = 100 * time.Millisecond
+
+func (m runMachine) Enter(ctx context.Context, urgent bool) (leave func(), err error) {
+	placed, wake := false, func() {}
+	if m.ticket.Enter(urgent, func() { placed = true; wake() }) {
+		return m.ticket.Leave, nil
+	}
+	m.ticket.Idle()
+	defer m.ticket.Busy()
+	for !placed {
+		if ctx.Err() != nil {
+			m.ticket.Leave()
+			return nil, ctx.Err()
+		}
+		m.sim.Await(poll, func(w func()) { wake = w })
+	}
+	return m.ticket.Leave, nil
+}
+
+func (runMachine) Run(context.Context, *lifecycle.Command) (lifecycle.Exit, error) {
+	return lifecycle.Exit{}, errNotSimulated
+}
+
+func (runMachine) NewSpill() (branch.Spill, error) { return nil, errNotSimulated }
+
+func (m runMachine) ScriptClock(ctx context.Context) script.Clock { return scriptClock{m, ctx} }
+
+type scriptClock struct {
+	runMachine
+	ctx context.Context
+}
+
+func (c scriptClock) Sleep(duration time.Duration) error {
+	c.ticket.Idle()
+	defer c.ticket.Busy()
+	return c.Burn(duration)
+}
+
+func (c scriptClock) Burn(duration time.Duration) error {
+	for ; duration > 0 && c.ctx.Err() == nil; duration -= poll {
+		c.sim.Sleep(min(duration, poll))
+	}
+	return context.Cause(c.ctx)
+}
