@@ -154,7 +154,7 @@ func (s *sandbox) setUp() (err error) {
 	_, devices, err := s.control.Receive(s.setup.Devices())
 	if len(devices) > 0 {
 		s.device, err = mount.Open(devices[0], mount.Options{
-			Name: confine.BranchName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
+			Name: confine.BranchName, Missing: confine.MissingName, Owner: confine.AgentID, Program: s.program, PathArgument: s.arguments.path, Charge: s.tenant.Charge,
 			Pause: freeze.Under(s.initPID, s.tenant.Charge).During,
 		})
 	}

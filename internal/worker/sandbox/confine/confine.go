@@ -50,6 +50,9 @@ const (
 // BranchName is what the branch's root is called in the top folder of its sandbox's FUSE file system.
 const BranchName = "branch"
 
+// MissingName is one that init looks for in that folder in vain, so that the worker can try to make the kernel forget it.
+const MissingName = "missing"
+
 // AgentID is the user and group id of programs in a sandbox.
 const AgentID = 1000
 

@@ -34,6 +34,8 @@ func (p *plan) furnish(features *Features) {
 // The kernel lets no process outside the sandbox open anything there.
 func (p *plan) attachWorkspace() {
 	p.add("open "+Workspace, unix.SYS_OPENAT, unix.AT_FDCWD, Workspace, unix.O_RDONLY|unix.O_DIRECTORY)
+	p.add("look in "+Workspace, unix.SYS_FACCESSAT, 0, MissingName, unix.F_OK)
+	p.expect(unix.ENOENT)
 	p.mount(mounting{Workspace + "/" + BranchName, Workspace, "", unix.MS_BIND, ""})
 }
 

@@ -170,7 +170,7 @@ func perform(steps []step) (*step, syscall.Errno) {
 	for i := range steps {
 		s := &steps[i]
 		result := call(s.number, s.arguments[0], s.arguments[1], s.arguments[2], s.arguments[3], s.arguments[4], s.arguments[5])
-		if result < 0 {
+		if result < 0 && syscall.Errno(-result) != s.expected {
 			return s, syscall.Errno(-result)
 		}
 	}

@@ -13,6 +13,8 @@ type step struct {
 	arguments [6]uintptr
 	// failure is the text to report if it fails.
 	failure string
+	// expected is an error that is no failure.
+	expected unix.Errno
 }
 
 // A plan is a list of system calls that the launcher writes and init makes.
@@ -49,6 +51,9 @@ func (p *plan) add(what string, number uintptr, arguments ...any) {
 
 // advise says what to do if the last step fails.
 func (p *plan) advise(advice string) { p.steps[len(p.steps)-1].failure += ": " + advice }
+
+// expect lets the last step end with an error.
+func (p *plan) expect(errno unix.Errno) { p.steps[len(p.steps)-1].expected = errno }
 
 func (p *plan) mount(m mounting) {
 	p.add("mount "+m.target, unix.SYS_MOUNT, m.source, m.target, m.kind, m.flags, m.options)

@@ -32,7 +32,7 @@ func (m *Mount) Change(paths []string, apply func() []string) error {
 	var changed []string
 	var held bool
 	m.kernel.answerQueued(queued, func() {
-		if held = slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
+		if held = m.asked && !m.device.exact || slices.ContainsFunc(paths, m.nodes.holdsFile); !held {
 			if changed = apply(); !m.asked {
 				changed = nil
 			}

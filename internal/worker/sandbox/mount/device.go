@@ -23,6 +23,8 @@ const backgroundRequests = 16
 type Options struct {
 	// Name is the branch's in the device's top folder.
 	Name string
+	// Missing is another name, which is looked up there before KeepTop is called.
+	Missing string
 	// Owner is the user and group id of every file.
 	Owner uint32
 	// Program names a process, given its id in the sandbox.
@@ -55,6 +57,11 @@ type Device struct {
 	generation uint64
 	// last is the Mount that was served last.
 	last *Mount
+	// exact is set if the kernel's invalidation of names works. From Linux 6.19 until commit 6e1b235627bb, which 7.1's
+	// stable series took, it leaves a cached miss in place, and does not wait for a lookup in flight. A run would then
+	// find a file missing because the last one did, and nobody would record that. So there no miss is cached, and
+	// every change pauses the sandbox.
+	exact bool
 }
 
 // top is the folder above the branch.
@@ -101,8 +108,11 @@ func (d *Device) Serve(b *branch.Branch) *Mount {
 
 func (d *Device) vacate() { d.kernel.between(func() { d.use(d.vacant) }) }
 
-// KeepTop takes over a descriptor of the top folder. It must be called before Serve.
-func (d *Device) KeepTop(folder int) { d.top = os.NewFile(uintptr(folder), "top folder") }
+// KeepTop takes over a descriptor of the top folder, and tries the kernel's invalidation there. It must be called before Serve.
+func (d *Device) KeepTop(folder int) {
+	d.top = os.NewFile(uintptr(folder), "top folder")
+	d.exact = d.kernel.tryDropEntry(top, d.options.Missing) == nil
+}
 
 func (d *Device) withTop(use func(folder int) error) (err error) {
 	raw, rawErr := d.top.SyscallConn()
@@ -126,7 +136,8 @@ func (d *Device) Lookup(cancel <-chan struct{}, header *fuse.InHeader, name stri
 		return d.serving.Lookup(cancel, header, name, out)
 	}
 	if name != d.options.Name {
-		return fuse.ENOENT
+		*out = fuse.EntryOut{EntryValid: forever}
+		return fuse.OK
 	}
 	root := newRoot()
 	*out = fuse.EntryOut{NodeId: root.kernelID(), Attr: d.bareFolder(root)} // the attributes have already expired

@@ -25,8 +25,10 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		info, err := r.fs.Stat(path)
 		if errors.Is(err, syscall.ENOENT) {
 			m.nodes.remove(r.node, name, nil)
-			*out = fuse.EntryOut{EntryValid: forever}
-			return nil
+			if m.device.exact {
+				*out = fuse.EntryOut{EntryValid: forever}
+				return nil
+			}
 		}
 		if err == nil {
 			n := m.enter(r, name, info, out)
