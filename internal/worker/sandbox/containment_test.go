@@ -168,7 +168,7 @@ func TestInitIsOneThreadThatProgramsCannotDisturb(t *testing.T) {
 	if settle(runner) != 1 {
 		t.Fatal("the sandbox was not kept")
 	}
-	if threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", runner.pool.idle[0].initPID)); err != nil || len(threads) != 1 {
+	if threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", longestIdle(runner).initPID)); err != nil || len(threads) != 1 {
 		t.Errorf("init has %d threads (%v)", len(threads), err)
 	}
 }

@@ -110,3 +110,9 @@ func settle(runner *Runner) int {
 	defer runner.pool.mu.Unlock()
 	return len(runner.pool.idle)
 }
+
+func longestIdle(runner *Runner) *sandbox {
+	runner.pool.mu.Lock()
+	defer runner.pool.mu.Unlock()
+	return runner.pool.idle[0]
+}

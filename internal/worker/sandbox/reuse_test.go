@@ -36,7 +36,7 @@ func scratchID(t *testing.T, runner *Runner) string {
 	if settle(runner) != 1 {
 		t.Fatal("the sandbox was not kept")
 	}
-	s := runner.pool.idle[0]
+	s := longestIdle(runner)
 	return fmt.Sprintf("%d %p", s.initPID, s.sockets[0])
 }
 
@@ -77,12 +77,12 @@ func TestQueuedConnectionsDoNotReachTheNextCommand(t *testing.T) {
 	background(t, runner, first)()
 	before := scratchID(t, runner)
 	// The first command's server may have taken them all as it stopped.
-	late, err := net.Dial("unix", fmt.Sprintf("/proc/%d/root%s", runner.pool.idle[0].initPID, confine.SocketPath))
+	late, err := net.Dial("unix", fmt.Sprintf("/proc/%d/root%s", longestIdle(runner).initPID, confine.SocketPath))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer late.Close()
-	if err := runner.pool.idle[0].clean(); err != nil {
+	if err := longestIdle(runner).clean(); err != nil {
 		t.Fatal(err)
 	}
 	var served atomic.Int32

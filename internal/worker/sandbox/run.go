@@ -52,11 +52,17 @@ func (s *sandbox) execute(ctx context.Context, command *Command, streams []int) 
 		search, programs = searchPath(name, env)
 	}
 	// Until init has the whole message, the only way to stop it is to give up the sandbox.
-	spare := context.AfterFunc(ctx, s.init.kill)
+	sent := make(chan struct{})
+	spare := context.AfterFunc(ctx, func() {
+		select {
+		case <-sent:
+		case <-time.After(stopPatience):
+			s.init.kill()
+		}
+	})
 	err := s.control.Start(programs, command.Argv, env, streams)
-	if !spare() && err == nil {
-		err = ctx.Err()
-	}
+	close(sent)
+	spare()
 	if err != nil {
 		return Result{}, fmt.Errorf("%w: %q: %w", ErrCannotStart, name, err)
 	}

@@ -126,7 +126,7 @@ func TestLauncherIsReplacedAfterItsDeath(t *testing.T) {
 	if err := runner.launcher.process.Kill(); err != nil {
 		t.Fatal(err)
 	}
-	if err := runner.pool.idle[0].init.wait(); err != nil {
+	if err := longestIdle(runner).init.wait(); err != nil {
 		t.Fatal(err)
 	}
 	expect(t, runner, shell("echo two"), "two")
