@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -33,6 +34,7 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err == nil {
 			n := m.enter(r, name, info, out)
 			m.kernel.afterReply = func() { m.prepareAfter(r, n) }
+			m.kernel.poller.foreseen = n.pushBytes > 0 || strings.HasPrefix(m.target, path+"/")
 		}
 		return err
 	})
