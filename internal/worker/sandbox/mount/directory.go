@@ -2,7 +2,6 @@ package mount
 
 import (
 	"errors"
-	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -34,7 +33,6 @@ func (m *Mount) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, ou
 		if err == nil {
 			n := m.enter(r, name, info, out)
 			m.kernel.afterReply = func() { m.prepareAfter(r, n) }
-			m.kernel.poller.foreseen = n.pushBytes > 0 || strings.HasPrefix(m.target, path+"/")
 		}
 		return err
 	})

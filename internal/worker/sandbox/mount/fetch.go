@@ -31,7 +31,6 @@ func (m *Mount) awaitEntry(r request, thread uint32, name, path string) error {
 	}
 	if !m.nodes.isListedFile(r.node, name) {
 		if target := m.guessTarget(thread, path); target != "" {
-			m.target = target
 			m.needs.descents = append(m.needs.descents, descent{path, target})
 			return m.kernel.batch.postpone(m.fetch)
 		}

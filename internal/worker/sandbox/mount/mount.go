@@ -41,7 +41,6 @@ type Mount struct {
 	nextInOrder *node
 	dirsAhead   *dirReadahead
 	peekStuck   bool
-	target      string // of the last descent
 	// changing is held throughout each change that does not come through the mount.
 	changing sync.Mutex
 	alias    atomic.Pointer[alias]

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"os"
 	"time"
 )
 
@@ -16,8 +15,6 @@ const (
 	requestCost = 20 * time.Microsecond
 )
 
-var rawReplies, foresee = os.Getenv("BY_RAW") != "", os.Getenv("BY_FORESEE") != ""
-
 // busyPoller decides when the server sleeps, and charges for the time that it is awake.
 //
 // A program that walks a tree sends each request a few microseconds after the last reply, and waking a
@@ -30,8 +27,6 @@ type busyPoller struct {
 	// since is zero unless it is polling.
 	since  time.Time
 	waited time.Duration
-	// foreseen is set by a handler whose reply is sure to bring another request at once.
-	foreseen bool
 }
 
 func newBusyPoller(charge func(time.Duration), resting int) busyPoller {
@@ -44,12 +39,11 @@ func (p *busyPoller) answered() {
 	if !p.since.IsZero() {
 		p.rest = 0
 	}
-	if p.since, p.waited = (time.Time{}), 0; p.resting > 0 && !(p.foreseen && foresee) {
+	if p.since, p.waited = (time.Time{}), 0; p.resting > 0 {
 		p.resting--
 	} else {
 		p.since = time.Now()
 	}
-	p.foreseen = false
 }
 
 // startOver follows a wait for something other than a request.
@@ -68,6 +62,6 @@ func (p *busyPoller) stay() bool {
 		return true
 	}
 	p.charge(pollFor)
-	*p = busyPoller{charge: p.charge, resting: max(p.resting, p.rest), rest: min(2*p.rest+1, maxRest)}
+	*p = busyPoller{charge: p.charge, resting: p.rest, rest: min(2*p.rest+1, maxRest)}
 	return false
 }
