@@ -143,7 +143,7 @@ func (c *connection) answer(device int, b *buffers, request []byte) {
 		copy(unique(b.reply[:]), unique(request))
 	}
 	if size > 0 {
-		_, _ = syscall.Write(device, b.reply[:size]) // it fails if the caller has died
+		_, _ = transfer(syscall.SYS_WRITE, device, b.reply[:size]) // it fails if the caller has died
 	}
 	if after := c.afterReply; after != nil {
 		c.afterReply = nil
