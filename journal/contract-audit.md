@@ -176,3 +176,34 @@ guest cannot judge the bound, though commits were mostly lower under version 2. 
 **A wrong guess.** `bench noisy-tenant --variant cpu` froze the 6.1 guest three times, which looked like a throttled program holding a
 kernel lock. On 6.12 it was an `int3` oops in the scheduler, during the worker's write to `cpu.max`. A machine's first quota, and the
 end of its last, patch the scheduler's code, and this QEMU seems to run the stale code. With one other quota in place throughout, it did not freeze.
+
+## What changed after eb55a06
+
+The earlier reading stopped at Linux 6.12, and the tests run on 7.3. Both faults that this one found are in the kernels between.
+
+### Mismatches, fixed
+
+| what we assumed | what is so, and the source | fix | test, and what it showed before |
+| --- | --- | --- | --- |
+| `syncfs` writes every mapped page | Since 76f9377cd2ab (7.0, and taken by stable kernels), `sync_inodes_sb` in `fs/fs-writeback.c` only wakes the flusher for FUSE. What is left is a pass in which `fuse_writepages` skips each file while the connection is congested, which was at 12 requests. **A submission lost writes** | It is repeated until it brings no page, after 16 tries with programs paused | `TestWritesToManyMappingsAreAllSubmitted` failed 20 times in 20: at worst 12 of 400 files arrived, and 1 of 3 large ones |
+| Invalidating a name drops a cached miss, and waits for a lookup in flight | Neither, from 6.19 until 6e1b235627bb, which 7.1's stable series took (`fuse_reverse_inval_entry`, in the patches that reverted c9ba789dad15). A typed call's new file would stay missing. Worse, the root's misses would survive the sweep, so **the sandbox's next run could commit on a miss that nobody recorded** | Each sandbox tries to drop one miss. If it cannot, no miss is cached and every change pauses | `TestAKernelThatCannotForgetAMissIsToldOfNone`, against a stand-in. No such kernel was run. With the trial made to fail on 7.3, the mount's tests passed, but for two that expect a change without a pause |
+
+Raising the threshold of congestion alone would not do for the first: `process_init_limits` caps it by the machine's memory for a worker that is not root.
+Going by the kernel's version would not do for the second, since distributions carry both the fault and its fix under other numbers.
+
+### Checked, and as assumed
+
+| point | source | why it holds |
+| --- | --- | --- |
+| A held-back or repeated acknowledgement of a leaving voter is harmless | raft 3.7.0, `stepLeader` | `Match` only rises, and commits count only `Match`. A repeat marks the voter active, which can delay stepping down, but confirms no read: `read_only.go` counts only heartbeats |
+| A flush covers every batch before it | Pebble 2.1.7, `AsyncFlush` | It waits for the newest memtable. Links and deltas add no other way to delete a segment or a base |
+| `Iterator.Value` hides an error, and `seekCommitted` uses it | Pebble 2.1.7, `iterator.go` and `options.go` | Only a value that is stored apart can fail, and separation is off |
+| The root's cached listing does not outlive a sweep, even if it was partial | `fs/fuse/readdir.c` | Its first page is gone, and is made again only once the cache has been reset |
+| Counting threads by netlink works, and only under cgroup v1 | `cgroupstats_build` | It refuses any other file system. It leaves out a killable sleep, which `/proc` shows as `D`, so such a run counts as idle |
+| Receiving a held `fallocate` does not block after `poll` has shown one | `kernel/seccomp.c`, `recv_wait_event` | The count of requests is not lowered when a call is interrupted |
+
+### Left as they are
+
+- `seccomp_notify_poll` returns `EPOLLERR` if a signal comes while it waits for its lock. The worker would then leave a `fallocate` held, until the next one or the run's time limit.
+  It did not happen in 2.4 million calls under a storm of signals.
+- After a failed sync and a restart, a scrub can take a piece that is only in the kernel's cache for the target of links. That widens the case under [our own files](#our-own-files), and is still damage to one replica.

@@ -50,3 +50,20 @@ also taken out of the real code. Without the check in a copy, 4 of that story's 
 
 With the stories, seeds 0 to 9,999 broke no promise at `eb7f7a9`: 95 simulated hours, 579,994 commits and 14,315 sixth attempts. One ended early, on a race in the simulated disk.
 That took 16 minutes on 6 threads of a busy AMD EPYC.
+
+## Admission, pacing and yielding
+
+Workers started every run at once, so nothing queued, and the leader never paced a commit or had a holder yield. They now run the real admission behind the
+real meter, and count every run as needing a sandbox, since it would take 50,000 inline runs to fill one.
+
+A first flood, of runs of 1 s that read the bystander's files before thinking, was never paced. A stock is wanted only by long runs with a small share, and a run that has lost
+and reserved is never held. With runs of 3 s that read last, the 26 seeds with a flood among the first 300 gave:
+
+| | real code | with shares turned off |
+| --- | ---: | ---: |
+| commits paced | 336 | 0 |
+| of the held commits, gone stale | 11 | 0 |
+| landed under another leader | 6 | 0 |
+| holders that yielded to another tenant | 139 | 0 |
+
+With the second validation of a held commit taken out of the ledger, 4 of those seeds failed, each for a stale read. Killing a holder for `fairness` is not counted.

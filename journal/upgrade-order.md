@@ -17,4 +17,8 @@ Each was tried once, and the chosen order again on later code: no failure in 786
 workers submit, and workers execute what gateways place. The third order worked too, but would offer new calls, such as opening a branch, to workers that do not know them.
 Having workers ask the leader what it understands was not built: it would be code for one upgrade only.
 
-**Not tried:** faults during an upgrade, and a cluster large enough for gateways to relay workers' calls.
+**It is now a test.** `e2e/upgrade_test.go` upgrades a cluster node by node twice: under the release's own `bench scramble` and checker, and under shell agents
+that rewrite and rename files. A follower is paused while the leader hands over, so that a new leader has an old follower. Neither test found a fault, and
+with workers upgraded before sequencers both fail. Reading found one: the release's command line cannot change a new group of sequencers, since it does not name the membership that it saw.
+
+**Not tried:** other faults during an upgrade, and a cluster large enough for gateways to relay workers' calls.

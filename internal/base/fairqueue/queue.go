@@ -91,15 +91,6 @@ func (q *Queue[T]) Push(tenant string, cost uint64, item T) error {
 	return nil
 }
 
-// Peek returns what Pop would.
-func (q *Queue[T]) Peek() (tenant string, item T, ok bool) {
-	if q.length == 0 {
-		return "", item, false
-	}
-	f := q.waiting.flows[0]
-	return f.tenant, f.items[0].item, true
-}
-
 // First returns the item that has waited longest of a tenant's.
 func (q *Queue[T]) First(tenant string) (item T, ok bool) {
 	if items := q.flow(tenant).items; len(items) > 0 {
@@ -133,13 +124,9 @@ func (q *Queue[T]) Remove(tenant string, matches func(T) bool) bool {
 }
 
 // Charge adds cost that was not known when the tenant's work started.
-func (q *Queue[T]) Charge(tenant string, cost uint64) { q.adjust(q.flow(tenant), float64(cost)) }
-
-// Refund takes back cost that was charged in advance and did not arise.
-func (q *Queue[T]) Refund(tenant string, cost uint64) { q.adjust(q.flow(tenant), -float64(cost)) }
-
-func (q *Queue[T]) adjust(f *flow[T], cost float64) {
-	f.tag += cost / f.weight
+func (q *Queue[T]) Charge(tenant string, cost uint64) {
+	f := q.flow(tenant)
+	f.tag += float64(cost) / f.weight
 	if len(f.items) > 0 {
 		heap.Fix(&q.waiting, f.index)
 	}

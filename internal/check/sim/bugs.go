@@ -13,12 +13,11 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// Bug is a mistake that the simulator can plant, from its own side of the real code's ports.
+// Bug is a mistake that the simulator can plant, from its own side of the real code's ports. The zero Bug is none.
 type Bug string
 
 // The bugs.
 const (
-	NoBug Bug = ""
 	// AcknowledgeBeforeSync has each sync of a sequencer's log take effect only at the next.
 	AcknowledgeBeforeSync Bug = "acknowledging before the sync"
 	// ReadPastApplied has a store that is behind answer with what it has.
