@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -33,6 +34,8 @@ type agent struct {
 	born, own time.Duration // own is what one pass of its script thinks
 	footprint reservation.Footprint
 	current   *attempt
+	ownLosses []fairness.Work
+	causes    map[cause]float32
 }
 
 // An attempt stands for a branch and the program on it. Each method is a stage, and schedules the next.
@@ -250,6 +253,7 @@ func (a *attempt) lose(stale []*pb.Stale) {
 	for _, s := range stale {
 		conflicts = append(conflicts, &api.Conflict{Path: strconv.FormatUint(s.Key, 36), Version: s.Version})
 	}
+	a.noteLoss(stale[0].Version)
 	if a.end(); a.start.Attempt == limits.Attempts {
 		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})
 		return

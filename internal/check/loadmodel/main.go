@@ -26,6 +26,7 @@ type settings struct {
 	trace.Options
 	drain            time.Duration
 	plain, mount     bool
+	judge            bool
 	failover, outage time.Duration
 	policy           reservation.Policy
 }
@@ -84,6 +85,7 @@ func run() error {
 	flag.DurationVar(&s.drain, "drain", s.drain, "the longest wait for receipts after that")
 	flag.BoolVar(&s.plain, "plain", false, "plain retry: six optimistic tries")
 	flag.BoolVar(&s.mount, "mount", false, "files under a rule are rewritten, as in a mount, and not edited by typed calls")
+	flag.BoolVar(&s.judge, "shares", false, "judge fair shares of commits too, which keeps every run in memory")
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
 	flag.DurationVar(&s.outage, "outage", s.outage, "for how long there is then no leader")
 	file := flag.String("trace", "", "play this file instead of a scenario")

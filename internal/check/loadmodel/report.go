@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -24,6 +25,7 @@ const (
 type tally struct {
 	landed, attempts, parked int
 	waits                    []float32 // added wait in seconds, infinite for a run that did not land
+	delays                   []delay
 	// late sums, over each quarter's samples, the runs that are live a second after their own time.
 	late [quarters]int
 }
@@ -33,6 +35,8 @@ type report struct {
 	all                      tally
 	labels                   map[string]*tally
 	samples                  [quarters]int
+
+	worstShare *fairness.Portion
 
 	killed, breaches           int
 	holdWrites, holdAll, token int // attempts
@@ -68,6 +72,9 @@ func (r *report) note(record *pb.Record) {
 // count notes a run's receipt, or that it has none.
 func (r *report) count(a *agent, receipt *api.Receipt) {
 	r.maxAborts, r.longestThink = max(r.maxAborts, receipt.GetConflictAborts()), max(r.longestThink, a.own)
+	if a.judge {
+		a.shares.add(a, receipt)
+	}
 	if receipt.GetOutcome() == api.Killed {
 		r.killed++
 	}
@@ -80,7 +87,9 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 		wait := math.Inf(1)
 		if receipt.GetOutcome() == api.Committed {
 			wait = (a.now - a.born - a.own).Seconds()
-			t.landed++
+			if t.landed++; wait >= leastDelay.Seconds() {
+				t.delays = append(t.delays, delay{float32(wait), a.causes})
+			}
 		}
 		t.waits, t.attempts = append(t.waits, float32(wait)), t.attempts+int(receipt.GetAttempts())
 		if parked > slowCommit {
@@ -112,6 +121,14 @@ func (t *tally) wait(quantile float64) float32 {
 	return t.waits[int(math.Ceil(quantile*float64(len(t.waits))))-1]
 }
 
+// share returns the worst window's part of a fair share.
+func (r *report) share() float64 {
+	if r.worstShare == nil {
+		return 1
+	}
+	return r.worstShare.Ratio
+}
+
 func (t *tally) parkedPercent() float64 { return 100 * float64(t.parked) / float64(max(t.landed, 1)) }
 
 // backlog returns the mean number of late runs in each quarter.
@@ -124,10 +141,10 @@ func (r *report) backlog(t *tally) (means [quarters]int) {
 
 func (r *report) print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\truns\tlanded\tattempts\tparked\tadded wait p50\tp99\tmax\tlate runs by quarter")
+	fmt.Fprintln(table, "\truns\tlanded\tattempts\tparked\tadded wait p50\tp99\tmax\tlate runs by quarter\tthe slowest hundredth's wait")
 	row := func(name string, t *tally) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.3f\t%.2f%%\t%.2f s\t%.1f s\t%.0f s\t%v\n", name, len(t.waits), t.landed,
-			float64(t.attempts)/float64(len(t.waits)), t.parkedPercent(), t.wait(0.5), t.wait(0.99), t.wait(1), r.backlog(t))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.3f\t%.2f%%\t%.2f s\t%.1f s\t%.0f s\t%v\t%s\n", name, len(t.waits), t.landed,
+			float64(t.attempts)/float64(len(t.waits)), t.parkedPercent(), t.wait(0.5), t.wait(0.99), t.wait(1), r.backlog(t), t.explain())
 	}
 	row("all", &r.all)
 	for _, name := range slices.Sorted(maps.Keys(r.labels)) {
@@ -138,4 +155,7 @@ func (r *report) print(out io.Writer) {
 		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.holdAll, r.token)
 	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run ended %.0f s after arrivals stopped\n",
 		r.longestThink.Seconds(), r.longestPark.Seconds(), r.drained.Seconds())
+	if r.worstShare != nil {
+		fmt.Fprintln(out, r.worstShare)
+	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
 // A trial is one random mix, under the policy and under plain retry.
@@ -47,9 +49,9 @@ func (t *trial) ratio() float64 {
 func (t *trial) String() string {
 	r := t.ours
 	return fmt.Sprintf("-seed %d -scale %g -mount=%t -failover %v -outage %v: landed %d of %d (plain %d), p99 %.1f s (plain %.1f), max %.0f s, "+
-		"parked %.2f%%, token %d, backlog %v, drained in %.0f s, longest think %.0f s",
+		"parked %.2f%%, token %d, backlog %v, drained in %.0f s, longest think %.0f s, worst share %.0f%% (plain %.0f%%); %s",
 		t.Seed, t.Scale, t.mount, t.failover, t.outage, r.all.landed, len(r.all.waits), t.plain.all.landed, r.all.wait(0.99), t.plain.all.wait(0.99),
-		r.all.wait(1), r.all.parkedPercent(), r.token, r.backlog(&r.all), r.drained.Seconds(), r.longestThink.Seconds())
+		r.all.wait(1), r.all.parkedPercent(), r.token, r.backlog(&r.all), r.drained.Seconds(), r.longestThink.Seconds(), 100*r.share(), 100*t.plain.share(), r.all.explain())
 }
 
 // survey plays mixes with successive seeds, and prints a line for each and a summary.
@@ -64,7 +66,7 @@ func survey(s settings, mixes int, out io.Writer) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	var landed, plainLanded, worse, parked, slow int
+	var landed, plainLanded, worse, parked, slow, short, plainShort int
 	var ratios []float64
 	count := func(total *int, is bool) {
 		if is {
@@ -79,11 +81,16 @@ func survey(s settings, mixes int, out io.Writer) error {
 		count(&worse, t.ratio() > 1)
 		count(&parked, r.all.parkedPercent() > 1)
 		count(&slow, r.drained > time.Minute+3*r.longestThink)
+		count(&short, r.share() < fairness.Promised)
+		count(&plainShort, t.plain.share() < fairness.Promised)
 		ratios = append(ratios, t.ratio())
 	}
 	slices.Sort(ratios)
 	fmt.Fprintf(out, "%d mixes: all runs landed in %d (plain retry: %d); p99 was worse than plain retry's in %d, and its ratio was %.2f at the median and %.2f at worst; "+
 		"%d parked over 1%% of commits; %d took over a minute and three longest thinks to drain\n",
 		mixes, landed, plainLanded, worse, ratios[mixes/2], ratios[mixes-1], parked, slow)
+	if s.judge {
+		fmt.Fprintf(out, "a tenant was short of its share in %d (plain retry: %d)\n", short, plainShort)
+	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/bench/trace"
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -41,6 +42,9 @@ type world struct {
 	live     map[string]*agent
 	bySerial map[uint64]*agent
 	report   *report
+	// shares and authors, the tenant of each version, are nil unless shares are judged.
+	shares  *shareTrial
+	authors map[uint64]string
 	// observe, if set, sees every batch.
 	observe func(index uint64, batch *pb.Batch)
 }
@@ -49,6 +53,9 @@ func newWorld(s settings, source trace.Source) *world {
 	w := &world{
 		settings: s, source: source, files: newWorkspace(source.Header()), state: ledger.NewState(12), random: rand.New(rand.NewPCG(uint64(s.Seed), 0)),
 		live: map[string]*agent{}, bySerial: map[uint64]*agent{}, report: &report{labels: map[string]*tally{}},
+	}
+	if s.judge {
+		w.shares, w.authors = &shareTrial{}, map[uint64]string{}
 	}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{Policy: &w.policy})
 	return w
@@ -121,6 +128,9 @@ func (w *world) logged(batch *pb.Batch) {
 			if w.report.count(a, end.Receipt); a.current != nil {
 				a.current.end()
 			}
+			if w.judge && end.Commit != nil {
+				w.authors[end.Commit.Version] = a.Tenant
+			}
 		}
 		if end.GetCommit() != nil {
 			w.files.apply(end.Commit)
@@ -175,6 +185,9 @@ func (w *world) failOver() {
 	if err != nil {
 		panic(err)
 	}
+	if at := w.now - w.report.began; w.judge {
+		w.shares.faults = append(w.shares.faults, fairness.Fault{Kind: fairness.NoMajority, From: at, To: at + w.outage})
+	}
 	for i := range w.replies {
 		w.replies[i].Response = &pb.Response{Status: pb.Response_NOT_LEADER}
 	}
@@ -191,6 +204,7 @@ func (w *world) playUntil(done func() bool) {
 		}
 		if w.now%time.Second < tick {
 			r.sample(w)
+			w.sampleWaits()
 		}
 	}
 }
@@ -222,6 +236,9 @@ func (w *world) play() (*report, error) {
 	r.drained = w.now - end
 	for _, a := range w.live {
 		r.count(a, nil)
+	}
+	if w.judge {
+		r.worstShare = w.shares.worst(w.source.Header())
 	}
 	return r, nil
 }
