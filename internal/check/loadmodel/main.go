@@ -13,7 +13,9 @@ package main
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"runtime/debug"
 	"time"
 
@@ -26,6 +28,7 @@ type settings struct {
 	trace.Options
 	drain            time.Duration
 	plain, mount     bool
+	backlog time.Duration
 	judge            bool
 	failover, outage time.Duration
 	policy           reservation.Policy
@@ -86,6 +89,7 @@ func run() error {
 	flag.BoolVar(&s.plain, "plain", false, "plain retry: six optimistic tries")
 	flag.BoolVar(&s.mount, "mount", false, "files under a rule are rewritten, as in a mount, and not edited by typed calls")
 	flag.BoolVar(&s.judge, "shares", false, "judge fair shares of commits too, which keeps every run in memory")
+	flag.DurationVar(&s.backlog, "backlog", 0, "workers are full while runs arrive: they report this long a queue, and an attempt waits about as long for its sandbox")
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
 	flag.DurationVar(&s.outage, "outage", s.outage, "for how long there is then no leader")
 	file := flag.String("trace", "", "play this file instead of a scenario")
@@ -105,6 +109,7 @@ func run() error {
 	r, err := play()
 	if err == nil {
 		r.print(os.Stdout)
+		if reservation.XDebug != 0 { for _, k := range slices.Sorted(maps.Keys(reservation.Stats)) { fmt.Println(k, reservation.Stats[k]) } } //XX
 	}
 	return err
 }

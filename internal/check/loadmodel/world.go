@@ -41,6 +41,7 @@ type world struct {
 
 	live     map[string]*agent
 	bySerial map[uint64]*agent
+	arrived map[string]int // by tenant, since the last heartbeat
 	report   *report
 	// shares and authors, the tenant of each version, are nil unless shares are judged.
 	shares  *shareTrial
@@ -52,7 +53,7 @@ type world struct {
 func newWorld(s settings, source trace.Source) *world {
 	w := &world{
 		settings: s, source: source, files: newWorkspace(source.Header()), state: ledger.NewState(12), random: rand.New(rand.NewPCG(uint64(s.Seed), 0)),
-		live: map[string]*agent{}, bySerial: map[uint64]*agent{}, report: &report{labels: map[string]*tally{}},
+		live: map[string]*agent{}, arrived: map[string]int{}, bySerial: map[uint64]*agent{}, report: &report{labels: map[string]*tally{}},
 	}
 	if s.judge {
 		w.shares, w.authors = &shareTrial{}, map[uint64]string{}
@@ -118,6 +119,7 @@ func (w *world) logged(batch *pb.Batch) {
 		if breached := record.GetBreached(); breached != nil {
 			if a := w.bySerial[breached.Serial].current; !a.over {
 				a.stale, a.pinned = append(a.stale, &pb.Stale{Key: breached.Key, Version: breached.Version}), true
+				a.breached = true
 				a.stopIfDoomed()
 			}
 		}
@@ -147,8 +149,26 @@ func (w *world) ask(request *pb.Request) (response *pb.Response) {
 	return response
 }
 
+// full reports whether the workers have a backlog.
+func (w *world) full() bool { return w.backlog > 0 && w.now < w.report.began+w.report.duration }
+
+// sandboxWait draws how long an attempt takes to start.
+func (w *world) sandboxWait() time.Duration {
+	if !w.full() {
+		return startTime
+	}
+	return startTime + time.Duration(w.random.ExpFloat64()*float64(w.backlog))
+}
+
 func (w *world) heartbeat() {
 	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
+	if w.full() {
+		for tenant, runs := range w.arrived {
+			waiting := float64(runs) * w.backlog.Seconds()
+			beat.Demands = append(beat.Demands, &pb.Demand{Tenant: tenant, WaitingRuns: uint32(waiting), WaitingUs: int64(1000 * waiting), WorkUs: int64(1000 * runs)})
+		}
+	}
+	clear(w.arrived)
 	w.send(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}}, func(*pb.Response) {})
 	w.after(time.Second, w.heartbeat)
 }
@@ -217,6 +237,7 @@ func (w *world) offer(run *trace.Run) {
 		}
 	}
 	w.live[a.ID] = a
+	w.arrived[a.Tenant]++
 	a.accept()
 }
 

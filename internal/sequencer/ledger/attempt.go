@@ -83,7 +83,7 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 
 // protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
 func (l *Leader) protect(r *run, request reservation.Request, call *pb.Reserve) {
-	if l.parking.Allows() && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
+	if (l.parking.Allows() || r.reserver().Insists) && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
 		l.hold(r, request, call.Wanted.Names)
 	}
 }

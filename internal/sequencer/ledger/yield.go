@@ -50,7 +50,7 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	other, t := l.state.runs.logged(blocker.Serial), r.tenant
-	if r.owner.WaitsForProtectedRead() && l.clock-r.wait.since >= reservation.LongestProtection && len(other.chunks) == 0 {
+	if r.owner.WaitsForProtectedRead() && (l.clock-r.wait.since >= reservation.LongestProtection || other.age >= l.parking.Lapse() && !other.owner.Ahead) && len(other.chunks) == 0 {
 		l.state.reservations.LetPass(r.owner)
 		return
 	} else if other.tenant == t {
@@ -65,8 +65,10 @@ func (l *Leader) makeWay(r *run) {
 	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
 	switch paused := other.tenant.Paused; {
 	case isFence && (outranks || paused), abortable && (outranks && flood || atStake):
+		reservation.Stat(fmt.Sprint("share pass fence ", isFence, " flood ", flood, " long ", other.owner.Count() > 200, " wide ", r.wait.cost > 50))
 		l.state.reservations.LetPass(r.owner)
 	case atStake || paused:
+		reservation.Stat("share kill")
 		l.killRun(other, api.ReasonFairness, fmt.Sprintf(
 			"Its reservation held back commits that tenant %s needed for its share. Read less, or use --dry-run and then apply.", t.Name))
 	}

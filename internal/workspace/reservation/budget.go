@@ -59,7 +59,23 @@ func (b *Budget) Lasted(length time.Duration) {
 }
 
 // Allows reports whether one more commit may be parked for a slow attempt's sake.
-func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= parkedShare*b.commits }
+func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= XShare*b.commits }
+
+func (b *Budget) Lapse() time.Duration { return time.Duration(XLapse * max(b.slow, float64(leastAtStake))) }
+
+func (b *Budget) ProtectAt(age time.Duration) time.Duration {
+	if !b.Allows() {
+		return 0
+	}
+	if XSpent > 0 && float64(age) > b.slow*XSpent {
+		return 0
+	}
+	if XSpent < 0 {
+		age = 0
+	}
+	fill := (b.parked+float64(b.parkedNow+1)) / (XShare*b.commits)
+	return max(soonest, time.Duration(b.slow*(XAge+XRise*max(fill-0.8, 0)*5))-age)
+}
 
 // ProtectAfter returns when an attempt should hold its reads, or 0 for never. The last before it would reserve does so at once.
 func (b *Budget) ProtectAfter(aborts, reserveAfter uint32) time.Duration {

@@ -28,6 +28,9 @@ type Owner struct {
 	Aborts uint32
 	// Yields says that its attempt is below the level All. What it holds gives way to others, as wait.go describes.
 	Yields bool
+	Insists bool
+	Ahead bool
+	at time.Duration
 
 	shared, exclusive []keys.Key
 	token             bool
@@ -117,7 +120,7 @@ func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 // Hold records that the owner holds more keys, none of which it held before.
 func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	if len(o.shared) == 0 {
-		o.granted = t.tickets
+		o.granted, o.at = t.tickets, t.now
 	}
 	for _, key := range shared {
 		l := t.lock(key)

@@ -46,6 +46,7 @@ type Request struct {
 	Firm bool
 	// Urgent passes every reader that yields.
 	Urgent bool
+	Ahead bool
 }
 
 type wait struct {
@@ -98,7 +99,10 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	previous := w.obstacle
 	t.detach(o)
 	found := t.readerInTheWay(o, request)
-	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && t.joinBatch(o, request) {
+	if XFirm > 1 && found.blocker != nil && !found.blocker.Yields {
+		w.admitted = false
+	}
+	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && len(request.Later) < manyReads && t.joinBatch(o, request) {
 		return false
 	}
 	if o.ticket == 0 {
@@ -217,7 +221,7 @@ func (o *Owner) WaitsForProtectedRead() bool {
 func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
 
 func (o *Owner) yielding() bool {
-	return o.Yields && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
+	return o.Yields && !o.Ahead && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
 }
 
 // last returns the last of the owners that the waiter must wait for, of those that count.
@@ -244,12 +248,28 @@ func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obsta
 
 func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 	reader := func(key keys.Key, l *lock) obstacle {
-		urgent := request.Urgent || slices.Contains(l.writers, o) || l.batch != nil && l.batch.drainedAt != 0
+		urgent := request.Urgent || slices.Contains(l.writers, o) || XUrg > 0 && l.batch != nil && l.batch.drainedAt != 0
+		holds := slices.Contains(l.writers, o)
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
-			cameLater := o.ticket != 0 && other.granted >= o.ticket
+			cameLater := o.ticket != 0 && other.granted >= o.ticket && !(XSenior > 0 && other.Ahead && other.ticket < o.ticket)
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
-			return !other.Yields || !urgent && !cameLater && !smaller && !other.yielding()
+			return !other.Yields || (!urgent || other.Insists && !holds) && !cameLater && !smaller && !other.yielding()
 		})
+	}
+	if request.Purpose == Start && !request.Firm && len(request.Exclusive) == 0 {
+		found := t.find(request.Later, reader)
+		missed := XMiss > 0 && found.blocker != nil && !found.blocker.Yields && o.ticket != 0 && found.blocker.granted >= o.ticket
+		if o.Ahead = o.Ahead || missed || XWide > 0 && len(request.Later) >= manyReads; o.Ahead {
+			return obstacle{}
+		}
+		return found
+	}
+	if XFirm > 0 && request.Purpose == Start && request.Firm {
+		return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, func(key keys.Key, l *lock) obstacle {
+			return o.last(l.readers, key, aReader, func(other *Owner) bool {
+				return !other.Yields && slices.ContainsFunc(other.intents, func(key keys.Key) bool { return has(request.Shared, key) })
+			})
+		}))
 	}
 	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
 }
@@ -263,6 +283,14 @@ func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
 	}
 	if request.Purpose == Commit {
 		return t.find(request.Exclusive, holder)
+	}
+	if XStrict > 0 && request.Purpose == Start {
+		if found := t.find(request.Shared, func(key keys.Key, l *lock) obstacle {
+			return o.last(l.intents[:l.intentsBefore(o.ticket)], key, aPlaceInLine, func(other *Owner) bool { return other.wait != nil && other.wait.purpose != Start && other.wait.kind == aReader })
+		}); found.blocker != nil {
+			Stat("held back")
+			return found
+		}
 	}
 	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
 }
