@@ -3,6 +3,8 @@ package e2e
 import (
 	"fmt"
 	"testing"
+
+	"github.com/branchyard/branchyard/api"
 )
 
 // A run that is stopped early has not shown whether it writes what it lost. If it held that file
@@ -25,4 +27,21 @@ func TestRunsThatLoseAFileWhichTheyOnlyReadShareIt(t *testing.T) {
 		}
 	}
 	contains(t, c.ok("reservations"), "first", "second", "holding")
+}
+
+// Stopped early, a run that hangs would come to reserve what it reads, and block its writers until the time limit.
+func TestOnABusyClusterARunThatHangsNeverReserves(t *testing.T) {
+	c := up(t, "--workers", "1", "--allow-inline")
+	for landed := 0; landed < 300; {
+		landed += c.bench("commit-path", "--duration", "1s", "--scale", "0.01", "--concurrency", "16").Committed
+	}
+	c.sh("touch popular")
+	c.ok("run", "--detach", "--id", "hung", "--timeout", "15s", "--", "sh", "-c", `cat popular; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
+	for attempt := 1; attempt <= 4; attempt++ {
+		c.awaitOutput("hung", fmt.Sprint("attempt ", attempt))
+		c.sh("echo changed >> popular")
+	}
+	if receipt := c.receipt("hung"); receipt.Reason != api.ReasonTimeLimit || receipt.Attempts != 4 {
+		t.Errorf("it ended for %q in attempt %d", receipt.Reason, receipt.Attempts)
+	}
 }

@@ -34,8 +34,6 @@ type agent struct {
 	born, own time.Duration // own is what one pass of its script thinks
 	footprint reservation.Footprint
 	current   *attempt
-	finished bool
-	log []string //XX
 	ownLosses []fairness.Work
 	causes    map[cause]float32
 }
@@ -50,12 +48,12 @@ type attempt struct {
 	step        int
 	watcher     *watcher
 
-	fork              uint64
-	began, advanced   time.Duration
-	served            []touch
-	mutations         []*pb.Mutation
-	stale             []*pb.Stale // of what was served
-	pinned, protected, breached bool
+	fork                       uint64
+	began, advanced            time.Duration
+	served                     []touch
+	mutations                  []*pb.Mutation
+	stale                      []*pb.Stale // of what was served
+	pinned, protected, onTrial bool
 
 	// Its longest pause so far came after these many touches and mutations.
 	longest                       time.Duration
@@ -92,12 +90,11 @@ func (a *agent) accept() {
 
 func (a *agent) begin(response *pb.Response, footprint *pb.Footprint) {
 	start := response.Start
-	a.logf("begin%d w=%v all=%v", start.Attempt, start.HoldsWrites, start.Reserving) //XX
-	if reservation.XDebug != 0 { reservation.Stat(fmt.Sprintf("began %v att %d w %v all %v", a.Label=="wide", start.Attempt, start.HoldsWrites, start.Reserving)) } //XX
 	a.current = &attempt{
 		agent: a, start: start, fork: response.Head, began: a.now, advanced: a.now, held: reservation.NewHoldings(start, footprint), unexplained: a.footprint.Unexplained(start),
 		id: &pb.Attempt{Run: a.ID, Serial: start.Serial, Number: start.Attempt, Incarnation: incarnation},
 	}
+	a.current.onTrial = a.footprint.OnTrial(start)
 	a.current.watcher = &watcher{a.current}
 	a.bySerial[start.Serial] = a
 	a.current.wait(a.sandboxWait(), a.current.enter)
@@ -140,7 +137,7 @@ func (a *attempt) proceed() {
 	a.thinking = false
 	s, found := a.nextStretch()
 	if !found {
-		a.done, a.finished = true, true
+		a.done, a.footprint.Finished = true, true
 		a.wait(time.Duration(len(a.mutations))*fileTime, a.submit)
 		return
 	}
@@ -191,9 +188,9 @@ func (a *attempt) admit(touches []touch, then func()) {
 	}
 	a.calling = true
 	a.call(a.id, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: a.fork}}}, func(response *pb.Response) {
-		if a.calling = false; response.Status == pb.Response_CONFLICT {
+		if a.calling = false; response.Status == pb.Response_CONFLICT && !a.onTrial {
 			a.lose(response.Stale)
-		} else if len(a.stale) > 0 && (a.start.Reserving || a.finished || float64(a.start.Attempt) < reservation.XTrial) {
+		} else if len(a.stale) > 0 && !a.onTrial {
 			a.lose(a.stale)
 		} else {
 			a.held.Note(slices.Concat(wanted.Reads, wanted.Writes))
@@ -240,8 +237,7 @@ func (a *attempt) stopIfDoomed() {
 	a.wait(stopTime, func() {
 		goesOn := !a.thinking && len(a.served) >= manyKeys ||
 			slices.ContainsFunc(a.stale, func(s *pb.Stale) bool { return slices.Contains(a.unexplained, s.Key) })
-		goesOn = goesOn || !a.finished && float64(a.start.Attempt) >= reservation.XTrial
-		if !a.done && !a.calling && (a.start.Reserving || !goesOn) {
+		if !a.done && !a.calling && !a.onTrial && (a.start.Reserving || !goesOn) {
 			a.lose(a.stale)
 		}
 	})
@@ -267,8 +263,6 @@ func (a *attempt) lose(stale []*pb.Stale) {
 	for _, s := range stale {
 		conflicts = append(conflicts, &api.Conflict{Path: strconv.FormatUint(s.Key, 36), Version: s.Version})
 	}
-	if reservation.XDebug != 0 && a.start.Attempt >= 3 { reservation.Stat(fmt.Sprintf("lost %v att %d prot %v breach %v done %v", a.Label=="wide", a.start.Attempt, a.protected, a.breached, a.done)) } //XX
-	a.logf("lose br=%v done=%v", a.breached, a.done) //XX
 	a.noteLoss(stale[0].Version)
 	if a.end(); a.start.Attempt == limits.Attempts {
 		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})

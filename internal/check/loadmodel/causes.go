@@ -10,7 +10,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reservation" //XX
 )
 
 // A cause is one reason for added wait.
@@ -64,7 +63,6 @@ func (w *world) sampleWaits() {
 		}
 		for _, r := range response.Reservations {
 			if a := w.live[r.Run]; a != nil && next[r.Run] != "" {
-				if b := w.live[next[r.Run]]; b != nil && reservation.XDebug != 0 { if s := fmt.Sprintf("%s>%s@%d/att%d", doing(a, r), b.Label, b.current.began/time.Second, b.current.start.Attempt); len(a.log) == 0 || !strings.HasSuffix(a.log[len(a.log)-1], s) { a.logf("%s", s) } } //XX
 				a.blame(cause{doing(a, r), w.endOfChain(r.Run, next)})
 			}
 		}

@@ -13,9 +13,7 @@ package main
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"runtime/debug"
 	"time"
 
@@ -28,7 +26,7 @@ type settings struct {
 	trace.Options
 	drain            time.Duration
 	plain, mount     bool
-	backlog time.Duration
+	backlog          time.Duration
 	judge            bool
 	failover, outage time.Duration
 	policy           reservation.Policy
@@ -109,7 +107,6 @@ func run() error {
 	r, err := play()
 	if err == nil {
 		r.print(os.Stdout)
-		if reservation.XDebug != 0 { for _, k := range slices.Sorted(maps.Keys(reservation.Stats)) { fmt.Println(k, reservation.Stats[k]) } } //XX
 	}
 	return err
 }

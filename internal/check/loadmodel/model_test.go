@@ -107,6 +107,16 @@ func TestRandomMixesLand(t *testing.T) {
 	}
 }
 
+// Runs that hang read a file that everyone reads, and that keeps changing.
+func TestHungRunsDoNotComeToReserve(t *testing.T) {
+	t.Parallel()
+	s := defaults()
+	s.Scenario, s.Seed, s.Scale, s.Duration = "random-mix", 70027, 0.015, 3*time.Minute
+	if r := playChecked(t, s, generate(t, s)); !r.allLanded() || r.all.wait(1) > 60 {
+		t.Error("runs waited for minutes")
+	}
+}
+
 // wanderers is a trace whose runs choose their paths by what they have read, in a crowded workspace.
 type wanderers struct {
 	trace.Source

@@ -12,7 +12,6 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/reservation" //XX
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
@@ -88,7 +87,6 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 		wait := math.Inf(1)
 		if receipt.GetOutcome() == api.Committed {
 			wait = (a.now - a.born - a.own).Seconds()
-			if t == &r.all && reservation.XDebug != 0 && wait > reservation.X("SHOW", 80) && (a.Label == "wide" || a.Label == "long" || wait > reservation.X("SHOWALL", 200)) { fmt.Println(a.Label, "born", a.born/time.Second, "own", a.own, "end", a.now/time.Second, a.log) } //XX
 			if t.landed++; wait >= leastDelay.Seconds() {
 				t.delays = append(t.delays, delay{float32(wait), a.causes})
 			}

@@ -5,7 +5,6 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -35,9 +34,6 @@ func newTrial(s settings, seed int64) *trial {
 
 func (t *trial) play() (err error) {
 	if t.ours, err = t.settings.play(); err == nil {
-		if t.plain = t.ours; os.Getenv("NOPLAIN") != "" { //XX
-			return nil
-		}
 		plain := t.settings
 		plain.plain = true
 		t.plain, err = plain.play()

@@ -41,7 +41,7 @@ type world struct {
 
 	live     map[string]*agent
 	bySerial map[uint64]*agent
-	arrived map[string]int // by tenant, since the last heartbeat
+	arrived  map[string]int // by tenant, since the last heartbeat
 	report   *report
 	// shares and authors, the tenant of each version, are nil unless shares are judged.
 	shares  *shareTrial
@@ -119,7 +119,6 @@ func (w *world) logged(batch *pb.Batch) {
 		if breached := record.GetBreached(); breached != nil {
 			if a := w.bySerial[breached.Serial].current; !a.over {
 				a.stale, a.pinned = append(a.stale, &pb.Stale{Key: breached.Key, Version: breached.Version}), true
-				a.breached = true
 				a.stopIfDoomed()
 			}
 		}

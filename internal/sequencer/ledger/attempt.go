@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -83,10 +84,26 @@ func (l *Leader) extend(r *run, call *pb.Reserve) *pb.Response {
 
 // protect holds an optimistic attempt's reads, unless it is too late for that or others should not wait for it.
 func (l *Leader) protect(r *run, request reservation.Request, call *pb.Reserve) {
-	if (l.parking.Allows() || r.reserver().Insists) && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
+	if (l.parking.Allows() || l.insists(r)) && len(l.state.appendStale(nil, call.Since, request.Shared...)) == 0 {
 		l.hold(r, request, call.Wanted.Names)
 	}
 }
+
+// advise tells an attempt that starts below the level All when to ask for that, and whether it may be stopped early.
+func (l *Leader) advise(start *pb.Start) {
+	var age time.Duration
+	var insists bool
+	if start.Attempt > 1 {
+		r := l.state.runs.logged(start.Serial)
+		age, insists = l.now.Sub(time.Unix(0, r.UnixNs)), l.insists(r)
+		start.MustFinish = l.policy.LastChance(r.aborts) && l.parking.Busy()
+	}
+	if l.policy.Protect {
+		start.ProtectAfterMs = uint32(l.parking.ProtectAfter(age, insists).Milliseconds())
+	}
+}
+
+func (l *Leader) insists(r *run) bool { return l.state.reservations.Insists(r.owner, r.aborts) }
 
 // retry counts an abort, and starts the next attempt. It returns nil if that must wait.
 func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {

@@ -258,18 +258,8 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 	}
 	response.Head, response.ConfigEpoch = l.state.head, l.state.config.Epoch
 	l.winners.name(response.Stale)
-	if start := response.Start; start != nil && !start.Reserving && l.policy.Protect {
-		start.ProtectAfterMs = uint32(l.parking.ProtectAfter(start.Attempt-1, l.policy.ReserveAfter).Milliseconds())
-		if reservation.XAge > 0 {
-			var age time.Duration
-			if start.Attempt > 1 {
-				age = l.now.Sub(time.Unix(0, l.state.runs.bySerial(start.Serial).UnixNs))
-			}
-			start.ProtectAfterMs = uint32(l.parking.ProtectAt(age).Milliseconds())
-		}
-		if start.Attempt > 1 && l.state.runs.bySerial(start.Serial).reserver().Insists {
-			start.ProtectAfterMs = 100
-		}
+	if start := response.Start; start != nil && !start.Reserving {
+		l.advise(start)
 	}
 	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
 		l.refusals.add(accept, response.Refusal)

@@ -78,7 +78,6 @@ func (r *run) reserver() *reservation.Owner {
 		r.owner = &reservation.Owner{Serial: r.Serial}
 	}
 	r.owner.Aborts, r.owner.Yields = r.aborts, !r.began.GetReserving()
-	r.owner.Insists = r.owner.Ahead || float64(r.aborts) >= reservation.XInsist
 	return r.owner
 }
 

@@ -134,19 +134,92 @@ func TestProtectedReadsParkCommitsOnlyWithinTheBudget(t *testing.T) {
 	c.start("one too many").submit(nil, create("c")).commits()
 }
 
-// The reader may be an agent that polls for the very file, and ends only once it has been stopped.
-func TestProtectedReadsParkACommitOnlySoLong(t *testing.T) {
+// busy returns a cluster that has lately landed many attempts of some length.
+func busy(t *testing.T, length time.Duration) *cluster {
 	c := settled(t)
+	var agents []*agent
 	for i := range 300 {
-		c.start(fmt.Sprint("quick", i)).submit(nil).commits()
+		agents = append(agents, c.start(fmt.Sprint("usual", i)))
 	}
-	poller, writer := c.start("poller"), c.start("writer")
-	poller.reserve(files("done"), nil).ok()
-	for waited := time.Duration(0); waited < reservation.LongestProtection; waited += time.Second {
-		writer.submit(nil, create("done")).waits()
-		c.pass(time.Second)
+	c.pass(length)
+	for _, a := range agents {
+		a.submit(nil).commits()
 	}
+	return c
+}
+
+// The reader may be hung, or an agent that polls for the very file and ends only once it has been stopped.
+func TestProtectedReadsParkACommitOnlySoLong(t *testing.T) {
+	for usual, longest := range map[time.Duration]time.Duration{0: 2 * time.Second, 10 * time.Second: 19 * time.Second, time.Minute: reservation.LongestProtection} {
+		c := busy(t, usual)
+		poller, writer := c.start("poller"), c.start("writer")
+		poller.reserve(files("done"), nil).ok()
+		for waited := time.Duration(0); waited < longest; waited += time.Second {
+			writer.submit(nil, create("done")).waits()
+			c.pass(time.Second)
+		}
+		c.pass(3 * time.Second)
+		same(t, c.ends["writer"].GetReceipt().GetOutcome(), api.Committed)
+		poller.check().is(pb.Response_CONFLICT)
+	}
+}
+
+func TestTheAttemptBeforeAReservationIsProtectedAndMustFinish(t *testing.T) {
+	same(t, settled(t).start("idle").losing(3).start.MustFinish, false)
+	c := busy(t, 10*time.Second)
+	third, fourth := c.start("third").losing(2), c.start("fourth").losing(3)
+	same(t, fmt.Sprint(third.start.MustFinish, fourth.start.MustFinish), "false true")
+	third.reserve(files("a", "b", "c"), nil).ok()
+	c.start("a").submit(nil, create("a")).waits()
+	c.start("b").submit(nil, create("b")).waits()
 	c.pass(time.Second)
+	fourth.reserve(files("x"), nil).ok()
+	c.start("over the budget").submit(nil, create("c")).commits()
+	c.start("parked all the same").submit(nil, create("x")).waits()
+}
+
+// retryWide reports the loss of one of many files that the attempt rewrote after thinking.
+func (a *agent) retryWide() *answer {
+	many := manyFiles("f")
+	footprint := &pb.Footprint{Reads: many, Writes: many, Late: many, Lost: many[:1]}
+	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Footprint: footprint, Conflicts: []*api.Conflict{{Path: "f0"}}}}})
+}
+
+func TestAWideWriterThinksWhileItsReadersDo(t *testing.T) {
+	c := busy(t, 0)
+	reader, wide := c.start("reader").holding(files("f7"), nil), c.start("wide")
+	wide.began(wide.retryWide()).reserve(files("input"), nil).ok()
+	wide.reserve(nil, manyFiles("f")).waits()
+	c.pass(20 * time.Second)
+	c.start("bystander").submit(nil, create("f8")).commits()
+	later := c.start("later").submit(nil, create("input")).waits()
+	taken := wide.reserve(nil, manyFiles("f")).waits()
+	reader.submit(nil).commits()
+	wide.fork = taken.ok().Head
+	same(t, wide.submit(files("input"), create("f7")).commits().ConflictAborts, 1)
+	later.commits()
+}
+
+func TestAWriterThatMissedItsTurnRunsAhead(t *testing.T) {
+	c := settled(t)
+	first, writer, next := c.start("first").holding(files("x"), nil), c.start("writer"), c.start("next")
+	writer.retryLate("x").waits()
+	next.retry("", files("x"), nil).waits()
+	first.submit(nil).commits()
+	writer.began(writer.retryLate("x"))
+	c.pass(time.Second)
+	next.holding(files("x"), nil)
+	writer.began(writer.retryLate("x")).reserve(nil, files("x")).waits()
+}
+
+func TestABatchWaitsForAWriterThatIsParkedAtAnotherKey(t *testing.T) {
+	c := settled(t)
+	elsewhere, writer, reader := c.start("elsewhere").holding(files("y"), nil), c.start("writer"), c.start("reader")
+	writer.submit(nil, create("x"), create("y")).waits()
+	reader.retry("", files("x"), nil).waits()
+	c.pass(20 * time.Second)
+	elsewhere.submit(nil).commits()
 	same(t, c.ends["writer"].GetReceipt().GetOutcome(), api.Committed)
-	poller.check().is(pb.Response_CONFLICT)
+	c.pass(time.Second)
+	reader.holding(files("x"), nil)
 }

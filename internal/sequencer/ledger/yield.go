@@ -50,7 +50,7 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	other, t := l.state.runs.logged(blocker.Serial), r.tenant
-	if r.owner.WaitsForProtectedRead() && (l.clock-r.wait.since >= reservation.LongestProtection || other.age >= l.parking.Lapse() && !other.owner.Ahead) && len(other.chunks) == 0 {
+	if r.owner.WaitsForProtectedRead() && l.protectionIsOver(other, r) {
 		l.state.reservations.LetPass(r.owner)
 		return
 	} else if other.tenant == t {
@@ -65,13 +65,18 @@ func (l *Leader) makeWay(r *run) {
 	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
 	switch paused := other.tenant.Paused; {
 	case isFence && (outranks || paused), abortable && (outranks && flood || atStake):
-		reservation.Stat(fmt.Sprint("share pass fence ", isFence, " flood ", flood, " long ", other.owner.Count() > 200, " wide ", r.wait.cost > 50))
 		l.state.reservations.LetPass(r.owner)
 	case atStake || paused:
-		reservation.Stat("share kill")
 		l.killRun(other, api.ReasonFairness, fmt.Sprintf(
 			"Its reservation held back commits that tenant %s needed for its share. Read less, or use --dry-run and then apply.", t.Name))
 	}
+}
+
+// protectionIsOver reports whether a reader below the level All has kept a writer waiting for long enough.
+// One that runs ahead has shown that it ends, and one that has logged chunks has no other attempt.
+func (l *Leader) protectionIsOver(reader, writer *run) bool {
+	lapsed := l.parking.Lapsed(reader.age) && !reader.owner.RunsAhead()
+	return len(reader.chunks) == 0 && (lapsed || l.clock-writer.wait.since >= reservation.LongestProtection)
 }
 
 func (l *Leader) makeWayForAll() {

@@ -76,7 +76,7 @@ func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	}
 	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()
-	s.effects = nil
+	s.footprint.Finished, s.effects = s.footprint.Finished || s.effects != nil, nil
 	return s.sendRetry(&pb.Retry{Conflicts: conflicts, Repair: repair})
 }
 

@@ -138,7 +138,7 @@ func (s *session) guard() branch.Guard {
 	// Work that will be repaired or kept is worth finishing.
 	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
 	return branch.Guard{
-		Judge: judge{s}, StopEarly: !kept, Reserving: attempt.Reserving, Token: attempt.Token,
+		Judge: judge{s}, StopEarly: !kept && !s.footprint.OnTrial(attempt.Start), Reserving: attempt.Reserving, Token: attempt.Token,
 		Held: reservation.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,
 	}
 }

@@ -836,6 +836,8 @@ type Start struct {
 	ProtectAfterMs uint32 `protobuf:"varint,7,opt,name=protect_after_ms,json=protectAfterMs,proto3" json:"protect_after_ms,omitempty"`
 	// Others take turns at a key that the run has lost.
 	Rivals bool `protobuf:"varint,8,opt,name=rivals,proto3" json:"rivals,omitempty"`
+	// The run reserves if this attempt loses, and should first show that it ends. Unless one has, this attempt is not stopped early.
+	MustFinish bool `protobuf:"varint,9,opt,name=must_finish,json=mustFinish,proto3" json:"must_finish,omitempty"`
 	// The last attempt lost to another tenant's commit.
 	LostToOthers bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
 	// Set if the run has been restarted.
@@ -926,6 +928,13 @@ func (x *Start) GetProtectAfterMs() uint32 {
 func (x *Start) GetRivals() bool {
 	if x != nil {
 		return x.Rivals
+	}
+	return false
+}
+
+func (x *Start) GetMustFinish() bool {
+	if x != nil {
+		return x.MustFinish
 	}
 	return false
 }
@@ -2703,7 +2712,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
-	"\fSEARCH_AGAIN\x10\x14\"\xca\x02\n" +
+	"\fSEARCH_AGAIN\x10\x14\"\xeb\x02\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2712,7 +2721,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\x19.branchyard.cluster.EntryR\x05files\x12!\n" +
 	"\fholds_writes\x18\x06 \x01(\bR\vholdsWrites\x12(\n" +
 	"\x10protect_after_ms\x18\a \x01(\rR\x0eprotectAfterMs\x12\x16\n" +
-	"\x06rivals\x18\b \x01(\bR\x06rivals\x12$\n" +
+	"\x06rivals\x18\b \x01(\bR\x06rivals\x12\x1f\n" +
+	"\vmust_finish\x18\t \x01(\bR\n" +
+	"mustFinish\x12$\n" +
 	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\"]\n" +

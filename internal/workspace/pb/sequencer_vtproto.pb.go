@@ -331,6 +331,7 @@ func (m *Start) CloneVT() *Start {
 	r.HoldsWrites = m.HoldsWrites
 	r.ProtectAfterMs = m.ProtectAfterMs
 	r.Rivals = m.Rivals
+	r.MustFinish = m.MustFinish
 	r.LostToOthers = m.LostToOthers
 	r.LostWorker = m.LostWorker
 	if rhs := m.Files; rhs != nil {
@@ -1642,6 +1643,9 @@ func (this *Start) EqualVT(that *Start) bool {
 		return false
 	}
 	if this.Rivals != that.Rivals {
+		return false
+	}
+	if this.MustFinish != that.MustFinish {
 		return false
 	}
 	if this.LostToOthers != that.LostToOthers {
@@ -3391,6 +3395,16 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.MustFinish {
+		i--
+		if m.MustFinish {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Rivals {
 		i--
@@ -5487,6 +5501,9 @@ func (m *Start) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtectAfterMs))
 	}
 	if m.Rivals {
+		n += 2
+	}
+	if m.MustFinish {
 		n += 2
 	}
 	if m.LostToOthers {
@@ -8052,6 +8069,26 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rivals = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustFinish", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustFinish = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostToOthers", wireType)
@@ -13952,6 +13989,26 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rivals = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustFinish", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustFinish = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostToOthers", wireType)

@@ -27,7 +27,6 @@ type batch struct {
 	// What it last found in its way, and at which of its keys.
 	blocker *Owner
 	scanned int
-	shown *Owner
 
 	opened, drained time.Duration
 	// The table's count of tickets when it opened, and when the readers had gone. The second is zero until then.
@@ -103,9 +102,6 @@ func (t *Table) Tick(now time.Duration) {
 		if len(b.members) > 0 && !t.due(b) {
 			return false
 		}
-		if XDebug > 0 && len(b.members) > 0 {
-			println("batch opened", b.opened/time.Second, "drained", b.drained/time.Second, "starts", now/time.Second, "members", len(b.members), "keys", len(b.keys))
-		}
 		for _, o := range b.members {
 			t.admit(o)
 		}
@@ -126,37 +122,31 @@ func (t *Table) admit(o *Owner) {
 
 func (t *Table) due(b *batch) bool {
 	holdingUpAWriter := func(l *lock) *Owner {
-		if XNew > 0 {
-			for _, o := range l.intents {
-				if w := o.wait; w != nil && w.blocker != nil && w.kind == aReader && !w.blocker.Yields && w.purpose != Start && w.blocker.granted < b.drainedAt {
-					return w.blocker
-				}
-			}
+		if writer := first(l.intents, b.wouldOvertake); writer != nil {
+			return writer.wait.blocker
 		}
 		return first(l.readers, func(o *Owner) bool {
 			return len(l.intents) > 0 && !o.Yields && o.granted < max(b.openedAt, b.drainedAt)
 		})
 	}
 	if t.now < regroup || t.waits(b, holdingUpAWriter) {
-		if o := b.blocker; XDebug > 0 && o != nil && o != b.shown {
-			b.shown = o
-			println("  at", t.now/time.Second, "batch", b.opened/time.Second, b.drained/time.Second, "waits for reader: since", o.at/time.Second, "aborts", o.Aborts, "keys", o.Count(), "waits", o.Waits(), "token", o.token)
-		}
 		return false
 	}
 	if b.drainedAt == 0 {
 		b.drained, b.drainedAt = t.now, t.nextTicket()
-		for _, key := range b.keys {
-			for _, yielding := range t.locks[key].readers {
-				t.wakeDependents(yielding)
-			}
-		}
 	}
 	writer := func(l *lock) *Owner {
 		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
 	}
 	// Some writer always thinks for long, so they get half as long as the readers took.
-	return t.now-b.drained >= time.Duration(float64(b.drained-b.opened)*XGap) || !t.waits(b, writer)
+	return t.now-b.drained >= (b.drained-b.opened)/2 || !t.waits(b, writer)
+}
+
+// wouldOvertake reports whether a writer still waits, with its work done, for a holder from before the writers' turn.
+// That may be at a key that the batch does not read.
+func (b *batch) wouldOvertake(writer *Owner) bool {
+	w := writer.wait
+	return w != nil && w.purpose != Start && w.blocker != nil && w.blocker.granted < b.drainedAt && (w.kind == aReader || writer.ahead)
 }
 
 // waits reports whether a batch has anyone in its way at any of its keys.

@@ -7,9 +7,9 @@ import (
 
 // Protecting slow attempts
 //
-// The slowest runs make the tail of added wait: they are the likeliest to lose, and lose the most each time. So an attempt
-// that has outlasted most others holds what it has read, and one that has been aborted does so sooner. A writer then waits
-// for what is left of it, which is usually less than it would have lost.
+// The slowest runs make the tail of added wait: they are the likeliest to lose, and lose the most each time. So a run
+// that has outlasted most others holds what its attempt has read. A writer then waits for what is left of that, which is
+// usually less than it would have lost. But an attempt that goes on for much longer still is most likely hung, so the hold lapses.
 //
 // Nothing depends on such holds, and they must not cost commit latency its 99th percentile or grow into a convoy. So they
 // count only while few commits are parked, for whatever reason. A new leader starts without them.
@@ -20,7 +20,9 @@ const (
 	// parkedShare is the budget, as a share of the commits in about the last budgetWindow.
 	parkedShare, budgetWindow = 0.009, 2 * time.Minute
 	// slowShare of the attempts that commit run for long enough to be protected, though none that is under leastAtStake.
-	slowShare, leastAtStake = 0.05, time.Second
+	slowShare, leastAtStake = 0.02, time.Second
+	// A protected read lapses when its attempt is this many times as old as that.
+	lapse = 2
 	// LongestProtection bounds one writer's wait. The attempt may be waiting for that very write, and never end by itself.
 	LongestProtection = time.Minute
 	// soonest leaves an attempt time to make its first reads.
@@ -59,28 +61,25 @@ func (b *Budget) Lasted(length time.Duration) {
 }
 
 // Allows reports whether one more commit may be parked for a slow attempt's sake.
-func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= XShare*b.commits }
+func (b *Budget) Allows() bool { return b.parked+float64(b.parkedNow+1) <= parkedShare*b.commits }
 
-func (b *Budget) Lapse() time.Duration { return time.Duration(XLapse * max(b.slow, float64(leastAtStake))) }
+// Busy reports whether enough commits land for the budget to allow any, and for a hung holder to matter.
+func (b *Budget) Busy() bool { return parkedShare*b.commits >= 1 }
 
-func (b *Budget) ProtectAt(age time.Duration) time.Duration {
-	if !b.Allows() {
+// ProtectAfter returns when an attempt should hold its reads, or 0 for never, given the age of its run as it begins.
+// The budget goes to runs that can still be spared a long wait. One that has had it already must insist.
+func (b *Budget) ProtectAfter(age time.Duration, insists bool) time.Duration {
+	switch left := time.Duration(b.slow) - age; {
+	case insists && b.Busy():
+		return soonest
+	case left <= 0 || !b.Allows():
 		return 0
+	default:
+		return max(left, soonest)
 	}
-	if XSpent > 0 && float64(age) > b.slow*XSpent {
-		return 0
-	}
-	if XSpent < 0 {
-		age = 0
-	}
-	fill := (b.parked+float64(b.parkedNow+1)) / (XShare*b.commits)
-	return max(soonest, time.Duration(b.slow*(XAge+XRise*max(fill-0.8, 0)*5))-age)
 }
 
-// ProtectAfter returns when an attempt should hold its reads, or 0 for never. The last before it would reserve does so at once.
-func (b *Budget) ProtectAfter(aborts, reserveAfter uint32) time.Duration {
-	if !b.Allows() {
-		return 0
-	}
-	return max(soonest, time.Duration(b.slow*(1-float64(aborts)/float64(max(reserveAfter, 2)-1))))
+// Lapsed reports whether an attempt is too old for its reads to be protected.
+func (b *Budget) Lapsed(age time.Duration) bool {
+	return float64(age) >= lapse*max(b.slow, float64(leastAtStake))
 }

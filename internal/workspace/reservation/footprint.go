@@ -37,6 +37,8 @@ type Footprint struct {
 	uses  map[keys.Key]Use
 	order []keys.Key // of first use
 	names []string
+	// Finished says that an attempt has run to its end.
+	Finished bool
 }
 
 // Add records a use of a key. The name is for people, and may be empty.
@@ -73,6 +75,10 @@ func (f *Footprint) Unexplained(start *pb.Start) (lost []keys.Key) {
 	}
 	return lost
 }
+
+// OnTrial reports whether an attempt must run to its end even when it is doomed. A run that hangs loses every attempt that is
+// stopped early, and would come to hold all that it reads until its time limit. So a run shows that it ends before it reserves.
+func (f *Footprint) OnTrial(start *pb.Start) bool { return start.MustFinish && !f.Finished }
 
 // Encode returns the footprint as the sequencer takes it.
 func (f *Footprint) Encode() *pb.Footprint {

@@ -54,6 +54,9 @@ func (p Policy) Decide(aborts uint32, footprint *pb.Footprint) Level {
 	return Optimistic
 }
 
+// LastChance reports whether a run reserves if its attempt loses.
+func (p Policy) LastChance(aborts uint32) bool { return aborts+1 >= p.ReserveAfter }
+
 func lostAWrite(footprint *pb.Footprint) bool {
 	lost := sorted(footprint.GetLost())
 	return slices.ContainsFunc(footprint.GetWrites(), func(key keys.Key) bool { return has(lost, key) })

@@ -28,9 +28,6 @@ type Owner struct {
 	Aborts uint32
 	// Yields says that its attempt is below the level All. What it holds gives way to others, as wait.go describes.
 	Yields bool
-	Insists bool
-	Ahead bool
-	at time.Duration
 
 	shared, exclusive []keys.Key
 	token             bool
@@ -39,6 +36,7 @@ type Owner struct {
 	// ticket orders readers and writers by when they came. It lasts, with the intents, until the run ends.
 	ticket     uint64
 	intents    []keys.Key
+	ahead      bool // it runs again without waiting for the readers of what it will change
 	wait       *wait
 	dependents []*Owner // those whose wait names this owner
 }
@@ -120,7 +118,7 @@ func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 // Hold records that the owner holds more keys, none of which it held before.
 func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	if len(o.shared) == 0 {
-		o.granted, o.at = t.tickets, t.now
+		o.granted = t.tickets
 	}
 	for _, key := range shared {
 		l := t.lock(key)

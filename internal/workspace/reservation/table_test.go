@@ -27,7 +27,13 @@ func newPlayer(random *rand.Rand, serial uint64) *player {
 	extend := func(shared, exclusive []keys.Key) Request {
 		return Request{Purpose: Extend, Shared: shared, Exclusive: exclusive}
 	}
-	switch start := (Request{Exclusive: take(), Later: take()}); random.IntN(4) {
+	start := Request{Exclusive: take(), Later: take()}
+	if random.IntN(8) == 0 {
+		for range manyReads {
+			start.Later = append(start.Later, keys.Key(300+len(start.Later)))
+		}
+	}
+	switch random.IntN(4) {
 	case 0:
 	case 1:
 		p.Yields, p.requests = true, []Request{start, extend(nil, start.Later), extend(take(), nil)}
@@ -147,7 +153,7 @@ func TestLeaveToPassAHolderEndsWhenThatTakesTheToken(t *testing.T) {
 
 func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
 	var b Budget
-	if b.Allows() || b.ProtectAfter(3, 4) != 0 {
+	if b.Allows() || b.ProtectAfter(0, true) != 0 {
 		t.Fatal("a new budget allows parking")
 	}
 	random := rand.New(rand.NewPCG(1, 0))
@@ -155,8 +161,15 @@ func TestTheBudgetFindsTheSlowAttemptsAndStopsAtItsShare(t *testing.T) {
 		b.Lasted(time.Duration(random.Int64N(int64(20 * time.Second))))
 		b.Landed(false)
 	}
-	if first := b.ProtectAfter(0, 4); first < 17*time.Second || first > 22*time.Second || b.ProtectAfter(1, 4) >= first || b.ProtectAfter(3, 4) != soonest {
-		t.Fatalf("attempts are protected after %v, %v and %v", first, b.ProtectAfter(1, 4), b.ProtectAfter(3, 4))
+	first, retry := b.ProtectAfter(0, false), b.ProtectAfter(5*time.Second, false)
+	if first < 17*time.Second || first > 22*time.Second || retry != first-5*time.Second {
+		t.Fatalf("attempts are protected after %v and %v", first, retry)
+	}
+	if b.ProtectAfter(time.Minute, false) != 0 || b.ProtectAfter(time.Minute, true) != soonest {
+		t.Fatal("an old run must be protected only if it insists")
+	}
+	if b.Lapsed(30*time.Second) || !b.Lapsed(45*time.Second) {
+		t.Fatal("protection must lapse at twice the age of a slow attempt")
 	}
 	for b.Allows() {
 		b.Landed(true)

@@ -22,7 +22,10 @@ import (
 //     It gives them all up while it waits for a reader, which may take much longer than a turn.
 //   - An attempt does not start, and so holds nothing, while a reader holds what it will change later.
 //   - An attempt that Yields is in nobody's way while it waits for a reader. Its reads do not stop a writer that
-//     came before them, that would change more keys, that holds the key, that a batch waits for, or that is Urgent.
+//     came before them, that would change more keys, that holds the key, or that is Urgent.
+//
+// Two kinds of writer cannot count on fitting a whole attempt between two batches: a wide one, and one that has failed
+// to once. Those run ahead. They think while the readers do, keep their few reads, and wait at their late writes.
 
 // A Purpose says what a request is for.
 type Purpose uint8
@@ -44,9 +47,14 @@ type Request struct {
 	Later []keys.Key
 	// Firm marks a start at the level All or above.
 	Firm bool
-	// Urgent passes every reader that yields.
+	// Urgent passes every reader that yields, unless that insists.
 	Urgent bool
-	Ahead bool
+}
+
+func (r Request) wide() bool { return len(r.Later) >= manyReads && len(r.Shared) < manyReads }
+
+func (r Request) runsAhead(missedATurn bool) bool {
+	return len(r.Exclusive) == 0 && (r.wide() || missedATurn && !r.Firm)
 }
 
 type wait struct {
@@ -99,11 +107,16 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	previous := w.obstacle
 	t.detach(o)
 	found := t.readerInTheWay(o, request)
-	if XFirm > 1 && found.blocker != nil && !found.blocker.Yields {
-		w.admitted = false
-	}
-	if found.blocker == nil && request.Purpose == Start && request.Firm && !w.admitted && len(request.Later) < manyReads && t.joinBatch(o, request) {
-		return false
+	if request.Purpose == Start {
+		firmReader := found.blocker != nil && !found.blocker.Yields
+		if request.runsAhead(firmReader && o.cameBefore(found.blocker)) {
+			o.ahead, found = true, obstacle{}
+		}
+		// A member that misses its batch's start must not hold popular keys alone when that batch has ended.
+		w.admitted = w.admitted && !firmReader
+		if found.blocker == nil && request.Firm && !request.wide() && !w.admitted && t.joinBatch(o, request) {
+			return false
+		}
 	}
 	if o.ticket == 0 {
 		o.ticket = t.nextTicket()
@@ -153,7 +166,7 @@ func (t *Table) Withdraw(o *Owner) {
 			l.intents = slices.Delete(l.intents, i, i+1)
 		})
 	}
-	o.intents, o.ticket = nil, 0
+	o.intents, o.ticket, o.ahead = nil, 0, false
 }
 
 // Ready returns an owner whose obstacle has gone, or nil. Commits come first, and then the oldest.
@@ -218,10 +231,27 @@ func (o *Owner) WaitsForProtectedRead() bool {
 	return o.Waits() && o.wait.blocker != nil && o.wait.blocker.Yields && o.wait.kind == aReader
 }
 
+// Insists reports whether an attempt below the level All has its reads protected whatever the budget. One that runs ahead
+// does, and so does the last before its run would reserve, which parks fewer commits than reserving would. The owner may be nil.
+func (t *Table) Insists(o *Owner, aborts uint32) bool {
+	return o != nil && o.ahead || t.policy.LastChance(aborts)
+}
+
+// RunsAhead reports whether the owner thinks while readers still hold what it will change.
+func (o *Owner) RunsAhead() bool { return o.ahead }
+
+// cameBefore reports whether a writer was there before a reader. One that runs ahead keeps its place from attempt to attempt.
+func (o *Owner) cameBefore(reader *Owner) bool {
+	if reader.ahead {
+		return o.ticket != 0 && o.ticket < reader.ticket
+	}
+	return o.ticket != 0 && o.ticket <= reader.granted
+}
+
 func (o *Owner) parked() bool { return o.wait != nil && o.wait.purpose == Commit }
 
 func (o *Owner) yielding() bool {
-	return o.Yields && !o.Ahead && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
+	return o.Yields && o.Count() > 0 && o.wait != nil && o.wait.blocker != nil && o.wait.kind == aReader
 }
 
 // last returns the last of the owners that the waiter must wait for, of those that count.
@@ -248,28 +278,12 @@ func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obsta
 
 func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 	reader := func(key keys.Key, l *lock) obstacle {
-		urgent := request.Urgent || slices.Contains(l.writers, o) || XUrg > 0 && l.batch != nil && l.batch.drainedAt != 0
-		holds := slices.Contains(l.writers, o)
+		holdsIt := slices.Contains(l.writers, o)
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
-			cameLater := o.ticket != 0 && other.granted >= o.ticket && !(XSenior > 0 && other.Ahead && other.ticket < o.ticket)
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
-			return !other.Yields || (!urgent || other.Insists && !holds) && !cameLater && !smaller && !other.yielding()
+			givesWay := holdsIt || smaller || o.cameBefore(other) || request.Urgent && !t.Insists(other, other.Aborts) || other.yielding() && !other.ahead
+			return !other.Yields || !givesWay
 		})
-	}
-	if request.Purpose == Start && !request.Firm && len(request.Exclusive) == 0 {
-		found := t.find(request.Later, reader)
-		missed := XMiss > 0 && found.blocker != nil && !found.blocker.Yields && o.ticket != 0 && found.blocker.granted >= o.ticket
-		if o.Ahead = o.Ahead || missed || XWide > 0 && len(request.Later) >= manyReads; o.Ahead {
-			return obstacle{}
-		}
-		return found
-	}
-	if XFirm > 0 && request.Purpose == Start && request.Firm {
-		return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, func(key keys.Key, l *lock) obstacle {
-			return o.last(l.readers, key, aReader, func(other *Owner) bool {
-				return !other.Yields && slices.ContainsFunc(other.intents, func(key keys.Key) bool { return has(request.Shared, key) })
-			})
-		}))
 	}
 	return cmp.Or(t.find(request.Exclusive, reader), t.find(request.Later, reader))
 }
@@ -283,14 +297,6 @@ func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
 	}
 	if request.Purpose == Commit {
 		return t.find(request.Exclusive, holder)
-	}
-	if XStrict > 0 && request.Purpose == Start {
-		if found := t.find(request.Shared, func(key keys.Key, l *lock) obstacle {
-			return o.last(l.intents[:l.intentsBefore(o.ticket)], key, aPlaceInLine, func(other *Owner) bool { return other.wait != nil && other.wait.purpose != Start && other.wait.kind == aReader })
-		}); found.blocker != nil {
-			Stat("held back")
-			return found
-		}
 	}
 	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
 }
