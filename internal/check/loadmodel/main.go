@@ -91,6 +91,7 @@ func run() error {
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")
 	flag.DurationVar(&s.outage, "outage", s.outage, "for how long there is then no leader")
 	file := flag.String("trace", "", "play this file instead of a scenario")
+	calls := flag.String("record", "", "write the calls to this file, for the sequencer's BenchmarkDecidingThread")
 	mixes := flag.Int("mixes", 0, "play this many random mixes, each beside plain retry, at scales from 0.01 to -scale")
 	reserveAfter := flag.Uint("reserve-after", uint(s.policy.ReserveAfter), "aborts after which a run holds all that it touches")
 	flag.BoolVar(&s.policy.Turns, "turns", s.policy.Turns, "a run that lost a key that it changes holds what it changes")
@@ -101,7 +102,9 @@ func run() error {
 		return survey(s, *mixes, os.Stdout)
 	}
 	play := s.play
-	if *file != "" {
+	if *calls != "" {
+		play = func() (*report, error) { return s.record(*calls) }
+	} else if *file != "" {
 		play = func() (*report, error) { return s.playFile(*file) }
 	}
 	r, err := play()

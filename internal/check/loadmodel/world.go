@@ -26,8 +26,9 @@ const (
 // A world is a leader, the agents that call it, and a clock.
 type world struct {
 	settings
-	source trace.Source
-	files  *workspace
+	source   trace.Source
+	files    *workspace
+	recorder *recorder // usually nil
 
 	state   *ledger.State
 	leader  *ledger.Leader
@@ -80,6 +81,9 @@ func (w *world) send(request *pb.Request, reply func(*pb.Response)) {
 		w.after(w.leaderless-w.now+time.Duration(w.random.Int64N(int64(search)))+tick, func() { w.send(request, reply) })
 		return
 	}
+	if w.recorder != nil {
+		w.recorder.note(w, request)
+	}
 	w.leader.Handle(w.time(), request, reply)
 }
 
@@ -107,6 +111,9 @@ func (w *world) advance() {
 			w.index++
 			w.logged(batch)
 		}
+	}
+	if w.recorder != nil {
+		w.recorder.endTick(w)
 	}
 }
 
