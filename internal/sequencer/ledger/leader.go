@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
@@ -89,6 +90,7 @@ type Leader struct {
 	shortConfig *pb.Config
 
 	scratch []keys.Key
+	lines   prefetch.List
 }
 
 // NewLeader starts deciding, with every lease and time limit begun afresh.
@@ -165,8 +167,11 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 			told = len(l.records)
 		}
 		done += work
-		l.prefetch(group)
-		for _, c := range group {
+		for i := -stepsAhead; i < 0; i++ {
+			l.loadAhead(group, i)
+		}
+		for i, c := range group {
+			l.loadAhead(group, i)
 			l.tendLull()
 			l.decide(c)
 			l.resumeReady()

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"iter"
+	"slices"
 )
 
 const pageRuns = 1024
@@ -29,9 +30,16 @@ func hashID(id string) uint64 { return maphash.String(keySeed, id) }
 
 func newRunTable() runTable { return runTable{ids: make([]*run, 64), nextSerial: 1} }
 
-func (t *runTable) bySerial(serial uint64) *run {
+func (t *runTable) place(serial uint64) **run {
 	if page := serial/pageRuns - t.firstPage; page < uint64(len(t.pages)) && t.pages[page] != nil {
-		return t.pages[page].runs[serial%pageRuns]
+		return &t.pages[page].runs[serial%pageRuns]
+	}
+	return nil
+}
+
+func (t *runTable) bySerial(serial uint64) *run {
+	if place := t.place(serial); place != nil {
+		return *place
 	}
 	return nil
 }
@@ -107,9 +115,19 @@ func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
 // from is all, but may leave out those below a serial.
 func (t *runTable) from(serial uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
+		var room [pageRuns]*run
 		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
-			for i := 0; page != nil && i < pageRuns; i++ {
-				if r := page.runs[i]; r != nil && !yield(r) {
+			if page == nil {
+				continue
+			}
+			live := room[:0]
+			for _, r := range &page.runs {
+				if r != nil {
+					live = append(live, r)
+				}
+			}
+			for i, r := range live {
+				if loadRuns(live, i); page.runs[r.Serial%pageRuns] == r && !yield(r) {
 					return
 				}
 			}
@@ -118,8 +136,8 @@ func (t *runTable) from(serial uint64) iter.Seq[*run] {
 }
 
 func (t *runTable) oldestSerial() uint64 {
-	for r := range t.all() {
-		return r.Serial
+	if t.count == 0 {
+		return t.nextSerial
 	}
-	return t.nextSerial
+	return t.firstPage*pageRuns + uint64(slices.IndexFunc(t.pages[0].runs[:], func(r *run) bool { return r != nil }))
 }

@@ -176,7 +176,8 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	if len(r.chunks) > 0 {
 		s.publish(r)
 	}
-	s.markChanged(appendChanged(s.buffer[:0], commit.Mutations))
+	changed := appendChanged(s.buffer[:0], commit.Mutations)
+	s.markChanged(changed)
 	for _, m := range commit.Mutations {
 		r.tenant.bytes += cost.StoredBytes(m)
 		if gain := childGain(m); gain != 0 {
@@ -199,11 +200,9 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 
 func (s *State) markChanged(changed []keys.Key) {
 	s.feed.add(changed...)
-	for group := range slices.Chunk(changed, 64) {
-		s.changed.warm(group)
-		for _, key := range group {
-			s.changed.set(key, s.head)
-		}
+	for i, key := range changed {
+		s.changed.loadAhead(changed, i)
+		s.changed.set(key, s.head)
 	}
 }
 
@@ -246,8 +245,8 @@ func (s *State) appendStale(stale []*pb.Stale, since uint64, read ...keys.Key) [
 			stale = append(stale, &pb.Stale{Key: key})
 		}
 	default:
-		s.changed.warm(read)
-		for _, key := range read {
+		for i, key := range read {
+			s.changed.loadAhead(read, i)
 			if version := s.changed.changedAfter(key, since); version != 0 {
 				stale = append(stale, &pb.Stale{Key: key, Version: version})
 			}

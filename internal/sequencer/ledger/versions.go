@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 )
 
 // slotsPerLine is of the processor's cache. A lookup often runs on into the next line.
@@ -33,7 +35,6 @@ func spread(key uint64) uint64 {
 type versionTable struct {
 	buckets   [1 << bucketBits]bucket
 	forgotten uint64
-	warmed    uint64 // means nothing, but keeps the compiler from dropping warm's loads
 }
 
 type bucket struct {
@@ -68,23 +69,23 @@ func (b *bucket) get(hash, key uint64) uint64 {
 	return b.find(hash, key).version
 }
 
-// warm loads the slots at which lookups of the keys begin. A large table misses the cache on nearly every
-// key, and misses overlap only in a loop as tight as this one, with no branch on what it loads.
-func (t *versionTable) warm(keys []uint64) {
-	var homes [64]*slot
-	for group := range slices.Chunk(keys, len(homes)/2) {
-		count := 0
-		for _, key := range group {
-			hash := spread(key)
-			if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
-				mask := uint64(len(slots) - 1)
-				homes[count], homes[count+1] = &slots[hash&mask], &slots[(hash+slotsPerLine)&mask]
-				count += 2
-			}
+// lines adds those at which lookups of the keys begin. A large table misses the cache on nearly every key.
+func (t *versionTable) lines(lines prefetch.List, keys ...uint64) prefetch.List {
+	for _, key := range keys {
+		hash := spread(key)
+		if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
+			home := hash & uint64(len(slots)-1)
+			lines = prefetch.AddSlice(lines, firstFew(slots[home:], slotsPerLine))
 		}
-		for _, home := range homes[:count] {
-			t.warmed += home.version
-		}
+	}
+	return lines
+}
+
+// loadAhead is called before keys[next] is looked up, in a pass over them all. The first were loaded with their call.
+func (t *versionTable) loadAhead(keys []uint64, next int) {
+	if next+keysAhead/2 < len(keys) {
+		var room [2]uintptr
+		t.lines(room[:0], keys[next+keysAhead/2]).Load()
 	}
 }
 

@@ -1,6 +1,9 @@
 package reservation
 
-import "github.com/branchyard/branchyard/internal/workspace/keys"
+import (
+	"github.com/branchyard/branchyard/internal/base/prefetch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+)
 
 // A filter says quickly that a key has no lock. It fits the processor's cache, where the locks of a large cluster do not.
 type filter struct {
@@ -22,4 +25,12 @@ func (f *filter) add(key keys.Key, locks map[keys.Key]*lock) {
 		}
 	}
 	set(key)
+}
+
+// Lines adds those that Touches reads first.
+func (t *Table) Lines(lines prefetch.List, changed []keys.Key) prefetch.List {
+	for _, key := range changed {
+		lines = prefetch.Add(lines, &t.filter.bits[key>>6%uint64(len(t.filter.bits))])
+	}
+	return lines
 }

@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"github.com/branchyard/branchyard/internal/base/prefetch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Loading ahead
+//
+// Left alone, deciding is mostly waiting for memory: for the ledger's tables, and for requests that another core decoded.
+// So while one call is decided, what the next few need is on its way. Each step of loadAhead reads only what the one before
+// it asked for. Nothing here changes a verdict.
+
+const (
+	stepsAhead = 4
+	// keysAhead and mutationsAhead bound what is loaded for one call.
+	keysAhead, mutationsAhead = 64, 8
+	// runsAhead is how far a pass over many runs loads ahead.
+	runsAhead = 16
+)
+
+// loadAhead is called before calls[next] is decided, and first with each next from -stepsAhead on.
+func (l *Leader) loadAhead(calls []*call, next int) {
+	s, lines := l.state, l.lines[:0]
+	after := func(steps int) *call {
+		if i := next + steps; i >= 0 && i < len(calls) {
+			return calls[i]
+		}
+		return nil
+	}
+	lines = prefetch.Add(lines, after(4))
+	if c := after(3); c != nil {
+		lines = prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.touches)
+		if lines = prefetch.Add(lines, s.runs.place(c.serial)); c.endedKey != 0 {
+			lines = s.ended.lines(prefetch.Add(lines, s.runs.chain(c.idHash)), c.endedKey)
+		}
+	}
+	if c := after(2); c != nil {
+		c.lines.Load()
+		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(c.serial)), c.touches...)
+		lines = s.reservations.Lines(lines, c.touches[c.reads:])
+		if c.startsRun {
+			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
+		}
+	}
+	if c := after(1); c != nil {
+		if r := s.runs.bySerial(c.serial); r != nil {
+			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
+		}
+	}
+	lines.Load()
+	l.lines = lines
+}
+
+// linesOf lists the parts of a request that deciding it reads.
+func linesOf(request *pb.Request) prefetch.List {
+	var room [64]uintptr
+	lines := prefetch.Add(prefetch.Add(room[:0], request), request.Attempt)
+	lines = prefetch.AddString(lines, request.Attempt.GetRun())
+	switch kind := request.Call.(type) {
+	case *pb.Request_Accept:
+		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Accept)
+		lines = prefetch.AddString(prefetch.AddString(lines, kind.Accept.GetRun()), kind.Accept.GetNode())
+	case *pb.Request_Check:
+		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Check)
+	case *pb.Request_Reserve:
+		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), kind.Reserve), kind.Reserve.GetWanted())
+	case *pb.Request_Retry:
+		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), kind.Retry), kind.Retry.GetFootprint())
+		for _, conflict := range firstFew(kind.Retry.GetConflicts(), mutationsAhead) {
+			lines = prefetch.Add(lines, conflict)
+		}
+	case *pb.Request_Submit:
+		submit, commit := kind.Submit, kind.Submit.GetCommit()
+		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), submit), commit)
+		lines = prefetch.Add(prefetch.Add(lines, submit.GetReceipt()), submit.GetOutput())
+		mutations := firstFew(commit.GetMutations(), mutationsAhead)
+		lines = prefetch.AddSlice(prefetch.AddSlice(lines, firstFew(commit.GetReads(), keysAhead)), mutations)
+		for _, m := range mutations {
+			lines = prefetch.AddString(prefetch.Add(prefetch.Add(lines, m), m.GetBody()), m.GetKey())
+			lines = prefetch.AddSlice(lines, m.GetBody().GetSha256())
+		}
+	case *pb.Request_Heartbeat:
+		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), kind.Heartbeat), kind.Heartbeat.GetNode())
+		for _, demand := range firstFew(kind.Heartbeat.GetDemands(), keysAhead) {
+			lines = prefetch.AddString(prefetch.Add(lines, demand), demand.GetTenant())
+		}
+		for _, use := range firstFew(kind.Heartbeat.GetUse(), keysAhead) {
+			lines = prefetch.AddString(prefetch.Add(lines, use), use.GetTenant())
+		}
+	}
+	return append(prefetch.List(nil), lines...)
+}
+
+func firstFew[T any](list []T, few int) []T { return list[:min(len(list), few)] }
+
+// loadRuns is called before runs[next] is looked at, in a pass over them all.
+func loadRuns(runs []*run, next int) {
+	var room [24]uintptr
+	lines := prefetch.List(room[:0])
+	if next+runsAhead < len(runs) {
+		lines = prefetch.Add(lines, runs[next+runsAhead])
+	}
+	if next+runsAhead/2 < len(runs) {
+		r := runs[next+runsAhead/2]
+		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.wait)
+	}
+	lines.Load()
+}
