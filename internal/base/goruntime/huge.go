@@ -3,7 +3,7 @@
 package goruntime
 
 import (
-	"runtime"
+	"runtime/debug"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,5 +16,5 @@ func HugePages() {
 	_ = unix.Sysinfo(&system) // fails only on a bad address
 	block := make([]byte, min(system.Totalram*uint64(system.Unit)/16, 4<<30))
 	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // a kernel without them works as before
-	runtime.GC()
+	debug.FreeOSMemory()
 }
