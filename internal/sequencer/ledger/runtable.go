@@ -26,7 +26,9 @@ type runPage struct {
 	count int
 }
 
-func hashID(id string) uint64 { return maphash.String(keySeed, id) }
+var idSeed = maphash.MakeSeed()
+
+func hashID(id string) uint64 { return maphash.String(idSeed, id) }
 
 func newRunTable() runTable { return runTable{ids: make([]*run, 64), nextSerial: 1} }
 

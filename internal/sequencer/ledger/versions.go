@@ -2,29 +2,17 @@ package ledger
 
 import (
 	"cmp"
-	"hash/maphash"
 	"math/bits"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/base/prefetch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
 // slotsPerLine is of the processor's cache. A lookup often runs on into the next line.
 const slotsPerLine = 4
 
 const bucketBits, mostAside, sampledSlots = 10, 256, 1 << 16
-
-// keySeed keeps an agent that chooses its paths from choosing their slots. No answer depends on it.
-var (
-	keySeed = maphash.MakeSeed()
-	keySalt = maphash.Bytes(keySeed, nil)
-)
-
-// spread is enough of a hash for keys that are hashes already.
-func spread(key uint64) uint64 {
-	high, low := bits.Mul64(key^keySalt, 0x9e3779b97f4a7c15)
-	return high ^ low
-}
 
 // A versionTable maps keys to the last position at which they changed, and forgets old positions.
 //
@@ -49,7 +37,7 @@ type slot struct{ key, version uint64 }
 // changedAfter returns the position at which a key changed, if that was after since, which must not be
 // below what is forgotten. Otherwise it returns 0.
 func (t *versionTable) changedAfter(key, since uint64) uint64 {
-	hash := spread(key)
+	hash := keys.Spread(key)
 	b := &t.buckets[hash>>(64-bucketBits)]
 	if version := b.get(hash, key); version > since {
 		return version
@@ -70,9 +58,9 @@ func (b *bucket) get(hash, key uint64) uint64 {
 }
 
 // lines adds those at which lookups of the keys begin. A large table misses the cache on nearly every key.
-func (t *versionTable) lines(lines prefetch.List, keys ...uint64) prefetch.List {
-	for _, key := range keys {
-		hash := spread(key)
+func (t *versionTable) lines(lines prefetch.List, wanted ...uint64) prefetch.List {
+	for _, key := range wanted {
+		hash := keys.Spread(key)
 		if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
 			home := hash & uint64(len(slots)-1)
 			lines = prefetch.AddSlice(lines, firstFew(slots[home:], slotsPerLine))
@@ -81,16 +69,16 @@ func (t *versionTable) lines(lines prefetch.List, keys ...uint64) prefetch.List 
 	return lines
 }
 
-// loadAhead is called before keys[next] is looked up, in a pass over them all. The first were loaded with their call.
-func (t *versionTable) loadAhead(keys []uint64, next int) {
-	if next+keysAhead/2 < len(keys) {
+// loadAhead is called before wanted[next] is looked up, in a pass over them all. The first were loaded with their call.
+func (t *versionTable) loadAhead(wanted []uint64, next int) {
+	if next+keysAhead/2 < len(wanted) {
 		var room [2]uintptr
-		t.lines(room[:0], keys[next+keysAhead/2]).Load()
+		t.lines(room[:0], wanted[next+keysAhead/2]).Load()
 	}
 }
 
 func (t *versionTable) set(key, version uint64) {
-	hash := spread(key)
+	hash := keys.Spread(key)
 	number := int(hash >> (64 - bucketBits))
 	b := &t.buckets[number]
 	// A small bucket is as quickly rebuilt as searched.
@@ -132,11 +120,11 @@ func (t *versionTable) rebuild(b *bucket) {
 	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4)))}
 	for _, s := range b.slots {
 		if s.version > t.forgotten {
-			next.put(spread(s.key), s)
+			next.put(keys.Spread(s.key), s)
 		}
 	}
 	for _, s := range b.aside { // even one that is forgotten, since it may replace a greater position
-		next.put(spread(s.key), s)
+		next.put(keys.Spread(s.key), s)
 	}
 	*b = next
 }

@@ -38,7 +38,7 @@ func (t *Table) joinBatch(o *Owner, request Request) bool {
 	var met []*batch
 	var ahead *Owner
 	for _, key := range request.Shared {
-		if l := t.locks[key]; l != nil {
+		if l := t.locks.get(key); l != nil {
 			ahead = cmp.Or(ahead, first(l.intents, func(other *Owner) bool { return other != o }))
 			if t.now < regroup && len(l.readers) > 0 {
 				ahead = cmp.Or(ahead, l.readers[0])
@@ -66,7 +66,7 @@ func (t *Table) joinBatch(o *Owner, request Request) bool {
 // BatchWait returns how long the batch has waited that a reader of some keys would join, if there is one.
 func (t *Table) BatchWait(read []keys.Key) (longest time.Duration) {
 	for _, key := range read {
-		if l := t.locks[key]; l != nil && l.batch != nil {
+		if l := t.locks.get(key); l != nil && l.batch != nil {
 			longest = max(longest, t.now-l.batch.opened)
 		}
 	}
@@ -85,7 +85,7 @@ func (t *Table) merge(batches []*batch) *batch {
 			continue
 		}
 		for _, key := range b.keys {
-			t.locks[key].batch = oldest
+			t.locks.get(key).batch = oldest
 		}
 		for _, o := range b.members {
 			o.wait.batch = oldest
@@ -115,7 +115,7 @@ func (t *Table) Tick(now time.Duration) {
 // admit takes a member out of its batch. One that changes what the batch reads goes first, or it would have to sit out the turn.
 func (t *Table) admit(o *Owner) {
 	w, b := o.wait, o.wait.batch
-	w.goesFirst = slices.ContainsFunc(w.changes, func(key keys.Key) bool { return t.locks[key] != nil && t.locks[key].batch == b })
+	w.goesFirst = slices.ContainsFunc(w.changes, func(key keys.Key) bool { return t.locks.get(key) != nil && t.locks.get(key).batch == b })
 	o.ticket, w.batch, w.changes, w.admitted = t.nextTicket(), nil, nil, true
 	t.wake(o)
 }
@@ -151,8 +151,11 @@ func (b *batch) wouldOvertake(writer *Owner) bool {
 
 // waits reports whether a batch has anyone in its way at any of its keys.
 func (t *Table) waits(b *batch, inTheWay func(*lock) *Owner) bool {
-	for range b.keys {
-		if b.blocker = inTheWay(t.locks[b.keys[b.scanned]]); b.blocker != nil {
+	for i := range b.keys {
+		if i%keysAhead == 1 { // it often stops at the first
+			t.locks.load(b.keys[b.scanned:])
+		}
+		if b.blocker = inTheWay(t.locks.get(b.keys[b.scanned])); b.blocker != nil {
 			return true
 		}
 		b.scanned = (b.scanned + 1) % len(b.keys)

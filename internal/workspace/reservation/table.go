@@ -53,17 +53,17 @@ func (o *Owner) Count() int {
 }
 
 type lock struct {
-	readers, writers []*Owner // hold it shared, and exclusively
-	intents          []*Owner // are going to change it, in order of ticket
-	line             []*Owner // wait for its writers to let go, oldest first
-	batch            *batch   // of the readers that wait for it together
+	readers, writers []*Owner  // hold it shared, and exclusively
+	intents          []*Owner  // are going to change it, in order of ticket
+	line             []*Owner  // wait for its writers to let go, oldest first
+	batch            *batch    // of the readers that wait for it together
+	oneReader        [1]*Owner // room for readers, of which most locks have one
 }
 
 // A Table holds every reservation. It is not safe for concurrent use.
 type Table struct {
 	policy  Policy
-	locks   map[keys.Key]*lock
-	filter  filter
+	locks   lockMap
 	ready   []*Owner // last to go first, when sorted
 	sorted  bool
 	batches []*batch
@@ -72,40 +72,39 @@ type Table struct {
 }
 
 // NewTable returns an empty table with the default policy.
-func NewTable() *Table { return &Table{policy: DefaultPolicy(), locks: map[keys.Key]*lock{}} }
+func NewTable() *Table {
+	return &Table{policy: DefaultPolicy(), locks: lockMap{slots: make([]lockSlot, fewestSlots)}}
+}
 
 // SetPolicy changes how waiters are scheduled.
 func (t *Table) SetPolicy(policy Policy) { t.policy = policy }
 
 // Len returns how many keys are held or waited for.
-func (t *Table) Len() int { return len(t.locks) }
+func (t *Table) Len() int { return t.locks.count }
 
 // Touches reports whether any of the keys is held. It is all that most commits pay.
 func (t *Table) Touches(changed []keys.Key) bool {
 	return slices.ContainsFunc(changed, func(key keys.Key) bool {
-		if !t.filter.mayHave(key) {
-			return false
-		}
-		l := t.locks[key]
+		l := t.locks.get(key)
 		return l != nil && len(l.readers)+len(l.writers) > 0
 	})
 }
 
 // HasWriter reports whether anyone holds a key exclusively.
 func (t *Table) HasWriter(key keys.Key) bool {
-	return t.locks[key] != nil && len(t.locks[key].writers) > 0
+	return t.locks.get(key) != nil && len(t.locks.get(key).writers) > 0
 }
 
 // Holds reports whether the owner holds a key, in either way.
 func (t *Table) Holds(o *Owner, key keys.Key) bool {
-	l := t.locks[key]
+	l := t.locks.get(key)
 	return l != nil && (slices.Contains(l.writers, o) || slices.Contains(l.readers, o))
 }
 
 // Holders yields those who hold a key. The table must not change meanwhile.
 func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 	return func(yield func(*Owner) bool) {
-		if l := t.locks[key]; l != nil {
+		if l := t.locks.get(key); l != nil {
 			for _, o := range slices.Concat(l.readers, l.writers) {
 				if !yield(o) {
 					return
@@ -120,6 +119,7 @@ func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	if len(o.shared) == 0 {
 		o.granted = t.tickets
 	}
+	t.locks.load(shared)
 	for _, key := range shared {
 		l := t.lock(key)
 		l.readers = append(l.readers, o)
@@ -135,6 +135,8 @@ func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 // Release ends the owner's attempt: it drops all that it holds or waits for. Its intents stay for the next.
 func (t *Table) Release(o *Owner) {
 	t.Leave(o)
+	t.locks.load(o.shared)
+	t.locks.load(o.exclusive)
 	for _, key := range o.shared {
 		t.update(key, func(l *lock) { l.readers = without(l.readers, o) })
 	}
@@ -145,24 +147,19 @@ func (t *Table) Release(o *Owner) {
 	t.wakeDependents(o)
 }
 
-func (t *Table) lock(key keys.Key) *lock {
-	l := t.locks[key]
-	if l == nil {
-		l = &lock{}
-		t.locks[key] = l
-		t.filter.add(key, t.locks)
-	}
-	return l
-}
+func (t *Table) lock(key keys.Key) *lock { return t.locks.make(key) }
 
 // update takes something out of a key's lock, and drops the lock if that was all.
 func (t *Table) update(key keys.Key, change func(*lock)) {
-	l := t.locks[key]
+	l := t.locks.get(key)
 	if change(l); len(l.readers)+len(l.writers)+len(l.intents)+len(l.line) == 0 && l.batch == nil {
-		delete(t.locks, key)
+		t.locks.remove(key)
 	}
 }
 
 func without(owners []*Owner, o *Owner) []*Owner {
-	return slices.DeleteFunc(owners, func(other *Owner) bool { return other == o })
+	if i := slices.Index(owners, o); i >= 0 {
+		return slices.Delete(owners, i, i+1)
+	}
+	return owners
 }

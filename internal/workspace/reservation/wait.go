@@ -104,6 +104,8 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	if w.batch != nil {
 		return false
 	}
+	t.locks.load(request.Exclusive)
+	t.locks.load(request.Later)
 	previous := w.obstacle
 	t.detach(o)
 	found := t.readerInTheWay(o, request)
@@ -160,6 +162,7 @@ func (t *Table) Leave(o *Owner) {
 // Withdraw ends the owner's wait and its intents, so that only what it holds is in anyone's way.
 func (t *Table) Withdraw(o *Owner) {
 	t.Leave(o)
+	t.locks.load(o.intents)
 	for _, key := range o.intents {
 		t.update(key, func(l *lock) {
 			i := l.intentsBefore(o.ticket)
@@ -267,7 +270,7 @@ func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts fu
 // find returns the first obstacle at any of the keys.
 func (t *Table) find(wanted []keys.Key, at func(keys.Key, *lock) obstacle) obstacle {
 	for _, key := range wanted {
-		if l := t.locks[key]; l != nil {
+		if l := t.locks.get(key); l != nil {
 			if found := at(key, l); found.blocker != nil {
 				return found
 			}
@@ -333,7 +336,7 @@ func (t *Table) sleep(o *Owner, found obstacle) {
 		t.leaveLines(o)
 		return
 	}
-	l := t.locks[found.key]
+	l := t.locks.get(found.key)
 	if i := l.olderInLine(o); i == len(l.line) || l.line[i] != o {
 		l.line, w.lines = slices.Insert(l.line, i, o), append(w.lines, found.key)
 	}
