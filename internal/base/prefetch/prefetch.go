@@ -16,6 +16,9 @@ func (l List) Load() { load(l) }
 // Add appends the lines of the value that p points to, if any.
 func Add[T any](l List, p *T) List { return l.add(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// AddStart appends only the first of those.
+func AddStart[T any](l List, p *T) List { return l.add(unsafe.Pointer(p), 1) }
+
 // AddSlice appends the lines of a slice's elements.
 func AddSlice[T any](l List, s []T) List {
 	var element T

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -15,8 +18,8 @@ const (
 	stepsAhead = 4
 	// keysAhead and mutationsAhead bound what is loaded for one call.
 	keysAhead, mutationsAhead = 64, 8
-	// runsAhead is how far a pass over many runs loads ahead.
-	runsAhead = 16
+	// runsAhead is how many a pass over the runs that wait loads at once.
+	runsAhead = 64
 )
 
 // loadAhead is called before calls[next] is decided, and first with each next from -stepsAhead on.
@@ -94,16 +97,38 @@ func linesOf(request *pb.Request) prefetch.List {
 
 func firstFew[T any](list []T, few int) []T { return list[:min(len(list), few)] }
 
-// loadRuns is called before runs[next] is looked at, in a pass over them all.
-func loadRuns(runs []*run, next int) {
-	var room [24]uintptr
-	lines := prefetch.List(room[:0])
-	if next+runsAhead < len(runs) {
-		lines = prefetch.Add(lines, runs[next+runsAhead])
+// loadedRuns yields some runs that wait, having loaded ahead what a look at each reads. The caller may end any wait.
+func (l *Leader) loadedRuns(waiting []*run) iter.Seq[*run] {
+	return func(yield func(*run) bool) {
+		for group := range slices.Chunk(waiting, runsAhead) {
+			l.load(group, func(lines prefetch.List, r *run) prefetch.List { return prefetch.Add(lines, r) })
+			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+				return prefetch.Add(prefetch.Add(prefetch.Add(lines, r.wait), r.owner), &r.UnixNs)
+			})
+			l.load(group, func(lines prefetch.List, r *run) prefetch.List { return r.owner.Lines(lines) })
+			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+				blocker, _ := r.owner.Blocker()
+				return prefetch.Add(lines, blocker)
+			})
+			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
+				if blocker, _ := r.owner.Blocker(); blocker != nil {
+					return prefetch.Add(lines, l.state.runs.bySerial(blocker.Serial))
+				}
+				return lines
+			})
+			for _, r := range group {
+				if !yield(r) {
+					return
+				}
+			}
+		}
 	}
-	if next+runsAhead/2 < len(runs) {
-		r := runs[next+runsAhead/2]
-		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.wait)
+}
+
+func (l *Leader) load(runs []*run, add func(prefetch.List, *run) prefetch.List) {
+	l.lines = l.lines[:0]
+	for _, r := range runs {
+		l.lines = add(l.lines, r)
 	}
-	lines.Load()
+	l.lines.Load()
 }

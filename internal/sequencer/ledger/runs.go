@@ -28,25 +28,26 @@ const (
 
 // A run is one that has no receipt yet.
 type run struct {
+	// Passes over all runs read only these first fields, which share a line of the processor's cache.
 	*pb.Accepted
 	tenant   *tenant
-	idHash   uint64
-	nextByID *run
+	fork     uint64             // no later than anything that the attempt was served
+	owner    *reservation.Owner // nil until it holds or waits
+	state    runState
+	orphaned bool          // see restart.go
+	age      time.Duration // of the attempt, waits left out. Only a leader sets it, or wait
+	wait     *wait
 
+	idHash    uint64
+	nextByID  *run
 	began     *pb.Began // nil for a first, optimistic attempt
-	fork      uint64    // no later than anything that the attempt was served
 	aborts    uint32
 	conflicts []*api.Conflict
-	owner     *reservation.Owner // nil until it holds or waits
 	heldNames []string
 	breached  *pb.Breached
 	chunks    []*pb.ChunkSummary
-	state     runState
-	orphaned  bool // see restart.go
 
 	// Only a leader sets the rest.
-	age    time.Duration // of the attempt, waits left out
-	wait   *wait
 	level  reservation.Level // the least at which its next attempt reserves
 	length time.Duration     // of its first attempt, if that lost
 	// submitted is the last attempt whose commit could have been held.

@@ -5,6 +5,8 @@ import (
 	"hash/maphash"
 	"iter"
 	"slices"
+
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 )
 
 const pageRuns = 1024
@@ -117,19 +119,18 @@ func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
 // from is all, but may leave out those below a serial.
 func (t *runTable) from(serial uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		var room [pageRuns]*run
+		var room [pageRuns]uintptr
 		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
 			if page == nil {
 				continue
 			}
-			live := room[:0]
+			lines := prefetch.List(room[:0])
 			for _, r := range &page.runs {
-				if r != nil {
-					live = append(live, r)
-				}
+				lines = prefetch.AddStart(lines, r)
 			}
-			for i, r := range live {
-				if loadRuns(live, i); page.runs[r.Serial%pageRuns] == r && !yield(r) {
+			lines.Load()
+			for i := range pageRuns {
+				if r := page.runs[i]; r != nil && !yield(r) {
 					return
 				}
 			}

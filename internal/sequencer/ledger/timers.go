@@ -58,25 +58,31 @@ func (l *Leader) sweepRuns(elapsed time.Duration) (oldest, oldestHolding uint64)
 		if l.expireOrphan(r) {
 			continue
 		}
-		holding := r.owner.Count() > 0
-		limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
-		if holding {
-			slack = holderSlack
-		}
-		if r.age > limit+slack {
-			l.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
+		if r.age > holderSlack && l.expireAttempt(r) {
 			continue
 		}
 		// A run that waits to start afresh will get a new fork, however long the line is.
-		if retry := r.wait.retry(); retry != nil && !retry.Repair {
+		if r.fork >= oldestHolding || r.wait.retry() != nil && !r.wait.retry().Repair {
 			continue
 		}
-		oldest = min(oldest, r.fork)
-		if holding {
-			oldestHolding = min(oldestHolding, r.fork)
+		if oldest = min(oldest, r.fork); r.owner.Count() > 0 {
+			oldestHolding = r.fork
 		}
 	}
 	return oldest, oldestHolding
+}
+
+// expireAttempt reports whether it killed a run that is far past its time limit.
+func (l *Leader) expireAttempt(r *run) bool {
+	limit, slack := cmp.Or(time.Duration(r.TimeoutMs)*time.Millisecond, limits.DefaultTimeout), backstopSlack
+	if r.owner.Count() > 0 {
+		slack = holderSlack
+	}
+	if r.age <= limit+slack {
+		return false
+	}
+	l.killRun(r, api.ReasonTimeLimit, fmt.Sprintf("It had not ended %v after its time limit of %v.", slack, limit))
+	return true
 }
 
 // logMarks lets every sequencer forget what no live attempt can need.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
@@ -27,6 +28,7 @@ type wait struct {
 	tallied int  // the tally that last judged it
 	counts  bool // in that tally
 	call    *call
+	commits bool // that is a Submit
 	since   time.Duration
 	held    time.Duration      // how long its commit was in its tenant's stock
 	cost    float64            // of its commit
@@ -35,7 +37,7 @@ type wait struct {
 	blocked time.Duration
 }
 
-func (w *wait) parked() bool { return w != nil && w.call.request.GetSubmit() != nil }
+func (w *wait) parked() bool { return w != nil && w.commits }
 
 // retry returns the call of a run that waits for its next attempt, or nil.
 func (w *wait) retry() *pb.Retry {
@@ -69,7 +71,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 		if previous != nil {
 			l.answer(previous, &pb.Response{Status: pb.Response_WAITING})
 		}
-		r.wait.call, r.wait.cost = c, waitingCost(c.request)
+		r.wait.call, r.wait.cost, r.wait.commits = c, waitingCost(c.request), c.request.GetSubmit() != nil
 		l.holdCall(&l.inLine, c)
 		if previous == nil && r.state == held {
 			l.answer(c, &pb.Response{Status: pb.Response_WAITING}) // so that its worker gives the run's seat to another
@@ -133,6 +135,8 @@ func (l *Leader) noteLanding(r *run) {
 
 // slowCommits counts the commits that have been parked for long enough to show in commit latency.
 func (l *Leader) slowCommits() (count int) {
+	l.load(l.waiting, prefetch.AddStart)
+	l.load(l.waiting, func(lines prefetch.List, r *run) prefetch.List { return prefetch.Add(lines, r.wait) })
 	for _, r := range l.waiting {
 		if r.wait.parked() && l.clock-r.wait.since > reservation.SlowCommit {
 			count++

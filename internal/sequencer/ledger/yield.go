@@ -80,7 +80,7 @@ func (l *Leader) protectionIsOver(reader, writer *run) bool {
 }
 
 func (l *Leader) makeWayForAll() {
-	for _, r := range slices.Clone(l.waiting) {
+	for r := range l.loadedRuns(slices.Clone(l.waiting)) {
 		if r.state == queued {
 			l.makeWay(r)
 		}
@@ -128,7 +128,7 @@ func (c claim) inTurn() float64 { return min(c.racers, c.turns) }
 func (l *Leader) countHeld() map[*tenant]claim {
 	claims, counted := map[*tenant]claim{}, &l.shares.tally
 	counted.age(len(l.waiting))
-	for _, r := range l.waiting {
+	for r := range l.loadedRuns(l.waiting) {
 		c, w := claims[r.tenant], r.wait
 		blocker, key := r.owner.Blocker()
 		if blocker != w.blocker {
