@@ -24,7 +24,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	if r := s.runs.byID(accept.Run); r != nil {
 		switch {
 		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
-			return started(r)
+			return l.started(r)
 		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
 			return l.restart(r, accept)
 		}
@@ -51,26 +51,35 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	} else if c.overdue {
 		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
-	accepted := &pb.Accepted{
-		Serial: s.runs.nextSerial, Run: accept.Run, Tenant: t.Name, Node: accept.Node, Incarnation: accept.Incarnation,
-		Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
-		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, UnixNs: l.now.UnixNano(), Digest: accept.Digest, MaxAttempts: accept.MaxAttempts,
-	}
-	l.log(&pb.Record{Kind: &pb.Record_Accepted{Accepted: accepted}})
+	r, kind := c.newRun, l.slabs.acceptedKinds.next()
+	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, l.now.UnixNano(), r.Accepted
+	s.add(r, t)
+	l.record().Kind = kind
 	if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
-	return started(s.runs.logged(accepted.Serial))
+	return l.started(r)
+}
+
+// newRun returns all of a run that is known before its acceptance.
+func newRun(accept *pb.Accept) *run {
+	return &run{Accepted: &pb.Accepted{
+		Run: accept.Run, Node: accept.Node, Incarnation: accept.Incarnation, Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
+		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts,
+	}}
 }
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
 func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
-	if node := l.state.nodes[accept.Node]; node != nil && node.Incarnation == accept.Incarnation && !node.Lost {
+	if l.state.leases[leaseOf(accept.Node, accept.Incarnation)] {
 		return nil
 	}
 	l.refusals.add(accept, nil)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
+
+// leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
+func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
 
 func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
 	return absentAt < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(id), absentAt) != 0
@@ -105,10 +114,10 @@ func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
 	return nil
 }
 
-func started(r *run) *pb.Response {
-	start := &pb.Start{
-		Serial: r.Serial, Attempt: r.attempt(), Reserving: r.began.GetReserving(), Token: r.began.GetToken(), HoldsWrites: r.began.GetHoldsWrites(),
-		LostToOthers: r.lostToOthers, LostWorker: r.LostWorker,
-	}
-	return &pb.Response{Start: start}
+func (l *Leader) started(r *run) *pb.Response {
+	response, start := l.slabs.responses.next(), l.slabs.starts.next()
+	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
+	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
+	response.Start = start
+	return response
 }

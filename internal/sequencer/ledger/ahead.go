@@ -15,34 +15,37 @@ import (
 // it asked for. Nothing here changes a verdict.
 
 const (
-	stepsAhead = 4
+	callsPerStep = 2
+	callsAhead   = 4 * callsPerStep
 	// keysAhead and mutationsAhead bound what is loaded for one call.
 	keysAhead, mutationsAhead = 64, 8
 	// runsAhead is how many a pass over the runs that wait loads at once.
 	runsAhead = 64
 )
 
-// loadAhead is called before calls[next] is decided, and first with each next from -stepsAhead on.
+// loadAhead is called before calls[next] is decided, and first with each next from -callsAhead on.
 func (l *Leader) loadAhead(calls []*call, next int) {
 	s, lines := l.state, l.lines[:0]
 	after := func(steps int) *call {
-		if i := next + steps; i >= 0 && i < len(calls) {
+		if i := next + steps*callsPerStep; i >= 0 && i < len(calls) {
 			return calls[i]
 		}
 		return nil
 	}
 	lines = prefetch.Add(lines, after(4))
 	if c := after(3); c != nil {
-		lines = prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.touches)
+		lines = prefetch.AddSlice(prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.read), c.reserved)
 		if lines = prefetch.Add(lines, s.runs.place(c.serial)); c.endedKey != 0 {
 			lines = s.ended.lines(prefetch.Add(lines, s.runs.chain(c.idHash)), c.endedKey)
 		}
 	}
 	if c := after(2); c != nil {
 		c.lines.Load()
-		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(c.serial)), c.touches...)
-		lines = s.reservations.Lines(lines, c.touches[c.reads:])
-		if c.startsRun {
+		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(c.serial)), c.read...)
+		if c.commit != nil {
+			lines = s.changed.lines(lines, c.reserved...)
+		}
+		if lines = s.reservations.Lines(lines, c.reserved); c.endedKey != 0 {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
 		}
 	}
@@ -51,18 +54,23 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
 		}
 	}
+	if c := after(1); c != nil && c.commit != nil {
+		lines = s.reservations.LockLines(lines, c.reserved)
+	}
 	lines.Load()
 	l.lines = lines
 }
 
 // linesOf lists the parts of a request that deciding it reads.
-func linesOf(request *pb.Request) prefetch.List {
+func linesOf(c *call) prefetch.List {
+	request := c.request
 	var room [64]uintptr
 	lines := prefetch.Add(prefetch.Add(room[:0], request), request.Attempt)
 	lines = prefetch.AddString(lines, request.Attempt.GetRun())
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Accept)
+		lines = prefetch.Add(prefetch.Add(lines, c.newRun), c.newRun.Accepted)
 		lines = prefetch.AddString(prefetch.AddString(lines, kind.Accept.GetRun()), kind.Accept.GetNode())
 	case *pb.Request_Check:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Check)
@@ -77,19 +85,25 @@ func linesOf(request *pb.Request) prefetch.List {
 		submit, commit := kind.Submit, kind.Submit.GetCommit()
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), submit), commit)
 		lines = prefetch.Add(prefetch.Add(lines, submit.GetReceipt()), submit.GetOutput())
+		if p := c.commit; p != nil {
+			lines = prefetch.AddSlice(prefetch.Add(lines, p), firstFew(p.implied, keysAhead))
+			if lines = prefetch.AddSlice(lines, firstFew(p.content, 1024)); p.plain && !p.staged {
+				break
+			}
+		}
 		mutations := firstFew(commit.GetMutations(), mutationsAhead)
-		lines = prefetch.AddSlice(prefetch.AddSlice(lines, firstFew(commit.GetReads(), keysAhead)), mutations)
+		lines = prefetch.AddSlice(lines, mutations)
 		for _, m := range mutations {
-			lines = prefetch.AddString(prefetch.Add(prefetch.Add(lines, m), m.GetBody()), m.GetKey())
+			lines = prefetch.AddString(prefetch.Add(prefetch.Add(prefetch.Add(lines, m), m.GetBody()), m.GetEdit()), m.GetKey())
 			lines = prefetch.AddSlice(lines, m.GetBody().GetSha256())
 		}
 	case *pb.Request_Heartbeat:
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), kind.Heartbeat), kind.Heartbeat.GetNode())
 		for _, demand := range firstFew(kind.Heartbeat.GetDemands(), keysAhead) {
-			lines = prefetch.AddString(prefetch.Add(lines, demand), demand.GetTenant())
+			lines = prefetch.Add(lines, demand)
 		}
 		for _, use := range firstFew(kind.Heartbeat.GetUse(), keysAhead) {
-			lines = prefetch.AddString(prefetch.Add(lines, use), use.GetTenant())
+			lines = prefetch.Add(lines, use)
 		}
 	}
 	return append(prefetch.List(nil), lines...)

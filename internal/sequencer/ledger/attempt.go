@@ -30,7 +30,7 @@ func (l *Leader) decideForAttempt(c *call) {
 	case request.GetFinish() != nil:
 		l.answer(c, l.finish(r, request.GetFinish()))
 	case request.GetRetry() != nil && attempt.Number+1 == r.attempt() && !r.between():
-		l.answer(c, started(r))
+		l.answer(c, l.started(r))
 	case attempt.Number != r.attempt() || r.between() && request.GetRetry() == nil:
 		l.answer(c, &pb.Response{Status: pb.Response_FENCED})
 	case r.state == breached && request.GetRetry() == nil:
@@ -59,7 +59,7 @@ func (l *Leader) check(check *pb.Check) *pb.Response {
 	if stale := l.state.appendStale(nil, check.Since, check.Keys...); len(stale) > 0 {
 		return conflict(stale)
 	}
-	return &pb.Response{}
+	return l.slabs.responses.next()
 }
 
 // extend adds to what a running attempt holds. It returns nil if the attempt must wait.
@@ -124,7 +124,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	case r.between() && len(retry.Conflicts) == 0 && r.attempt() != r.LostAttempt:
 		return &pb.Response{Status: pb.Response_FENCED}
 	case !r.between() && (r.began.GetReserving() || r.owner.Count() > 0):
-		return started(r)
+		return l.started(r)
 	case r.between() && r.aborts == 0 && footprintSize(retry.Footprint) == 0: // a restart
 		level = reservation.Optimistic
 	case r.between() && len(retry.Conflicts) == 0 && footprintSize(retry.Footprint) > 0: // a restart with --reserve
@@ -138,7 +138,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	}
 	if level == reservation.Optimistic {
 		l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
-		response := started(r)
+		response := l.started(r)
 		response.Start.Rivals = slices.ContainsFunc(retry.Footprint.GetLost(), s.reservations.HasWriter)
 		return response
 	}
@@ -151,7 +151,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
 	l.hold(r, request, retry.Footprint.GetNames())
-	response := started(r)
+	response := l.started(r)
 	response.Start.Files = l.handover(request.Exclusive)
 	return response
 }

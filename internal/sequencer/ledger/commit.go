@@ -1,13 +1,10 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/workspace/cost"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
@@ -22,7 +19,7 @@ const keptScratch = 1 << 16
 // submit commits an attempt if its reads are current. It returns nil if the commit is parked.
 //
 // Nothing changes until every test has passed, so a parked commit is simply submitted again from the top.
-func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
+func (l *Leader) submit(r *run, submit *pb.Submit, p *prepared) *pb.Response {
 	s := l.state
 	if err := l.checkCommit(r, submit.Commit); err != nil {
 		return invalid(err)
@@ -30,7 +27,7 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if l.suspend(r, r.tenant.killedBelow != 0) {
 		return nil
 	}
-	if stale := l.validate(r, submit.Commit); len(stale) > 0 {
+	if stale := l.validate(r, submit.Commit, p); len(stale) > 0 {
 		if r.state == queued { // another optimistic attempt would only be parked again
 			r.level = max(r.level, reservation.Writes)
 		}
@@ -39,27 +36,20 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	if l.holdCommit(r) {
 		return nil
 	}
-	mutations, stale, err := l.rebase(submit.Commit.Mutations)
-	if len(stale) > 0 {
-		return conflict(stale)
+	commit, charged := l.slabs.commits.next(), p.cost
+	commit.Version, commit.Fork, commit.Reads, commit.Mutations = s.head+1, submit.Commit.Fork, submit.Commit.Reads, submit.Commit.Mutations
+	commit.Chunks, commit.Policy, commit.Searches = submit.Commit.Chunks, submit.Commit.Policy, submit.Commit.Searches
+	if !p.plain || len(r.chunks) > 0 {
+		if failure := l.complete(r, commit); failure != nil {
+			return failure
+		}
+		completed := prepare(commit)
+		p, completed.cost = &completed, charged
 	}
-	if err == nil {
-		mutations, err = s.withDirs(mutations, r.chunks)
-	}
-	if err == nil && len(r.chunks) > 0 {
-		err = checkAgainstChunks(r, mutations)
-	}
-	if err != nil {
-		return invalid(err)
-	}
-	if !s.staged(r, submit.Proofs, mutations, submit.Output) {
+	if p.staged && !s.staged(r, submit.Proofs, commit.Mutations) || !s.staged(r, submit.Proofs, nil, submit.Output) {
 		return &pb.Response{Status: pb.Response_STAGE_AGAIN}
 	}
-	commit := &pb.Commit{
-		Version: s.head + 1, Fork: submit.Commit.Fork, Reads: submit.Commit.Reads,
-		Mutations: mutations, Chunks: submit.Commit.Chunks, Policy: submit.Commit.Policy, Searches: submit.Commit.Searches,
-	}
-	contested := l.contested(r, commit)
+	contested := l.contested(r, commit, p)
 	if contested != nil && !l.acquire(r, reservation.Request{Purpose: reservation.Commit, Exclusive: contested}) {
 		return nil
 	}
@@ -68,21 +58,41 @@ func (l *Leader) submit(r *run, submit *pb.Submit) *pb.Response {
 	}
 	l.keepMailboxes(r.Tenant, submit.OwnMailboxes, commit.Version)
 	l.noteLanding(r)
-	receipt := l.commit(r, submit, commit)
+	receipt := l.commit(r, submit, commit, p)
 	if contested != nil {
 		l.noteForHandover(commit)
 	}
 	l.logBreaches(r, contested)
-	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
+	response := l.slabs.responses.next()
+	response.Status, response.Receipt = pb.Response_ENDED, receipt
+	return response
+}
+
+// complete rebases a commit's edits and adds its directories. It returns nil, or else the answer.
+func (l *Leader) complete(r *run, commit *pb.Commit) *pb.Response {
+	mutations, stale, err := l.rebase(commit.Mutations)
+	if len(stale) > 0 {
+		return conflict(stale)
+	}
+	if err == nil {
+		mutations, err = l.state.withDirs(mutations, r.chunks)
+	}
+	if err == nil && len(r.chunks) > 0 {
+		err = checkAgainstChunks(r, mutations)
+	}
+	if err != nil {
+		return invalid(err)
+	}
+	commit.Mutations = mutations
+	return nil
 }
 
 // validate returns the keys that changed under a commit. It costs one lookup for each, however old the fork.
-func (l *Leader) validate(r *run, commit *pb.Commit) []*pb.Stale {
+func (l *Leader) validate(r *run, commit *pb.Commit, p *prepared) []*pb.Stale {
 	s := l.state
 	stale := s.appendStale(nil, commit.Fork, commit.Reads...)
 	if len(stale) == 0 {
-		l.scratch = appendImplied(l.buffer(), commit.Mutations)
-		stale = s.appendStale(stale, commit.Fork, l.scratch...)
+		stale = s.appendStale(stale, commit.Fork, p.implied...)
 	}
 	for _, chunk := range r.chunks {
 		if len(stale) == 0 {
@@ -171,12 +181,12 @@ func editTime(now, previous int64, sameSize bool) int64 {
 }
 
 // contested returns all that a commit changes if any of that is reserved, and otherwise nil.
-func (l *Leader) contested(r *run, commit *pb.Commit) []keys.Key {
+func (l *Leader) contested(r *run, commit *pb.Commit, p *prepared) []keys.Key {
 	table := l.state.reservations
 	if table.Len() == 0 {
 		return nil
 	}
-	l.scratch = appendChanged(l.buffer(), commit.Mutations)
+	l.scratch = append(l.buffer(), p.changed...)
 	for _, chunk := range r.chunks {
 		l.scratch = append(l.scratch, chunk.Changes...)
 	}
@@ -189,10 +199,10 @@ func (l *Leader) contested(r *run, commit *pb.Commit) []keys.Key {
 	return l.scratch
 }
 
-func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Receipt {
+func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit, p *prepared) *api.Receipt {
 	s := l.state
-	receipt := cmp.Or(submit.Receipt, &api.Receipt{})
-	receipt.Outcome, receipt.Fork, receipt.Version, receipt.Cost = api.Committed, commit.Fork, commit.Version, cost.Of(submit.Commit)
+	receipt := submit.Receipt
+	receipt.Outcome, receipt.Fork, receipt.Version, receipt.Cost = api.Committed, commit.Fork, commit.Version, p.cost
 	for _, chunk := range r.chunks {
 		receipt.Cost += chunkCost(chunk)
 	}
@@ -201,14 +211,12 @@ func (l *Leader) commit(r *run, submit *pb.Submit, commit *pb.Commit) *api.Recei
 	}
 	r.tenant.noteLanded(float64(receipt.Cost))
 	l.fillReceipt(r, receipt)
-	end := &pb.End{Serial: r.Serial, Receipt: receipt, Commit: commit, Output: submit.Output, Head: commit.Version}
-	commit.Hash = s.hasher.Commit(s.hash, end, r.chunksHash())
-	for _, m := range commit.Mutations {
-		l.logged += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
-	}
-	l.logged += searchBytes(commit)
+	end := l.slabs.ends.next()
+	end.Serial, end.Receipt, end.Commit, end.Output, end.Head = r.Serial, receipt, commit, submit.Output, commit.Version
+	commit.Hash = s.hasher.CommitWith(p.content, s.hash, end, r.chunksHash())
+	l.logged += p.loggedBytes
 	l.winners.add(commit.Version, r)
-	l.end(r, end)
+	l.end(r, end, p.effects)
 	return receipt
 }
 

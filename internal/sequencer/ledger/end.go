@@ -29,7 +29,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
 	l.logged += len(finish.KeptChanges.GetInline())
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head})
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head}, effects{})
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
@@ -37,7 +37,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
 	l.fillReceipt(r, receipt)
-	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head})
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head}, effects{})
 	return receipt
 }
 
@@ -47,9 +47,12 @@ func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
 }
 
-func (l *Leader) end(r *run, end *pb.End) {
+func (l *Leader) end(r *run, end *pb.End, e effects) {
 	end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize()
-	l.log(&pb.Record{Kind: &pb.Record_End{End: end}})
+	l.state.applyEnd(end, e)
+	kind := l.slabs.endKinds.next()
+	kind.End = end
+	l.record().Kind = kind
 	r.setLosing(false)
 	l.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {

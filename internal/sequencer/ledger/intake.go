@@ -57,10 +57,10 @@ func (l *Leader) laneOf(name string) *lane {
 }
 
 // push reports whether there was room.
-func (in *intake) push(n *lane, c *call) bool {
+func (in *intake) push(n *lane, c Call) bool {
 	queue := &n.underWay
 	if c.startsRun {
-		queue, c.round = &n.news, in.rounds
+		queue = &n.news
 	}
 	if queue.len() >= laneCalls && n.name != fairqueue.Cluster {
 		return false
@@ -68,7 +68,7 @@ func (in *intake) push(n *lane, c *call) bool {
 	if n.len() == 0 {
 		in.line(n)
 	}
-	queue.push(c)
+	queue.push(queuedCall{c.call, c.work, in.rounds})
 	in.count++
 	return true
 }
@@ -103,7 +103,7 @@ func (in *intake) expire() {
 	in.rounds++
 	for _, n := range in.lanes {
 		for n.news.len() > 0 && in.rounds-n.news.first().round > acceptPatience {
-			c := n.news.pop().call
+			c := n.news.pop()
 			c.overdue = true
 			n.underWay.push(c)
 		}
@@ -116,21 +116,21 @@ type callQueue struct {
 	taken int
 }
 
-// A queuedCall has a copy of its work, so that taking turns touches no call before it is loaded ahead.
 type queuedCall struct {
 	*call
-	work uint64
+	work  uint64
+	round int // of the timers, when it came
 }
 
 func (q *callQueue) len() int { return len(q.calls) - q.taken }
 
-func (q *callQueue) first() *call { return q.calls[q.taken].call }
+func (q *callQueue) first() queuedCall { return q.calls[q.taken] }
 
-func (q *callQueue) push(c *call) {
+func (q *callQueue) push(c queuedCall) {
 	if len(q.calls) == cap(q.calls) {
 		q.calls, q.taken = q.calls[q.taken:], 0
 	}
-	q.calls = append(q.calls, queuedCall{c, c.work})
+	q.calls = append(q.calls, c)
 }
 
 func (q *callQueue) pop() queuedCall {

@@ -43,8 +43,7 @@ func (l *Leader) killedPart(c *call) bool {
 		return false
 	}
 	l.killOldest(t)
-	c.work = flushWork
-	l.requeue(c)
+	l.enqueue(Call{c, place{work: flushWork}})
 	return true
 }
 

@@ -18,6 +18,8 @@ const (
 	flushWork = 1 << 16
 	// A Flush takes its calls in groups, and loads ahead what each group needs.
 	groupCalls, groupWork = 96, 1 << 12
+	// toldRecords is the fewest that are worth waking another thread for.
+	toldRecords = 128
 	// flushBytes ends a Flush early when its commits carry their bodies.
 	flushBytes = 4 << 20
 	// longestStep is the most by which the leader's clock moves at once, so that a pause of its own process
@@ -89,6 +91,7 @@ type Leader struct {
 	use         *tenantUse
 	shortConfig *pb.Config
 
+	slabs   slabs
 	scratch []keys.Key
 	lines   prefetch.List
 }
@@ -129,15 +132,15 @@ func (l *Leader) Handle(now time.Time, request *pb.Request, reply func(*pb.Respo
 // Take is Handle for a call that was made on another thread.
 func (l *Leader) Take(now time.Time, taken Call) {
 	l.Tick(now)
-	l.requeue(taken.call)
+	l.enqueue(taken)
 }
 
-func (l *Leader) requeue(c *call) {
+func (l *Leader) enqueue(c Call) {
 	switch n := l.laneOf(c.lane); {
 	case n == nil:
-		l.answer(c, invalid(fmt.Errorf("there is no tenant %q", c.lane)))
+		l.answer(c.call, invalid(fmt.Errorf("there is no tenant %q", c.lane)))
 	case !l.intake.push(n, c):
-		l.answer(c, &pb.Response{Status: pb.Response_WAITING})
+		l.answer(c.call, &pb.Response{Status: pb.Response_WAITING})
 	}
 }
 
@@ -162,12 +165,12 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 		if len(group) == 0 {
 			break
 		}
-		if l.Logged != nil && len(l.records) > told {
+		if l.Logged != nil && len(l.records) >= told+toldRecords {
 			l.Logged(l.records[told:])
 			told = len(l.records)
 		}
 		done += work
-		for i := -stepsAhead; i < 0; i++ {
+		for i := -callsAhead; i < 0; i++ {
 			l.loadAhead(group, i)
 		}
 		for i, c := range group {
@@ -254,6 +257,13 @@ func (l *Leader) decide(c *call) {
 func (l *Leader) log(record *pb.Record) {
 	l.state.apply(record)
 	l.records = append(l.records, record)
+}
+
+// record adds an empty record to the batch, for a caller that has applied it.
+func (l *Leader) record() *pb.Record {
+	record := l.slabs.records.next()
+	l.records = append(l.records, record)
+	return record
 }
 
 // answer stamps a response with the head as it is now, which is the version that its verdict holds for.

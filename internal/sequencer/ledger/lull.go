@@ -125,8 +125,7 @@ func (l *Leader) endLull() {
 		rest = 0
 	}
 	for _, c := range u.held {
-		c.work = 1 // it has paid already
-		l.requeue(c)
+		l.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
 	}
 	u.owner, u.scope, u.held, u.restUntil = 0, nil, nil, l.clock+rest
 }

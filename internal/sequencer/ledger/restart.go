@@ -83,7 +83,7 @@ func (l *Leader) restart(r *run, accept *pb.Accept) *pb.Response {
 	accepted.Serial, accepted.Node, accepted.Incarnation, accepted.Nonce = l.state.runs.nextSerial, accept.Node, accept.Incarnation, accept.Nonce
 	accepted.LostAttempt, accepted.LostWorker = r.attempt(), r.Node
 	l.log(&pb.Record{Kind: &pb.Record_Restarted{Restarted: &pb.Restarted{Serial: r.Serial, Accepted: accepted}}})
-	return started(l.state.runs.logged(accepted.Serial))
+	return l.started(l.state.runs.logged(accepted.Serial))
 }
 
 // applyOrphaned loses the attempt under way, or else the one that the run was waiting to begin.

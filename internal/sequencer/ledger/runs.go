@@ -83,7 +83,11 @@ func (r *run) reserver() *reservation.Owner {
 }
 
 func (s *State) applyAccepted(accepted *pb.Accepted) *run {
-	r := &run{Accepted: accepted, tenant: s.tenants[accepted.Tenant], fork: s.head}
+	return s.add(&run{Accepted: accepted}, s.tenants[accepted.Tenant])
+}
+
+func (s *State) add(r *run, t *tenant) *run {
+	r.tenant, r.fork = t, s.head
 	r.tenant.live++
 	s.runs.add(r)
 	return r

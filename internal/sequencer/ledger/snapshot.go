@@ -134,7 +134,7 @@ func Restore(r io.Reader) (*State, error) {
 		if encoded := d.bytes(); d.err == nil {
 			file.history, d.err = edit.Restore(encoded)
 		}
-		s.edited[path] = file
+		s.addEdited(path, file)
 	}
 	for _, table := range []*versionTable{s.changed, s.ended} {
 		for range d.list {

@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/branchyard/branchyard/internal/workspace/cost"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
@@ -25,10 +23,11 @@ type State struct {
 	hash      []byte
 	marks     *pb.Marks
 
-	changed *versionTable // key to version
-	feed    changeFeed
-	dirs    map[string]int64       // how many files and directories each directory has
-	edited  map[string]*editedFile // files whose recent edits a live attempt may have missed
+	changed     *versionTable // key to version
+	feed        changeFeed
+	dirs        map[string]int64       // how many files and directories each directory has
+	edited      map[string]*editedFile // files whose recent edits a live attempt may have missed
+	editedFiles keyFilter              // their File keys, and perhaps more
 
 	runs         runTable
 	ended        *versionTable // hash of a run's id to the index of its end
@@ -37,8 +36,9 @@ type State struct {
 	config  *pb.Config
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
-	removed []string     // names, which are never used again
-	fenced  []*pb.Fenced // oldest first
+	leases  map[uint64]bool // of those, by leaseOf
+	removed []string        // names, which are never used again
+	fenced  []*pb.Fenced    // oldest first
 
 	// Of the batch being applied.
 	endedNow []uint64
@@ -106,7 +106,7 @@ func (s *State) apply(record *pb.Record) {
 	case *pb.Record_Accepted:
 		s.applyAccepted(kind.Accepted)
 	case *pb.Record_End:
-		s.applyEnd(kind.End)
+		s.applyEnd(kind.End, effectsOf(kind.End.Commit.GetMutations(), s.buffer[:0]))
 	case *pb.Record_Chunk:
 		r := s.runs.logged(kind.Chunk.Serial)
 		r.chunks = append(r.chunks, s.summarize(r, kind.Chunk))
@@ -139,7 +139,8 @@ func (s *State) apply(record *pb.Record) {
 
 // seal closes a batch. A leader learns the index only now.
 func (s *State) seal(index uint64) {
-	for _, id := range s.endedNow {
+	for i, id := range s.endedNow {
+		s.ended.loadAhead(s.endedNow, i)
 		s.ended.set(id, index)
 	}
 	s.feed.seal(index, s.head)
@@ -149,10 +150,10 @@ func (s *State) seal(index uint64) {
 	s.index, s.endedNow, s.hasData = index, s.endedNow[:0], false
 }
 
-func (s *State) applyEnd(end *pb.End) {
+func (s *State) applyEnd(end *pb.End, e effects) {
 	r := s.runs.logged(end.Serial)
 	if end.Commit != nil {
-		s.applyCommit(r, end)
+		s.applyCommit(r, end, e)
 	} else {
 		s.feed.add(keys.Run(r.Serial))
 	}
@@ -165,7 +166,7 @@ func (s *State) applyEnd(end *pb.End) {
 	s.endedNow, s.hasData = append(s.endedNow, id), true
 }
 
-func (s *State) applyCommit(r *run, end *pb.End) {
+func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	commit := end.Commit
 	if commit.Version != s.head+1 {
 		panic(fmt.Sprintf("ledger: version %d follows version %d", commit.Version, s.head))
@@ -176,10 +177,21 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 	if len(r.chunks) > 0 {
 		s.publish(r)
 	}
-	changed := appendChanged(s.buffer[:0], commit.Mutations)
-	s.markChanged(changed)
-	for _, m := range commit.Mutations {
-		r.tenant.bytes += cost.StoredBytes(m)
+	s.markChanged(e.changed)
+	r.tenant.bytes += e.storedBytes
+	if !e.plain || slices.ContainsFunc(e.changed, s.editedFiles.mayHave) {
+		s.applyToDirsAndEdits(commit.Mutations)
+	}
+	if commit.Policy != nil {
+		s.markChanged([]keys.Key{keys.Policy()})
+		config := s.nextConfig()
+		config.Policy, config.PolicyVersion = *commit.Policy, s.head
+		s.setConfig(config)
+	}
+}
+
+func (s *State) applyToDirsAndEdits(mutations []*pb.Mutation) {
+	for _, m := range mutations {
 		if gain := childGain(m); gain != 0 {
 			s.countChildren(keys.Parent(m.Key), gain)
 		}
@@ -189,12 +201,6 @@ func (s *State) applyCommit(r *run, end *pb.End) {
 		case pb.Mutation_EDIT_FILE:
 			s.applyEdit(m)
 		}
-	}
-	if commit.Policy != nil {
-		s.markChanged([]keys.Key{keys.Policy()})
-		config := s.nextConfig()
-		config.Policy, config.PolicyVersion = *commit.Policy, s.head
-		s.setConfig(config)
 	}
 }
 
@@ -210,20 +216,34 @@ func (s *State) applyEdit(m *pb.Mutation) {
 	file := s.edited[m.Key]
 	if file == nil {
 		file = &editedFile{history: &edit.History{}}
-		s.edited[m.Key] = file
+		s.addEdited(m.Key, file)
 	}
 	file.history.Add(s.head, m.Edit)
 	file.mtimeNs = m.MtimeNs
 }
 
+func (s *State) addEdited(path string, file *editedFile) {
+	s.edited[path] = file
+	s.editedFiles.add(keys.File(path))
+}
+
+// A keyFilter says quickly that a key is not among a few.
+type keyFilter [64]uint64
+
+func (f *keyFilter) add(key keys.Key) { f[key>>6%64] |= 1 << (key % 64) }
+
+func (f *keyFilter) mayHave(key keys.Key) bool { return f[key>>6%64]&(1<<(key%64)) != 0 }
+
 func (s *State) applyMarks(marks *pb.Marks) {
 	if marks.ForgottenVersion > s.marks.ForgottenVersion || marks.OldestFork > s.marks.OldestFork {
+		s.editedFiles = keyFilter{}
 		for path, file := range s.edited {
 			// Without a history, an edit's base is taken to be current. With an emptied one, an old base conflicts.
 			if file.history.Version() <= marks.OldestFork {
 				delete(s.edited, path)
 			} else {
 				file.history.ForgetBelow(marks.ForgottenVersion)
+				s.editedFiles.add(keys.File(path))
 			}
 		}
 	}

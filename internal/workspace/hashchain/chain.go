@@ -28,17 +28,45 @@ type Hasher struct{ buffer []byte }
 // for version 1. Chunks is the hash of the last chunk that the commit publishes, or empty.
 // Of the receipt it covers the run's id and tenant.
 func (h *Hasher) Commit(previous []byte, end *pb.End, chunks []byte) []byte {
-	commit := end.GetCommit()
+	h.head(previous, end)
+	h.content(end.GetCommit())
+	return h.tail(end.GetCommit(), chunks)
+}
+
+// Content is the part of a commit's encoding that does not depend on its place in the log: its fork, reads and mutations.
+type Content []byte
+
+// ContentOf returns a commit's Content. Any thread may call it.
+func ContentOf(commit *pb.Commit) Content {
+	h := Hasher{make([]byte, 0, 16+8*len(commit.GetReads())+80*len(commit.GetMutations()))}
+	h.content(commit)
+	return h.buffer
+}
+
+// CommitWith is Commit for one whose Content is known.
+func (h *Hasher) CommitWith(content Content, previous []byte, end *pb.End, chunks []byte) []byte {
+	h.head(previous, end)
+	h.buffer = append(h.buffer, content...)
+	return h.tail(end.GetCommit(), chunks)
+}
+
+func (h *Hasher) head(previous []byte, end *pb.End) {
 	h.begin(tagCommit, previous)
 	h.text(end.GetReceipt().GetId())
 	h.text(end.GetReceipt().GetTenant())
-	h.number(commit.GetVersion())
+	h.number(end.GetCommit().GetVersion())
+}
+
+func (h *Hasher) content(commit *pb.Commit) {
 	h.number(commit.GetFork())
 	h.number(uint64(len(commit.GetReads())))
 	for _, key := range commit.GetReads() {
 		h.buffer = binary.LittleEndian.AppendUint64(h.buffer, key)
 	}
 	h.mutations(commit.GetMutations())
+}
+
+func (h *Hasher) tail(commit *pb.Commit, chunks []byte) []byte {
 	h.number(uint64(commit.GetChunks()))
 	h.bytes(chunks)
 	h.flag(commit != nil && commit.Policy != nil)

@@ -90,11 +90,15 @@ func (m *lockMap) load(wanted []keys.Key) {
 	wanted = wanted[:min(len(wanted), keysAhead)]
 	m.lines = m.homes(m.lines[:0], wanted)
 	m.lines.Load()
-	m.lines = m.lines[:0]
-	for _, key := range wanted {
-		m.lines = prefetch.Add(m.lines, m.get(key))
-	}
+	m.lines = m.found(m.lines[:0], wanted)
 	m.lines.Load()
+}
+
+func (m *lockMap) found(lines prefetch.List, wanted []keys.Key) prefetch.List {
+	for _, key := range wanted {
+		lines = prefetch.Add(lines, m.get(key))
+	}
+	return lines
 }
 
 func (m *lockMap) homes(lines prefetch.List, wanted []keys.Key) prefetch.List {
@@ -107,6 +111,11 @@ func (m *lockMap) homes(lines prefetch.List, wanted []keys.Key) prefetch.List {
 // Lines adds those at which the table looks for some keys.
 func (t *Table) Lines(lines prefetch.List, wanted []keys.Key) prefetch.List {
 	return t.locks.homes(lines, wanted)
+}
+
+// LockLines reads those, and adds the lines of the locks that it finds.
+func (t *Table) LockLines(lines prefetch.List, wanted []keys.Key) prefetch.List {
+	return t.locks.found(lines, wanted)
 }
 
 // Lines adds those that say whom the owner waits for.
