@@ -53,9 +53,12 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		if r := s.runs.bySerial(c.serial); r != nil {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
 		}
-	}
-	if c := after(1); c != nil && c.commit != nil {
 		lines = s.reservations.LockLines(lines, c.reserved)
+	}
+	if next >= -1 && next+1 < len(calls) {
+		if r := s.runs.bySerial(calls[next+1].serial); r != nil {
+			lines = prefetch.AddString(lines, r.Run)
+		}
 	}
 	lines.Load()
 	l.lines = lines

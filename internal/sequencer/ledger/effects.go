@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/branchyard/branchyard/internal/workspace/cost"
 	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -38,6 +40,9 @@ type prepared struct {
 func prepare(commit *pb.Commit) prepared {
 	p := prepared{effects: effectsOf(commit.Mutations, make([]keys.Key, 0, 8*len(commit.Mutations))), content: hashchain.ContentOf(commit), cost: cost.Of(commit)}
 	p.implied, p.loggedBytes = appendImplied(p.changed[len(p.changed):], commit.Mutations), searchBytes(commit)
+	if len(commit.Reads) <= keysAhead { // nearly all are listed
+		p.implied = slices.DeleteFunc(p.implied, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
+	}
 	p.changed = p.changed[:len(p.changed):len(p.changed)]
 	for _, m := range commit.Mutations {
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()

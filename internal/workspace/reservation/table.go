@@ -157,9 +157,16 @@ func (t *Table) update(key keys.Key, change func(*lock)) {
 	}
 }
 
+// without moves the shorter side. A popular key has thousands of readers, and the oldest mostly leave first.
 func without(owners []*Owner, o *Owner) []*Owner {
-	if i := slices.Index(owners, o); i >= 0 {
+	switch i := slices.Index(owners, o); {
+	case i < 0:
+		return owners
+	case i >= len(owners)/2:
 		return slices.Delete(owners, i, i+1)
+	default:
+		copy(owners[1:], owners[:i])
+		owners[0] = nil
+		return owners[1:]
 	}
-	return owners
 }
