@@ -36,6 +36,7 @@ func BenchmarkDecidingThread(b *testing.B) {
 	}
 	defer file.Close()
 	goruntime.HugePages()
+	goruntime.CollectLess()
 	ticks := make(chan tickOfCalls, 1)
 	go readTicks(b, bufio.NewReaderSize(file, 1<<20), ticks)
 

@@ -52,7 +52,9 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			if data, err = filepath.Abs(data); err != nil {
 				return err
 			}
-			goruntime.HugePages()
+			if goruntime.HugePages(); settings.Role == identity.Sequencer {
+				goruntime.CollectLess()
+			}
 			switch {
 			case settings.Role != identity.Worker:
 				defer goruntime.FitThreads(1)()
