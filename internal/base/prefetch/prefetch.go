@@ -26,7 +26,9 @@ func AddSlice[T any](l List, s []T) List {
 }
 
 // AddString appends the lines of a string's bytes.
-func AddString(l List, s string) List { return l.add(unsafe.Pointer(unsafe.StringData(s)), uintptr(len(s))) }
+func AddString(l List, s string) List {
+	return l.add(unsafe.Pointer(unsafe.StringData(s)), uintptr(len(s)))
+}
 
 func (l List) add(start unsafe.Pointer, size uintptr) List {
 	for line := uintptr(start) &^ (lineBytes - 1); start != nil && line < uintptr(start)+size; line += lineBytes {

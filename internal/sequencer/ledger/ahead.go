@@ -118,7 +118,7 @@ func firstFew[T any](list []T, few int) []T { return list[:min(len(list), few)] 
 func (l *Leader) loadedRuns(waiting []*run) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
 		for group := range slices.Chunk(waiting, runsAhead) {
-			l.load(group, func(lines prefetch.List, r *run) prefetch.List { return prefetch.Add(lines, r) })
+			l.load(group, prefetch.Add)
 			l.load(group, func(lines prefetch.List, r *run) prefetch.List {
 				return prefetch.Add(prefetch.Add(prefetch.Add(lines, r.wait), r.owner), &r.UnixNs)
 			})
