@@ -31,7 +31,7 @@ func AddString(l List, s string) List {
 }
 
 func (l List) add(start unsafe.Pointer, size uintptr) List {
-	for line := uintptr(start) &^ (lineBytes - 1); start != nil && line < uintptr(start)+size; line += lineBytes {
+	for line, end := uintptr(start)&^(lineBytes-1), uintptr(start)+size; start != nil && line < end; line += lineBytes {
 		l = append(l, line)
 	}
 	return l

@@ -132,6 +132,23 @@ func TestEditsAreRebased(t *testing.T) {
 	same(t, late.submit(nil, note).is(pb.Response_CONFLICT).Stale[0].Key, keys.Base("news"))
 }
 
+func TestReplacingAFileForgetsItsEdits(t *testing.T) {
+	for name, meanwhile := range map[string]func(*cluster){
+		"at once": func(*cluster) {}, "after marks": func(c *cluster) { c.pass(2 * time.Second) }, "after a failover": (*cluster).failOver,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, Options{})
+			c.start("load").submit(nil, create("news")).commits()
+			c.start("old")
+			c.start("edit").submit(nil, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: "news", Edit: edit.Append(1, 0, []byte("hi\n"))}).commits()
+			meanwhile(c)
+			same(t, len(c.leader.state.edited), 1)
+			c.start("replace").submit(nil, put("news")).commits()
+			same(t, len(c.leader.state.edited), 0)
+		})
+	}
+}
+
 func TestStageProofsNeedACurrentMajority(t *testing.T) {
 	c := newCluster(t, Options{Stores: 3})
 	for i, name := range []string{"s1", "s2", "s3"} {
