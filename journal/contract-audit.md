@@ -179,7 +179,7 @@ end of its last, patch the scheduler's code, and this QEMU seems to run the stal
 
 ## What changed after eb55a06
 
-The earlier reading stopped at Linux 6.12, and the tests run on 7.3. Both faults that this one found are in the kernels between.
+The earlier reading stopped at Linux 6.12, and the tests run on 7.3. The three faults that this one found are all in the kernels between.
 
 ### Mismatches, fixed
 
@@ -187,6 +187,7 @@ The earlier reading stopped at Linux 6.12, and the tests run on 7.3. Both faults
 | --- | --- | --- | --- |
 | `syncfs` writes every mapped page | Since 76f9377cd2ab (7.0, and taken by stable kernels), `sync_inodes_sb` in `fs/fs-writeback.c` only wakes the flusher for FUSE. What is left is a pass in which `fuse_writepages` skips each file while the connection is congested, which was at 12 requests. **A submission lost writes** | It is repeated until it brings no page, after 16 tries with programs paused | `TestWritesToManyMappingsAreAllSubmitted` failed 20 times in 20: at worst 12 of 400 files arrived, and 1 of 3 large ones |
 | Invalidating a name drops a cached miss, and waits for a lookup in flight | Neither, from 6.19 until 6e1b235627bb, which 7.1's stable series took (`fuse_reverse_inval_entry`, in the patches that reverted c9ba789dad15). A typed call's new file would stay missing. Worse, the root's misses would survive the sweep, so **the sandbox's next run could commit on a miss that nobody recorded** | Each sandbox tries to drop one miss. If it cannot, no miss is cached and every change pauses | `TestAKernelThatCannotForgetAMissIsToldOfNone`, against a stand-in. No such kernel was run. With the trial made to fail on 7.3, the mount's tests passed, but for two that expect a change without a pause |
+| Lowering `memory.high` drops a tenant's caches before the write returns | Not if the file is non-blocking (`memory_high_write` in `mm/memcontrol.c`, there by 6.18), and Go's `os.OpenFile` makes it so (`newFile`). A tenant's hard limit then waited until it had shrunk by itself | The file is opened with `open` | `TestWritesToAGroupBlock`, of the flag only: no such kernel was run under version 2 |
 
 Raising the threshold of congestion alone would not do for the first: `process_init_limits` caps it by the machine's memory for a worker that is not root.
 Going by the kernel's version would not do for the second, since distributions carry both the fault and its fix under other numbers.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -73,12 +74,21 @@ var version2 = version{
 }
 
 func write(path, value string) error {
-	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	file, err := openToWrite(path)
 	if err != nil {
 		return err
 	}
 	_, err = file.WriteString(value)
 	return errors.Join(err, file.Close())
+}
+
+// openToWrite avoids os.OpenFile, which makes a group's file non-blocking. Newer kernels then drop no caches for a lower memory limit.
+func openToWrite(path string) (*os.File, error) {
+	fd, err := syscall.Open(path, syscall.O_WRONLY|syscall.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
 }
 
 func writeNumber(path string, value uint64) error { return write(path, strconv.FormatUint(value, 10)) }
