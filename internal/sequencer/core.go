@@ -123,6 +123,14 @@ func (c *Core) Tick(now time.Time) {
 	}
 }
 
+// QuietTicks returns how many ticks may pass before the next that must be on time. Those before it may be made up late.
+func (c *Core) QuietTicks() int {
+	if c.term != nil && c.term.leader.Urgent() {
+		return 1
+	}
+	return c.group.QuietTicks()
+}
+
 // Advance does all the work that has become possible.
 func (c *Core) Advance(now time.Time) {
 	c.settle()

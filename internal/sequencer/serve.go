@@ -109,26 +109,21 @@ func (p *process) config() Config {
 }
 
 func (p *process) loop() {
-	ticker := time.NewTicker(consensus.TickInterval)
-	defer ticker.Stop()
+	clock := tickClock{last: time.Now()}
 	var events []func()
 	var calls []ledger.Call
 	var pacer batching.Pacer // of calls, so that flights are few and large; Raft's events never wait
 	due := time.NewTimer(0)
 	for p.ctx.Err() == nil {
-		ticked := false
 		select {
 		case <-p.wake:
 		case <-due.C:
-		case <-ticker.C:
-			ticked = true
 		}
+		var rest time.Duration // before the calls that are left
 		p.mutex.Lock()
 		events, p.events = p.events, events[:0]
 		if calls = calls[:0]; len(p.calls) > 0 {
-			if left := pacer.Left(); left > 0 {
-				due.Reset(left)
-			} else {
+			if rest = pacer.Left(); rest <= 0 {
 				calls, p.calls = p.calls, calls
 				pacer.Took(len(calls), batching.SyncGap)
 			}
@@ -137,20 +132,28 @@ func (p *process) loop() {
 
 		now := time.Now()
 		p.busySince.Store(&now)
+		if ticks := clock.take(now); ticks > 0 { // first, since they lie before what has arrived
+			for range ticks {
+				p.core.Tick(now)
+			}
+			p.metrics.observe(p.core)
+		}
 		for _, event := range events {
 			event()
 		}
 		for _, c := range calls {
 			p.core.Handle(now, c)
 		}
-		if ticked {
-			p.core.Tick(now)
-			p.metrics.observe(p.core)
-		}
 		p.core.Advance(now)
 		p.publishFeed()
 		p.busySince.Store(nil)
-		p.metrics.busy.Add(time.Since(now).Seconds())
+		end := time.Now()
+		sleep := clock.plan(end, p.core.QuietTicks())
+		if rest > 0 {
+			sleep = min(sleep, pacer.Left())
+		}
+		due.Reset(sleep)
+		p.metrics.busy.Add(end.Sub(now).Seconds())
 		p.metrics.calls.Add(float64(len(calls)))
 		clear(events)
 		clear(calls)

@@ -45,16 +45,20 @@ func (p *process) Send(address string, envelope consensus.Envelope) {
 
 func (p *process) sendLoop() {
 	var pulse consensus.Pulse
-	ticker := time.NewTicker(consensus.PulseInterval)
-	defer ticker.Stop()
+	silence := time.NewTimer(0)
 	for {
 		select {
 		case s := <-p.sends:
-			pulse.Note(time.Now(), s.address, s.envelope)
+			if pulse.Note(time.Now(), s.address, s.envelope) {
+				silence.Reset(consensus.PulseInterval * 3 / 2)
+			}
 			p.transmit(s.address, s.envelope)
-		case <-ticker.C:
+		case now := <-silence.C:
 			if since := p.busySince.Load(); since != nil {
 				pulse.Repeat(time.Now(), *since, p.transmit)
+			}
+			if pulse.Recent(now) {
+				silence.Reset(consensus.PulseInterval)
 			}
 		case <-p.ctx.Done():
 			return

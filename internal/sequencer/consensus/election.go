@@ -27,6 +27,7 @@ type election struct {
 	heardAt    int // the last word from a leader, in ticks
 	campaignAt int
 	leaderTerm uint64 // the last term known to have had a leader
+	ledTicks   int    // since it took office
 	resigning  bool
 	unprepared bool
 }
@@ -39,6 +40,18 @@ func (n *Node) tickElection() {
 		_ = n.raft.Campaign() // never fails
 		n.postponeCampaign(retryTicks)
 	}
+}
+
+// QuietTicks returns how many ticks may pass before the next that must be on time: a leader's next heartbeat,
+// or the time by which a follower should have heard it.
+func (n *Node) QuietTicks() int {
+	switch {
+	case n.election.resigning || n.leader == raft.None:
+		return 1
+	case n.role == raft.StateLeader:
+		return heartbeatTicks - n.election.ledTicks%heartbeatTicks
+	}
+	return max(1, n.election.heardAt+2*heartbeatTicks-n.ticks)
 }
 
 func (n *Node) mayCampaign() bool {
@@ -78,7 +91,7 @@ func (n *Node) noteRole(role raft.StateType, leader uint64) {
 	}
 	switch {
 	case role == raft.StateLeader:
-		n.election.leaderTerm, n.rejoin.holdOutUntil = n.term(), 0
+		n.election.leaderTerm, n.election.ledTicks, n.rejoin.holdOutUntil = n.term(), 0, 0
 	case n.role == raft.StateLeader:
 		n.postponeCampaign(campaignTicks)
 	case role == raft.StateCandidate:
@@ -88,6 +101,7 @@ func (n *Node) noteRole(role raft.StateType, leader uint64) {
 }
 
 func (n *Node) tickLeader() {
+	n.election.ledTicks++
 	n.raft.Tick()
 	n.drain()
 	if n.election.resigning || n.disk.busy && n.ticks-n.disk.busySince >= stuckDiskTicks {

@@ -27,14 +27,21 @@ type beat struct {
 	at       time.Time
 }
 
-// Note looks at an envelope that the node has sent.
-func (p *Pulse) Note(now time.Time, address string, envelope Envelope) {
+// Note looks at an envelope that the node has sent, and reports whether it has a heartbeat.
+func (p *Pulse) Note(now time.Time, address string, envelope Envelope) (noted bool) {
 	for _, message := range envelope.Messages {
 		if message.GetType() == raftpb.MsgHeartbeat {
 			p.beats = slices.DeleteFunc(p.beats, func(b beat) bool { return b.address == address || now.Sub(b.at) > maxPulse })
 			p.beats = append(p.beats, beat{address, Envelope{envelope.Stamp, []*raftpb.Message{message}}, now})
+			noted = true
 		}
 	}
+	return noted
+}
+
+// Recent reports whether there is a heartbeat that might yet be repeated.
+func (p *Pulse) Recent(now time.Time) bool {
+	return len(p.beats) > 0 && now.Sub(p.beats[len(p.beats)-1].at) <= maxPulse+leaseTicks*TickInterval
 }
 
 // Repeat sends the heartbeats again if the node's thread, which was leading until then, has been busy for a while.

@@ -155,6 +155,9 @@ func (l *Leader) Pending() bool {
 	return l.intake.count > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
 }
 
+// Urgent reports whether there is work, or may soon be, that should not wait for the next round of the timers.
+func (l *Leader) Urgent() bool { return l.Pending() || l.lull.owner != 0 || len(l.lull.line) > 0 }
+
 // Flush decides a bounded amount of queued work. It returns the batch to log at index, or nil, and the
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
