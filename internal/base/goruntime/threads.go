@@ -7,6 +7,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 const (
@@ -39,8 +41,6 @@ func FitThreads(lazyUpTo int) (stop func()) {
 
 func fitUntil(stopping <-chan struct{}, lazyUpTo int) {
 	defer runtime.GOMAXPROCS(Cores)
-	ticker := time.NewTicker(lookEvery)
-	defer ticker.Stop()
 	f, lazy := fit{most: Cores, processors: Cores}, false
 	for before := measure(); ; {
 		if lazy != (f.processors <= lazyUpTo) {
@@ -48,7 +48,7 @@ func fitUntil(stopping <-chan struct{}, lazyUpTo int) {
 			LazyTimers(lazy)
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(sleep.ToBeat(lookEvery)):
 		case <-stopping:
 			return
 		}

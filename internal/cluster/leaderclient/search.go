@@ -10,6 +10,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -155,11 +156,9 @@ func (l *Link) relayed() bool {
 // and for the direct way while it is on a detour. A gateway that is cut off from the leader is not silent,
 // so a relayed worker also looks when none of its calls is answered.
 func (l *Link) watch(ctx context.Context) {
-	ticker := time.NewTicker(patience / 3)
-	defer ticker.Stop()
 	for unanswered := time.Duration(0); ; {
 		select {
-		case <-ticker.C:
+		case <-time.After(sleep.ToBeat(patience / 3)):
 			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() {
 				unanswered = 0
 			}

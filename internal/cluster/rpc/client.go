@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
 
 const (
@@ -40,10 +42,8 @@ func NewPool(config *tls.Config, routes map[string]string) *Pool {
 
 // watch serves all clients with one ticker, since each ticker would wake a thread.
 func (p *Pool) watch() {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
 	for !p.closed.Load() {
-		<-ticker.C
+		time.Sleep(sleep.ToBeat(tick))
 		for _, client := range p.clients.Range {
 			client.(*Client).probe()
 		}
