@@ -21,8 +21,6 @@ const (
 	maxFlightBytes = 32 << 20
 	// flightGap spaces flights while one is in the air, so that load makes batches larger and not more frequent.
 	flightGap = time.Millisecond
-	// patience is how long patient replies wait for a flight before they get one of their own.
-	patience = 50 * time.Millisecond
 )
 
 // term is one spell of leadership.
@@ -31,8 +29,6 @@ type term struct {
 	leader    *ledger.Leader
 	encoder   *encoder
 	flights   []flight
-	patient   []ledger.Reply // for the next flight
-	patientAt time.Time      // when the first of those was decided
 	bytes     int
 	flushedAt time.Time
 	landed    position // of the last reply that a flight carried; zero before the first
@@ -52,21 +48,15 @@ type flight struct {
 func (c *Core) flush(now time.Time) {
 	t := c.term
 	// The clock may have been set back, and that must not hold up flights.
-	overdue := len(t.patient) > 0 && now.Sub(t.patientAt).Abs() >= patience
-	if !t.leader.Pending() && !overdue || !c.group.CanPropose() || len(t.flights) >= maxFlights || t.bytes >= maxFlightBytes ||
+	if !t.leader.Pending() || !c.group.CanPropose() || len(t.flights) >= maxFlights || t.bytes >= maxFlightBytes ||
 		len(t.flights) > 0 && now.Sub(t.flushedAt).Abs() < flightGap {
 		return
 	}
 	batch, replies := t.leader.Flush(c.group.Last() + 1)
-	if replies = slices.DeleteFunc(replies, c.answerEarly); len(t.patient) == 0 {
-		t.patientAt = now
-	}
-	if batch == nil && !overdue && !slices.ContainsFunc(replies, func(reply ledger.Reply) bool { return !reply.Patient }) {
-		t.patient = append(t.patient, replies...)
+	if replies = slices.DeleteFunc(replies, c.answerEarly); batch == nil && len(replies) == 0 {
 		return
 	}
-	next := flight{replies: slices.Insert(replies, 0, t.patient...)}
-	t.patient = nil
+	next := flight{replies: replies}
 	if batch == nil {
 		next.ticket = c.group.Confirm()
 	} else {
@@ -127,7 +117,7 @@ func (c *Core) depose() {
 			c.snapshot.underWay = false
 		}
 	}
-	for _, reply := range append(c.term.leader.Depose(), c.term.patient...) {
+	for _, reply := range c.term.leader.Depose() {
 		c.refuse(reply.To)
 	}
 	c.term, c.replica = nil, replica{}

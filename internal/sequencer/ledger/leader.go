@@ -49,8 +49,6 @@ type Reply struct {
 	Response *pb.Response
 	// Timeless marks a verdict that holds for every earlier head too. It may be sent at once in the name of one that is committed.
 	Timeless bool
-	// Patient marks the answer to a routine heartbeat, which may wait a little for others to share its round of Raft.
-	Patient bool
 }
 
 // A Leader decides calls, changing its State ahead of replication. It is not safe for concurrent use.
@@ -285,8 +283,7 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 		l.refusals.add(accept, response.Refusal)
 	}
 	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
-	patient := c.request.GetHeartbeat().GetReady() && response.Status == pb.Response_OK && response.Config == nil
-	l.replies = append(l.replies, Reply{c.reply, response, timeless, patient})
+	l.replies = append(l.replies, Reply{c.reply, response, timeless})
 	c.reply = nil
 }
 
