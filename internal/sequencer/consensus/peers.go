@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/branchyard/branchyard/internal/sequencer/wal"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -29,7 +28,6 @@ type peer struct {
 	outbox       []*raftpb.Message
 	owed         bool // it should get a stamp and testimony even if the outbox is empty
 	transferring bool
-	acknowledged wal.Position // the term and index of the last acknowledgement that it was sent
 }
 
 func (n *Node) peer(id uint64) *peer {
@@ -86,20 +84,9 @@ func (n *Node) post(message *raftpb.Message) {
 	}
 }
 
-// isNews is false for an acknowledgement that repeats the last, as does that of an append which only brings a commit index.
-// It waits for company, which comes with the answer to the next heartbeat at the latest.
-func (p *peer) isNews(message *raftpb.Message) bool {
-	return message.GetType() != raftpb.MsgAppResp || message.GetReject() || p.acknowledged != wal.Position{Term: message.GetTerm(), Index: message.GetIndex()}
-}
-
 func (n *Node) flush(to *peer) {
-	if !to.owed && !slices.ContainsFunc(to.outbox, to.isNews) {
+	if len(to.outbox) == 0 && !to.owed {
 		return
-	}
-	for _, message := range to.outbox {
-		if message.GetType() == raftpb.MsgAppResp && !message.GetReject() {
-			to.acknowledged = wal.Position{Term: message.GetTerm(), Index: message.GetIndex()}
-		}
 	}
 	envelope := Envelope{n.stamp(to), to.outbox}
 	if to.owed {
