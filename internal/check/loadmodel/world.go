@@ -169,9 +169,11 @@ func (w *world) sandboxWait() time.Duration {
 func (w *world) heartbeat() {
 	beat := &pb.Heartbeat{Node: &pb.Node{Name: workerName, Role: "worker", Incarnation: incarnation}, First: true}
 	if w.full() {
-		for tenant, runs := range w.arrived {
-			waiting := float64(runs) * w.backlog.Seconds()
-			beat.Demands = append(beat.Demands, &pb.Demand{Tenant: tenant, WaitingRuns: uint32(waiting), WaitingUs: int64(1000 * waiting), WorkUs: int64(1000 * runs)})
+		for i, t := range w.source.Header().Tenants {
+			// Queues wander: at any time a third of the tenants have none, and a third have twice the mean.
+			runs, part := w.arrived[t.ID], (i+int(w.now/(20*time.Second)))%3
+			waiting := float64(runs*part) * w.backlog.Seconds()
+			beat.Demands = append(beat.Demands, &pb.Demand{Tenant: t.ID, WaitingRuns: uint32(waiting), WaitingUs: int64(1000 * waiting), WorkUs: int64(1000 * runs)})
 		}
 	}
 	clear(w.arrived)

@@ -78,7 +78,7 @@ func (r *run) call(request *pb.Request, then func(*pb.Response)) {
 			r.ticket.Idle()
 			r.call(request, func(response *pb.Response) { r.ticket.Busy(); then(response) })
 		case status == pb.Response_ENDED:
-			r.settle(response.Receipt)
+			r.settle(r.receipts[r.id])
 		case status == pb.Response_REFUSED:
 			r.answer(nil)
 			r.end(fairness.Refused)

@@ -47,9 +47,10 @@ type world struct {
 	machines               []*worker
 	gateways               [gateways]gateway
 
-	runs    []*run
-	authors map[uint64]int // tenants, by version
-	struck  []fairness.Fault
+	runs     []*run
+	authors  map[uint64]int          // tenants, by version
+	receipts map[string]*api.Receipt // for a run that ends between two calls
+	struck   []fairness.Fault
 }
 
 type gateway struct {
@@ -130,6 +131,11 @@ func (w *world) advance() {
 		batch, replies := w.leader.Flush(w.index + 1)
 		if w.replies = append(w.replies, replies...); batch != nil {
 			w.index++
+			for _, record := range batch.Records {
+				if receipt := record.GetEnd().GetReceipt(); receipt != nil {
+					w.receipts[receipt.Id] = receipt
+				}
+			}
 		}
 	}
 }
@@ -235,7 +241,7 @@ func (w *world) depose(absence time.Duration) {
 
 // play runs a mix to its end.
 func play(m *mix, fifo bool) *report {
-	w := &world{mix: m, fifo: fifo, random: rand.New(rand.NewPCG(m.seed, 0)), state: ledger.NewState(1), authors: map[uint64]int{}}
+	w := &world{mix: m, fifo: fifo, random: rand.New(rand.NewPCG(m.seed, 0)), state: ledger.NewState(1), authors: map[uint64]int{}, receipts: map[string]*api.Receipt{}}
 	w.leader = ledger.NewLeader(w.state, w.time(), ledger.Options{FirstComeFirstServed: fifo})
 	w.stores = fairqueue.NewQueue[storeCall](fairqueue.Options{FIFO: fifo, PerTenant: math.MaxInt})
 	for i, t := range m.tenants {

@@ -146,7 +146,7 @@ func (l *Leader) retry(r *run, retry *pb.Retry) *pb.Response {
 	if began.Token {
 		request.Exclusive = append(request.Exclusive, reservation.TokenKey)
 	}
-	if l.suspend(r, l.mustWaitToReserve(r, retry.Footprint)) || !l.acquire(r, request) {
+	if l.suspend(r, l.mustWaitToReserve(r, level, retry.Footprint)) || !l.acquire(r, request) {
 		return nil
 	}
 	l.log(&pb.Record{Kind: &pb.Record_Began{Began: began}})
@@ -162,7 +162,7 @@ func (l *Leader) nextLevel(r *run, footprint *pb.Footprint) reservation.Level {
 	if r.PlainRetry {
 		return reservation.Optimistic
 	}
-	if r.began.GetReserving() || l.outrun(r) && l.state.reservations.BatchWait(footprint.GetReads()) <= r.length {
+	if r.began.GetReserving() || l.outrun(r, footprint) && l.state.reservations.BatchWait(footprint.GetReads()) <= max(r.length, patience) {
 		r.level = max(r.level, reservation.All)
 	}
 	r.level = max(r.level, l.policy.Decide(r.aborts, footprint))

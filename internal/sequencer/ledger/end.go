@@ -54,6 +54,7 @@ func (l *Leader) end(r *run, end *pb.End, e effects) {
 	kind.End = end
 	l.record().Kind = kind
 	r.setLosing(false)
+	r.returnRation()
 	l.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {
 		l.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})

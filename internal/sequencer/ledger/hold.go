@@ -44,6 +44,8 @@ func (s *stock) dropDeparted() {
 // noteLanded counts a commit towards its tenant's share.
 func (s *standing) noteLanded(cost float64) {
 	s.landed.Serve(cost)
+	s.spareCommits.level -= cost
+	s.tolerance.Landed(false)
 	s.arrears = max(s.arrears-cost, -0.5)
 }
 

@@ -48,8 +48,10 @@ type run struct {
 	chunks    []*pb.ChunkSummary
 
 	// Only a leader sets the rest.
-	level  reservation.Level // the least at which its next attempt reserves
-	length time.Duration     // of its first attempt, if that lost
+	level     reservation.Level // the least at which its next attempt reserves
+	length    time.Duration     // of its first attempt, if that lost
+	advance   advance           // that its attempt was rationed
+	tolerated bool              // its tenant has counted it as held up by a flood
 	// submitted is the last attempt whose commit could have been held.
 	submitted uint32
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.

@@ -35,9 +35,9 @@ type standing struct {
 	hampered     float64 // that, and what conflicts and mustWaitToReserve keep from landing
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // it has over a second of runs waiting to start
+	inLine       float64 // runs, whose calls wait here
 	stock
-
-	hindered time.Duration // until then, it has lately held up a tenant that is within its share
+	ration
 }
 
 // lacks returns the part of its share that a tenant lacks for want of some commits. It may go without one.
@@ -59,6 +59,8 @@ type shares struct {
 	balanced      time.Duration
 	work, commits fairqueue.Book
 	tally         tally
+	// The cost of this step's commits, and of the last one's.
+	landed, landedBefore float64
 }
 
 // countWork takes a worker's report.
@@ -66,6 +68,7 @@ func (l *Leader) countWork(demands []*pb.Demand) {
 	for _, demand := range demands {
 		if t := l.state.tenants[demand.GetTenant()]; t != nil {
 			t.work.Serve(float64(demand.WorkUs))
+			t.spareWork.level -= float64(demand.WorkUs)
 		}
 	}
 }
@@ -86,6 +89,7 @@ func (l *Leader) balanceShares() {
 	}
 	l.countQueued()
 	// Commits that were held up in this step could have landed in it, unless their tenant asks for too much anyway.
+	// That counts only in a stall. While most commits land, a holder that slows all tenants alike takes nobody's share.
 	var spare, queued, waiting, received float64
 	claims := l.countHeld()
 	for _, t := range tenants {
@@ -97,7 +101,8 @@ func (l *Leader) balanceShares() {
 		t.landed.Waiting = t.hampered + t.queued + float64(len(t.stocked))
 	}
 	l.shares.work.Balance(work, 0)
-	l.shares.commits.Balance(commits, spare)
+	l.shares.commits.Balance(commits, max(spare-min(l.shares.landed, l.shares.landedBefore), 0))
+	l.shares.landed, l.shares.landedBefore = 0, l.shares.landed
 	for i, t := range tenants {
 		perSecond := commits[i].Received() / fairqueue.Horizon.Seconds()
 		t.over = t.queued > max(perSecond, fewestWaiting)
@@ -108,6 +113,7 @@ func (l *Leader) balanceShares() {
 	full := queued >= max(saturatedPart*received, fewestWaiting)
 	for _, t := range tenants {
 		claim := claims[t]
+		t.inLine = claim.all
 		t.pressed = full || queued+waiting >= saturatedPart*received && min(claim.runs+t.losing-claim.losing, t.landed.Owed()) >= fewestWaiting
 		switch t.blocked = 0; {
 		case full:
@@ -119,6 +125,7 @@ func (l *Leader) balanceShares() {
 	l.makeWayForAll()
 	for _, t := range tenants {
 		l.releaseCommits(t)
+		t.refill(l.clock)
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A flood's runs have each lost three times. Its holders keep holding up another tenant's commits, so it may seldom reserve.
+// A flood's runs have each lost three times. Its holders keep holding up another tenant's commits, and it has
+// its share without them, so it may seldom reserve.
 func TestWaitingUsesUpNoTimeLimit(t *testing.T) {
 	c := flooded(t)
 	var waiting []*agent
@@ -31,7 +32,7 @@ func TestWaitingUsesUpNoTimeLimit(t *testing.T) {
 			landed++
 			return true
 		})
-		c.pass(2 * time.Second)
+		c.flow(2, map[string]int{"flood": 5})
 	}
 	for _, a := range waiting {
 		same(t, c.reason(a.attempt.Run), "")

@@ -18,29 +18,46 @@ import (
 
 // Who yields
 //
-// While the cluster is saturated, a tenant that is behind outranks one that lags less, and a tenant within its share
-// outranks a flood (see floods). A run goes past any of those that it outranks that are
-// only earlier in line, and past a flood's holders. Passing a holder costs it an abort, so any other is passed only once
-// reservations have put a share at stake. A last attempt cannot be aborted, and a run that asked for its reservation must
-// not be, so those are then killed.
+// While the cluster is saturated, a tenant that is behind outranks one that lags less, and any tenant outranks one that
+// floods it. A run goes past any of those that it outranks that are only earlier in line, and past a flood's holders
+// (see givesWay). Passing a holder costs it an abort, so any other is passed only once reservations have put a share
+// at stake. A last attempt cannot be aborted, and a run that asked for its reservation must not be, so those are then killed.
 
 const (
 	// A tenant is behind when it lacks half of what the promise allows, and at stake when it lacks most of that.
 	behindLag, stakeLag = 0.1, 0.16
+	// patience is the wait that puts a share at stake if all of a tenant's runs have it.
+	patience = time.Duration(stakeLag * float64(fairqueue.Horizon))
+	// A flood's backlog is this many times as long as another tenant's.
+	floodRatio = 4
 	// betweenTurns is the least time between two runs that rewrite one file.
 	betweenTurns = 200 * time.Millisecond
 )
 
+// backlog returns how many seconds of a tenant's runs wait, at the workers or here.
+func (t *tenant) backlog() float64 {
+	return (t.queued + t.inLine) / max(t.landed.Received()/fairqueue.Horizon.Seconds(), fewestWaiting)
+}
+
+// floods reports whether a tenant has over a second of backlog, and far more than another. Where all wait alike, none floods.
+func (t *tenant) floods(other *tenant) bool { return t.backlog() > max(1, floodRatio*other.backlog()) }
+
 // behind reports whether a tenant's runs should stop risking conflicts.
 func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
 
-// outrun reports whether a run that has just lost should reserve for its tenant's sake. Where all tenants lose alike,
-// some are behind by chance, and their runs would only wait longer. So the winner must be ahead, or a share at stake.
-func (l *Leader) outrun(r *run) bool {
-	return l.behind(r.tenant) && (r.tenant.lag() >= stakeLag || slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
-		winner := l.winners.tenant(c.GetVersion())
-		return c.Attempt == r.attempt() && (winner == nil || winner.over || winner.landed.Lag(0) <= -behindLag/2)
-	}))
+// outrun reports whether a run that has just lost should reserve for its tenant's sake. It should if a flood is lined up to
+// change that key again. Otherwise, where all tenants lose alike, some are behind by chance, and their runs would only wait
+// longer. So the winner must be ahead, or a share at stake.
+func (l *Leader) outrun(r *run, footprint *pb.Footprint) bool {
+	lostTo := func(test func(winner *tenant) bool) bool {
+		return slices.ContainsFunc(r.conflicts, func(c *api.Conflict) bool {
+			return c.Attempt == r.attempt() && test(l.winners.tenant(c.GetVersion()))
+		})
+	}
+	flood := func(winner *tenant) bool { return winner != nil && winner.floods(r.tenant) }
+	ahead := func(winner *tenant) bool { return winner == nil || winner.over || winner.landed.Lag(0) <= -behindLag/2 }
+	return lostTo(flood) && slices.ContainsFunc(footprint.GetLost(), l.state.reservations.Wanted) ||
+		l.behind(r.tenant) && (r.tenant.lag() >= stakeLag || lostTo(ahead))
 }
 
 // makeWay removes what a run waits for, if its tenant outranks that run's, or if it has waited long for a protected read.
@@ -56,10 +73,11 @@ func (l *Leader) makeWay(r *run) {
 	} else if other.tenant == t {
 		return
 	}
-	if !t.over && r.wait.parked() {
+	floods := other.tenant.floods(t)
+	if floods && !isFence && !other.owner.Yields {
 		other.tenant.hindered = l.clock + fairqueue.Horizon
 	}
-	flood := !t.over && other.tenant.floods(other.owner.Count())
+	flood := floods && t.pressed && other.givesWay(r, isFence)
 	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
 	atStake := outranks && t.lacks(t.blocked) >= stakeLag
 	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
@@ -87,18 +105,18 @@ func (l *Leader) makeWayForAll() {
 	}
 }
 
-// floods reports whether a tenant's reservation of so many keys gives way to tenants within their shares. A wide one does
-// even if the tenant lags: it parks many commits to land one, and did not make up a share when that was tried.
-func (t *tenant) floods(keys int) bool { return t.over && (t.lag() < behindLag || keys > cost.Unit) }
-
-// mustWaitToReserve keeps a flood that has lately held up another tenant's commit from doing so again.
-func (l *Leader) mustWaitToReserve(r *run, footprint *pb.Footprint) bool {
-	return l.clock < r.tenant.hindered && !r.owner.Waits() && r.tenant.floods(footprintSize(footprint))
+// givesWay reports whether a flood's run does so for another tenant's. Not if it is making up its own tenant's share. And
+// one that reserves may have thought for long, so it is spared for as long as the other tenant's commit latency allows.
+func (r *run) givesWay(waiter *run, earlierInLine bool) bool {
+	if r.rationed() || r.tenant.lag() >= behindLag && r.owner.Count() <= cost.Unit {
+		return false
+	}
+	return earlierInLine || r.owner.Yields && !r.owner.RunsAhead() || !waiter.tolerates()
 }
 
 // noteAbort is told of each conflict abort. A run is due to have landed by the end of its second attempt.
 func (l *Leader) noteAbort(r *run, conflicts []*api.Conflict) {
-	if r.aborts == 1 {
+	if r.returnRation(); r.aborts == 1 {
 		r.length = l.now.Sub(time.Unix(0, r.UnixNs))
 	}
 	r.lostToOthers = slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return l.winners.other(c.GetVersion(), r.tenant) })
@@ -120,6 +138,7 @@ type claim struct {
 	runs, losing      float64 // those that were held up within the horizon, and all that count as losing
 	// racers wait for their own tenant's runs, or could not land together with those. They fall due one after another.
 	racers, turns float64
+	all           float64 // runs, whatever they wait for
 }
 
 func (c claim) inTurn() float64 { return min(c.racers, c.turns) }
@@ -134,7 +153,7 @@ func (l *Leader) countHeld() map[*tenant]claim {
 		if blocker != w.blocker {
 			w.blocker, w.blocked = blocker, l.clock
 		}
-		if r.losing {
+		if c.all++; r.losing {
 			c.losing++
 		}
 		switch {
@@ -196,10 +215,14 @@ func (counted races) add(r *run, contested keys.Key) bool {
 	if slices.ContainsFunc(first(commit.GetReads()), raced) || slices.ContainsFunc(first(wanted.GetWrites()), raced) {
 		return false
 	}
+	mutations := commit.GetMutations()[:min(len(commit.GetMutations()), cost.Unit)]
+	if slices.ContainsFunc(mutations, func(m *pb.Mutation) bool { return m.Op == pb.Mutation_PUT_FILE && raced(keys.File(m.Key)) }) {
+		return false // to replace a file is to read it
+	}
 	for _, key := range first(wanted.GetWrites()) {
 		counted[race{r.tenant, key}] = true
 	}
-	for _, m := range commit.GetMutations()[:min(len(commit.GetMutations()), cost.Unit)] {
+	for _, m := range mutations {
 		if counted[race{r.tenant, contested}] = true; m.Op == pb.Mutation_PUT_FILE {
 			counted[race{r.tenant, keys.File(m.Key)}] = true
 		}

@@ -212,7 +212,7 @@ func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {
 			a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: []*api.Conflict{{Path: "p", Version: version}}}}})
 		}
 		c.flow(10, map[string]int{api.DefaultTenant: 100})
-		quiet := c.start("quiet").submit(nil, create("f0"))
+		quiet := c.startAs("other", "quiet").submit(nil, create("f0"))
 		same(t, quiet.Response == nil, kept)
 	}
 }

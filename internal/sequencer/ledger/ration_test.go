@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func TestAFloodThatHasHinderedOthersReservesAtThePaceOfItsShare(t *testing.T) {
+	c := flooded(t)
+	c.startAs("flood", "first").losing(4).reserve(files("a"), nil).ok()
+	c.start("hindered").submit(nil, create("a")).commits()
+	c.flow(5, map[string]int{api.DefaultTenant: 50}) // half of that is the flood's
+
+	var started []*agent
+	for i := range 200 {
+		a := c.startAs("flood", fmt.Sprint("wide", i))
+		if ans := a.retry("lost", manyFiles("f"), nil); ans.Response != nil {
+			started = append(started, a.began(ans))
+		}
+	}
+	if cost := float64(len(started)) * footprintCost(&pb.Footprint{Reads: manyFiles("f")}); cost < 25 || cost > 200 {
+		t.Fatalf("%d holders started, which cost %v", len(started), cost)
+	}
+	c.start("parked").submit(nil, create("f0")).is(pb.Response_WAITING) // at once, so that its worker gives its seat to another
+	c.flow(1, map[string]int{api.DefaultTenant: 50})
+	for _, a := range started {
+		a.submit(manyFiles("f")).commits()
+	}
+	same(t, c.ends["parked"].GetReceipt().GetOutcome(), api.Committed)
+}
+
+func TestAFloodsHolderIsSparedWhileFewCommitsWaitForIt(t *testing.T) {
+	c := flooded(t)
+	c.flow(10, map[string]int{"flood": 100, api.DefaultTenant: 30})
+	holder := c.startAs("flood", "holder").losing(4)
+	holder.reserve(files("a", "b", "c"), nil).ok()
+	c.start("a").submit(nil, create("a")).waits()
+	c.start("b").submit(nil, create("b")).waits()
+	holder.check().ok()
+	c.start("one in a hundred").submit(nil, create("c")).commits()
+}
+
+func TestWhereAllWaitAlikeNoneFloods(t *testing.T) {
+	c := flooded(t)
+	c.beats[0].Demands = []*pb.Demand{{Tenant: "flood", WaitingUs: 1, WaitingRuns: 120}, {Tenant: api.DefaultTenant, WaitingUs: 1, WaitingRuns: 18}}
+	c.flow(10, map[string]int{"flood": 100, api.DefaultTenant: 5})
+	c.startAs("flood", "holder").losing(4).reserve(files("a"), nil).ok()
+	c.start("writer").submit(nil, create("a")).waits()
+}
+
+func TestARunThatLosesToALineOfAFloodsWritersReservesAtOnce(t *testing.T) {
+	for linedUp, id := range map[bool]string{true: "lined up", false: "one write"} {
+		c := flooded(t)
+		reader := c.start(id)
+		version := c.startAs("flood", "winner").submit(nil, create("hot")).commits().Version
+		next := c.startAs("flood", "next")
+		if linedUp {
+			next.began(next.retry("hot", nil, files("hot")))
+		}
+		retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: "hot", Version: version}}, Footprint: &pb.Footprint{Reads: files("hot"), Lost: files("hot")}}
+		same(t, reader.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}}).ok().Start.Reserving, linedUp)
+	}
+}
+
+func TestALastAttemptThatSlowsAllTenantsAlikeIsNotKilled(t *testing.T) {
+	c := settled(t)
+	c.setTenant(&api.Tenant{Name: "other"})
+	rates := map[string]int{"other": 30, api.DefaultTenant: 30}
+	c.flow(10, rates)
+	c.startAs("other", "last").losing(5).reserve(manyFiles("f"), nil).ok()
+	for i := range 80 {
+		c.start(fmt.Sprint("mine", i)).submit(nil, create(fmt.Sprint("f", i))).waits()
+		c.startAs("other", fmt.Sprint("its own", i)).submit(nil, create(fmt.Sprint("f", 100+i))).waits()
+		for tenant := range rates {
+			for j := range 3 {
+				c.startAs(tenant, fmt.Sprint(tenant, i, " ", j)).submit(nil).commits()
+			}
+		}
+		c.pass(time.Second / 8)
+	}
+	same(t, c.reason("last"), "")
+}
