@@ -65,7 +65,10 @@ func (r *recorder) note(w *world, request *pb.Request) {
 	check := func(since uint64, read []uint64) {
 		r.send(w, &pb.Request{Tenant: request.Tenant, Attempt: request.Attempt, Call: &pb.Request_Check{Check: &pb.Check{Since: since, Keys: read}}})
 	}
-	if accept := request.GetAccept(); accept != nil {
+	if request.GetInspect() != nil { // the model's own look keeps its turn, and loses its cost
+		request = request.CloneVT()
+		request.GetInspect().UseOnly = true
+	} else if accept := request.GetAccept(); accept != nil {
 		r.runs++
 		accept.Node, accept.Summary, accept.Nonce, accept.Digest = recordedWorker(int(r.runs)), "branchyard script", ^r.runs, ^r.runs
 	} else if retry := request.GetRetry(); len(retry.GetConflicts()) > 0 && retry.Conflicts[0].Run == "" {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -15,15 +16,28 @@ import (
 // it asked for. Nothing here changes a verdict.
 
 const (
-	callsPerStep = 2
+	callsPerStep = 4
 	callsAhead   = 4 * callsPerStep
 	// keysAhead and mutationsAhead bound what is loaded for one call.
 	keysAhead, mutationsAhead = 64, 8
+	// recordsAhead is how many a follower loads for at once.
+	recordsAhead = 32
 	// runsAhead is how many a pass over the runs that wait loads at once.
 	runsAhead = 64
 )
 
-// loadAhead is called before calls[next] is decided, and first with each next from -callsAhead on.
+// loadFirst is called before a group is decided. The tables' lists of buckets are too large to stay in the cache by themselves.
+func (l *Leader) loadFirst(calls []*call) {
+	if len(calls) > groupCalls/2 {
+		l.lines = prefetch.Add(prefetch.Add(l.lines[:0], &l.state.changed.buckets), &l.state.ended.buckets)
+		l.lines.Load()
+	}
+	for next := -callsAhead; next < 0; next++ {
+		l.loadAhead(calls, next)
+	}
+}
+
+// loadAhead is called before calls[next] is decided.
 func (l *Leader) loadAhead(calls []*call, next int) {
 	s, lines := l.state, l.lines[:0]
 	after := func(steps int) *call {
@@ -62,6 +76,30 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 	}
 	lines.Load()
 	l.lines = lines
+}
+
+// loadRecords loads ahead what applying some records needs, and appends the effects of each.
+func (s *State) loadRecords(records []*pb.Record, all []effects) []effects {
+	lines, room := s.lines[:0], s.buffer[:0]
+	for _, record := range records {
+		end := record.GetEnd()
+		e := effectsOf(end.GetCommit().GetMutations(), room)
+		all, room = append(all, e), e.changed[len(e.changed):]
+		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(end.GetSerial())), firstFew(e.changed, keysAhead)...)
+		if id := cmp.Or(end.GetReceipt().GetId(), record.GetAccepted().GetRun()); id != "" {
+			lines = prefetch.Add(lines, s.runs.chain(hashID(id)))
+		}
+	}
+	lines.Load()
+	lines = lines[:0]
+	for _, record := range records {
+		if r := s.runs.bySerial(record.GetEnd().GetSerial()); r != nil {
+			lines = s.ended.lines(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.endedKey)
+		}
+	}
+	lines.Load()
+	s.lines = lines
+	return all
 }
 
 // linesOf lists the parts of a request that deciding it reads.

@@ -173,9 +173,7 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 			told = len(l.records)
 		}
 		done += work
-		for i := -callsAhead; i < 0; i++ {
-			l.loadAhead(group, i)
-		}
+		l.loadFirst(group)
 		for i, c := range group {
 			l.loadAhead(group, i)
 			l.tendLull()

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -38,6 +40,7 @@ type run struct {
 	age      time.Duration // of the attempt, waits left out. Only a leader sets it, or wait
 	wait     *wait
 
+	endedKey  uint64 // its id in State.ended
 	idHash    uint64
 	nextByID  *run
 	began     *pb.Began // nil for a first, optimistic attempt
@@ -89,7 +92,7 @@ func (s *State) applyAccepted(accepted *pb.Accepted) *run {
 }
 
 func (s *State) add(r *run, t *tenant) *run {
-	r.tenant, r.fork = t, s.head
+	r.tenant, r.fork, r.endedKey = t, s.head, xxhash.Sum64String(r.Run)
 	r.tenant.live++
 	s.runs.add(r)
 	return r

@@ -5,9 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -45,7 +44,8 @@ type State struct {
 	hasData  bool
 
 	hasher hashchain.Hasher
-	buffer [256]keys.Key
+	buffer [1024]keys.Key
+	lines  prefetch.List
 }
 
 type editedFile struct {
@@ -92,8 +92,15 @@ func (s *State) TrimBelow() uint64 { return s.marks.DurableIndex }
 // Apply applies a batch that a leader decided. It keeps parts of the batch, which must not change afterwards.
 // It panics if the batch does not follow from the state.
 func (s *State) Apply(index uint64, batch *pb.Batch) {
-	for _, record := range batch.Records {
-		s.apply(record)
+	for group := range slices.Chunk(batch.Records, recordsAhead) {
+		var room [recordsAhead]effects
+		for i, e := range s.loadRecords(group, room[:0]) {
+			if end := group[i].GetEnd(); end != nil {
+				s.applyEnd(end, e)
+			} else {
+				s.apply(group[i])
+			}
+		}
 	}
 	if s.head != batch.Head {
 		panic(fmt.Sprintf("ledger: batch %d ends at version %d, but the state is at %d", index, batch.Head, s.head))
@@ -101,12 +108,11 @@ func (s *State) Apply(index uint64, batch *pb.Batch) {
 	s.seal(index)
 }
 
+// apply takes any record but an end.
 func (s *State) apply(record *pb.Record) {
 	switch kind := record.Kind.(type) {
 	case *pb.Record_Accepted:
 		s.applyAccepted(kind.Accepted)
-	case *pb.Record_End:
-		s.applyEnd(kind.End, effectsOf(kind.End.Commit.GetMutations(), s.buffer[:0]))
 	case *pb.Record_Chunk:
 		r := s.runs.logged(kind.Chunk.Serial)
 		r.chunks = append(r.chunks, s.summarize(r, kind.Chunk))
@@ -161,9 +167,8 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 	s.runs.remove(r)
 	r.tenant.live--
 	r.tenant.attached.add(end.Head, end.ChargedBytes)
-	id := xxhash.Sum64String(r.Run)
-	s.ended.set(id, math.MaxUint64)
-	s.endedNow, s.hasData = append(s.endedNow, id), true
+	s.ended.set(r.endedKey, math.MaxUint64)
+	s.endedNow, s.hasData = append(s.endedNow, r.endedKey), true
 }
 
 func (s *State) applyCommit(r *run, end *pb.End, e effects) {
