@@ -15,6 +15,9 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | **Ordering** | |
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
+| [the-thread-waits-for-memory](the-thread-waits-for-memory.md) | Why was that thread slower in a cluster than in its benchmark, and what made it faster? |
+| [a-full-leader](a-full-leader.md) | What keeps a leader from accepting more than it can finish? |
+| [a-quiet-sequencer](a-quiet-sequencer.md) | Which wake-ups can an idle sequencer do without? |
 | [validator-table](validator-table.md) | How are last-changed versions kept? |
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? |
 | [landing-any-mix](landing-any-mix.md) | Which reservations land any mix of runs, and not only the benchmark's? It replaced the policy of the entries on either side |
