@@ -15,7 +15,7 @@ Five clusters ran `tidewater --scale 0.005 --agents inline` at the same time on 
 The two that were dropped gained about 2% each, and made consensus harder to reason about. What was kept gains about 21%, which would make 0.15 into 0.12. **The goal is still missed.**
 The rest is mostly each entry's three syncs and eight messages.
 
-[An earlier try](runtime-tuning.md#a-quiet-cluster) took ticks five at a time and gained nothing. It still woke for them. Now a leader wakes only for its heartbeat, and a follower counts its ticks when that arrives.
+[An earlier try](runtime-tuning.md#a-quiet-cluster) took ticks five at a time, and gained nothing that it could measure. Now a leader wakes only for its heartbeat, and a follower counts its ticks when that arrives.
 A follower that has missed two heartbeats wakes for every tick, so elections are timed as before. Only ticks that a node planned to sleep through are made up, so a paused one still blames nobody.
 The thread that repeats heartbeats wakes only when one is late.
 
