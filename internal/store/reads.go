@@ -9,6 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -98,15 +99,19 @@ func (s *server) serveLookups() {
 
 // serveReceipts answers for a new run at once, since that costs less than queueing the call would.
 func (s *server) serveReceipts() {
-	braked := func(reply *pb.ReceiptReply, err error) (*pb.ReceiptReply, error) {
+	braked := func(run string, reply *pb.ReceiptReply, err error) (*pb.ReceiptReply, error) {
 		// A store whose disk is full applies nothing, and the leader refuses new runs with that reason.
-		if err == nil && reply.End == nil && !s.halted() && !s.brake.pass(reply.Index, time.Now()) {
+		if err != nil || reply.End != nil || s.halted() {
+			return reply, err
+		}
+		if !s.shards[keys.ShardOfName(run, len(s.shards))].current.Load() || !s.brake.pass(reply.Index, time.Now()) {
 			return nil, errBraking
 		}
-		return reply, err
+		return reply, nil
 	}
 	queue := queuer(s, storeapi.Receipt, func(r *replica.Replica, _ *replica.Scratch, request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
-		return braked(r.Receipt(request))
+		reply, err := r.Receipt(request)
+		return braked(request.Run, reply, err)
 	})
 	storeapi.Receipt.HandleAsync(s.node.Server, func(request *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
 		var none *pb.ReceiptReply
@@ -115,7 +120,7 @@ func (s *server) serveReceipts() {
 			return nil
 		})
 		if none != nil {
-			reply(braked(none, nil))
+			reply(braked(request.Run, none, nil))
 		} else {
 			queue(request, reply, true)
 		}

@@ -186,6 +186,32 @@ func TestNewRunsWaitForStoresThatHaveABacklog(t *testing.T) {
 	}
 }
 
+func TestNewRunsWaitForStoresThatHaveNotCaughtUpSinceTheyStarted(t *testing.T) {
+	t.Parallel()
+	c := storetest.NewCluster(t, 8)
+	c.Grow(10)
+	for store := range 3 {
+		c.AwaitShards(store, storetest.Shards)
+	}
+	for store := range 3 {
+		c.Stop(store)
+	}
+	c.Mute(true)
+	for store := range 3 {
+		c.Start(store)
+	}
+	soon, cancel := context.WithTimeout(c.Context, time.Second)
+	defer cancel()
+	if _, index, err := c.Client.Receipt(soon, "tenant", "new", 0); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("a new run was let in at index %d: %v", index, err)
+	}
+	c.Mute(false)
+	_, index, err := c.Client.Receipt(c.Context, "tenant", "new", 0)
+	if ok(t, err); index != 10 {
+		t.Fatalf("a new run was let in at index %d", index)
+	}
+}
+
 func TestLargeFileWithManyEdits(t *testing.T) {
 	t.Parallel()
 	c := storetest.NewCluster(t, 2)

@@ -3,6 +3,7 @@ package storetest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -43,6 +44,7 @@ type Cluster struct {
 	config    *pb.Config
 	published []*pb.Batch
 	trimmed   uint64
+	muted     bool
 	limit     uint64 // the last entry that stores are fed, or 0
 	changed   chan struct{}
 	beats     [3]*pb.Heartbeat
@@ -182,7 +184,9 @@ func (c *Cluster) feed(ctx context.Context, i int, request *pb.FeedRequest) (*pb
 	_ = c.await(ctx, func() bool { return through() >= request.FromIndex })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if request.FromIndex <= c.trimmed {
+	if c.muted {
+		return nil, errors.New("the log is out of reach")
+	} else if request.FromIndex <= c.trimmed {
 		return &pb.FeedReply{Status: pb.FeedReply_TRIMMED}, nil
 	}
 	set, committed := must(logfeed.NewSet(Shards, request.Shards)), uint64(len(c.published))
@@ -220,6 +224,9 @@ func (c *Cluster) Grow(entries int) {
 
 // Throttle feeds the stores only up to an entry, as if they could apply no more. Zero ends that.
 func (c *Cluster) Throttle(through uint64) { c.change(func() { c.limit = through }) }
+
+// Mute has every pull of the log fail, or no longer.
+func (c *Cluster) Mute(muted bool) { c.change(func() { c.muted = muted }) }
 
 // Trim drops the whole log so far.
 func (c *Cluster) Trim() { c.change(func() { c.trimmed = uint64(len(c.published)) }) }
