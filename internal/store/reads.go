@@ -104,7 +104,7 @@ func (s *server) serveReceipts() {
 		if err != nil || reply.End != nil || s.halted() {
 			return reply, err
 		}
-		if !s.shards[keys.ShardOfName(run, len(s.shards))].current.Load() || !s.brake.pass(reply.Index, time.Now()) {
+		if caughtUp := s.warmed.Load() && s.shards[keys.ShardOfName(run, len(s.shards))].current.Load(); !caughtUp || !s.brake.pass(reply.Index, time.Now()) {
 			return nil, errBraking
 		}
 		return reply, nil

@@ -59,6 +59,7 @@ type server struct {
 
 	configured atomic.Bool   // the shards of some configuration have been taken on
 	ready      atomic.Bool   // every shard has caught up since the replica was opened
+	warmed     atomic.Bool   // the cache has been filled, or has had time to be
 	placedBy   atomic.Uint64 // the epoch of the last configuration whose shards were taken on and dropped
 	starved    atomic.Bool   // a read has waited long for its version
 	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
@@ -131,6 +132,7 @@ func (s *server) setReplica(r *replica.Replica) {
 	}
 	s.configured.Store(false)
 	s.ready.Store(false)
+	s.warmed.Store(false)
 	s.attended.Store(0)
 	s.copies = make(chan copyOrder, len(s.shards))
 	for i := range s.shards {

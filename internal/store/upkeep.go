@@ -32,6 +32,8 @@ const (
 	maxOverdraft = 16 << 20
 	// copyGrace is how long after a peer's last request for rows no collection starts.
 	copyGrace = 10 * time.Second
+	// warmPatience is how long new runs wait, after a start, for the cache to fill. Their misses would take longer.
+	warmPatience = 2 * time.Second
 )
 
 var firstBeat = time.Now()
@@ -120,11 +122,20 @@ func (s *server) mending(r *replica.Replica) bool {
 
 // warm fills the cache of current entries after a start, an import or a rebuild.
 func (s *server) warm(ctx context.Context, r *replica.Replica) {
-	for onBeat(ctx, beat) {
-		for more := true; more && ctx.Err() == nil; {
-			var err error
-			more, err = r.Warm()
-			s.complain("filling the cache", err)
+	for assigned := s.assigned.next(); !s.configured.Load() && ctx.Err() == nil; assigned = s.assigned.next() {
+		select {
+		case <-assigned:
+		case <-ctx.Done():
+		}
+	}
+	for started := time.Now(); ctx.Err() == nil; {
+		more, err := r.Warm()
+		s.complain("filling the cache", err)
+		if !more || time.Since(started) > warmPatience {
+			s.warmed.Store(true)
+		}
+		if !more {
+			onBeat(ctx, beat)
 		}
 	}
 }
