@@ -59,7 +59,7 @@ type server struct {
 
 	configured atomic.Bool   // the shards of some configuration have been taken on
 	ready      atomic.Bool   // every shard has caught up since the replica was opened
-	warmed     atomic.Bool   // the cache has been filled, or has had time to be
+	warmed     atomic.Bool   // the cache has been filled, as far as new runs wait for it
 	placedBy   atomic.Uint64 // the epoch of the last configuration whose shards were taken on and dropped
 	starved    atomic.Bool   // a read has waited long for its version
 	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds

@@ -32,8 +32,8 @@ const (
 	maxOverdraft = 16 << 20
 	// copyGrace is how long after a peer's last request for rows no collection starts.
 	copyGrace = 10 * time.Second
-	// warmPatience is how long new runs wait, after a start, for the cache to fill. Their misses would take longer.
-	warmPatience = 2 * time.Second
+	// After a start, new runs wait for this many steps of filling the cache at most. Their misses would take longer.
+	warmSteps = 128
 )
 
 var firstBeat = time.Now()
@@ -128,10 +128,10 @@ func (s *server) warm(ctx context.Context, r *replica.Replica) {
 		case <-ctx.Done():
 		}
 	}
-	for started := time.Now(); ctx.Err() == nil; {
+	for step := 0; ctx.Err() == nil; step++ {
 		more, err := r.Warm()
 		s.complain("filling the cache", err)
-		if !more || time.Since(started) > warmPatience {
+		if !more || step >= warmSteps {
 			s.warmed.Store(true)
 		}
 		if !more {
