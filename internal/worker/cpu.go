@@ -98,12 +98,9 @@ func (w *worker) follow(ctx context.Context) {
 	for {
 		changed := w.link.Changed()
 		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
-		lags := map[string]float64{}
-		for _, use := range w.link.Use() {
-			lags[use.Tenant] = float64(use.WorkLag)
-		}
+		over := w.link.Use()
 		for name, tenant := range settings.Tenants {
-			weight := w.admission.SetShare(name, tenant.Weight, lags[name])
+			weight := w.admission.SetShare(name, tenant.Weight, admission.LagOf(name, over))
 			if math.Abs(weight-applied[name]) < weight/weightSteps || w.cpu.fifo {
 				continue
 			}

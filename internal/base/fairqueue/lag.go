@@ -1,10 +1,6 @@
 package fairqueue
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "time"
 
 // Lag
 //
@@ -28,7 +24,7 @@ type Account struct {
 
 	served, wanted, earned float64 // in this step
 	recent                 [steps]float64
-	received, lag          float64
+	received, lag, credit  float64
 }
 
 // Serve counts work that was done for the tenant.
@@ -56,38 +52,63 @@ func (a *Account) part(lacking, damping float64) float64 {
 	return lacking / (max(a.received+lacking, a.received, -lacking) + damping)
 }
 
+// Within reports whether the tenant asks for less than its share: its credit covers all that it has waiting.
+func (a *Account) Within() bool { return a.credit >= a.Waiting }
+
+var settle = int(K("settle", 7))
+var margin = K("margin", 0.8)
+var burst = K("burst", 1.5)
+
 // Owed returns the waiting work that the ideal server would have done.
 func (a *Account) Owed() float64 { return max(a.lag, 0) }
 
 // A Book keeps the accounts of one resource in step. The zero value is ready to use.
 type Book struct {
 	step    int
-	wanting []*Account
+	claims []Claim
 }
 
 // Balance ends a step. The ideal server divides all that was served in it, and spare, which could have been.
 func (b *Book) Balance(accounts []*Account, spare float64) {
-	total, weight, wanting := spare, 0.0, b.wanting[:0]
+	total := spare
 	for _, a := range accounts {
-		a.lag, a.earned = a.lag-a.lag/float64(steps), 0
-		if a.wanted = a.served + a.Waiting - a.lag; a.wanted > 0 {
-			weight, wanting = weight+a.Weight, append(wanting, a)
+		a.lag -= a.lag / float64(steps)
+		a.wanted, total = a.served+a.Waiting-a.lag, total+a.served
+	}
+	step := b.divide(total, accounts, (*Account).stepClaim)
+	total = 0
+	for _, a := range accounts {
+		a.earned = step.Gives(a.stepClaim())
+		a.lag = min(a.lag+a.earned-a.served, a.Waiting)
+		if b.step < settle {
+			a.lag = 0
 		}
-		total += a.served
-	}
-	slices.SortStableFunc(wanting, func(x, y *Account) int { return cmp.Compare(x.wanted/x.Weight, y.wanted/y.Weight) })
-	for _, a := range wanting {
-		a.earned = min(a.wanted, max(total, 0)*a.Weight/weight)
-		a.lag, total, weight = a.lag+a.earned, total-a.earned, weight-a.Weight
-	}
-	for _, a := range accounts {
-		a.lag = min(a.lag-a.served, a.Waiting)
-		a.recent[b.step%steps], a.served, a.received = a.served, 0, 0
+		a.recent[b.step%steps], a.received = a.served, 0
 		for _, served := range a.recent {
 			a.received += served
 		}
 		// A young book scales what it has seen up to half a horizon, or every tenant would look idle to it.
 		a.received = max(a.received, 0) * max(float64(steps/2)/float64(b.step+1), 1)
+		total += a.received
 	}
-	b.step, b.wanting = b.step+1, wanting
+	usual := b.divide(total, accounts, (*Account).usualClaim)
+	for _, a := range accounts {
+		share := usual.WouldGive(a.usualClaim()) / float64(min(max(b.step+1, steps/2), steps))
+		if b.step == 0 {
+			a.credit = share * burst / Step.Seconds()
+		}
+		a.credit, a.served = min(max(a.credit+margin*share-a.served, -share), share*burst/Step.Seconds()), 0
+	}
+	b.step++
+}
+
+func (a *Account) stepClaim() Claim  { return Claim{a.wanted, a.Weight} }
+func (a *Account) usualClaim() Claim { return Claim{a.received + a.Waiting, a.Weight} }
+
+func (b *Book) divide(total float64, accounts []*Account, claim func(*Account) Claim) Division {
+	b.claims = b.claims[:0]
+	for _, a := range accounts {
+		b.claims = append(b.claims, claim(a))
+	}
+	return Divide(total, b.claims)
 }

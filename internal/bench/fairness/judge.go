@@ -117,6 +117,9 @@ func (p *panel) judge(start int) {
 				Tenant: tenant.Name, Resource: resource, StartS: (time.Duration(start) * tick).Seconds(),
 				Demand: account.demand(start, end), Share: owed, Got: got, Ratio: min((got+p.mayLack(resource, i, start))/owed, 1),
 			}
+			if itsShare := shares[1-k][i].whole; itsShare > negligible {
+				portion.Other = ledgers[1-k].accounts[i].got.in(start, end) / itsShare
+			}
 			short = short || portion.Ratio < Promised
 			if worst := &p.worst[k*len(p.Tenants)+i]; *worst == nil || portion.Ratio < (*worst).Ratio {
 				*worst = new(portion)

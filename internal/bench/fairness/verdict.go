@@ -44,6 +44,8 @@ type Portion struct {
 	Got      float64  `json:"got"`
 	// Ratio is Got, with what the tenant may lack, over Share. It is 1 at most.
 	Ratio float64 `json:"ratio"`
+	// Other is the part of its share of the other resource that the tenant got, or zero if it had none.
+	Other float64 `json:"other_ratio"`
 }
 
 // String describes a portion, or the lack of one.
@@ -52,8 +54,8 @@ func (p *Portion) String() string {
 		return "no window was judged"
 	}
 	unit := map[Resource]string{Commits: "commits", CPU: "CPU seconds"}[p.Resource]
-	return fmt.Sprintf("tenant %q got %.0f%% of its share in the 10 s from %.1f s: %.4g of %.4g %s, with a demand of %.4g",
-		p.Tenant, math.Floor(100*p.Ratio), p.StartS, p.Got, p.Share, unit, p.Demand)
+	return fmt.Sprintf("tenant %q got %.0f%% of its share in the 10 s from %.1f s: %.4g of %.4g %s, with a demand of %.4g and %.0f%% of its other share",
+		p.Tenant, math.Floor(100*p.Ratio), p.StartS, p.Got, p.Share, unit, p.Demand, math.Floor(100*p.Other))
 }
 
 // worse prefers the earlier of two equal portions. Either may be nil.

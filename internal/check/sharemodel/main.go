@@ -20,15 +20,15 @@ import (
 	"github.com/branchyard/branchyard/internal/bench/fairness"
 )
 
-var families = map[string]func(uint64) *mix{"floods": generate, "crowd": crowd, "lone": lone}
+var families = map[string]func(uint64) *mix{"floods": generate, "apart": apart, "crowd": crowd, "lone": lone}
 
 func main() {
-	family := flag.String("mix", "floods", "floods; crowd, for 40 tenants that are all over their shares; or lone")
+	family := flag.String("mix", "floods", "floods; apart, where floods touch no file of another tenant; crowd, for 40 tenants that are all over their shares; or lone")
 	from, seeds := flag.Uint64("from", 1, "the first seed"), flag.Int("seeds", 1, "how many seeds")
 	only := flag.String("flood", "", "have one tenant flood, in this way only")
 	faults := flag.Bool("faults", true, "strike the cluster with the mix's faults")
 	fifo := flag.Bool("fifo", false, "serve tenants in order of arrival")
-	timeline := flag.Bool("timeline", false, "print each tenant's runs offered, started and lost, commits and CPU, by second")
+	timeline := flag.Bool("timeline", false, "print each tenant's runs offered, started and lost, commits, CPU and weight, by second")
 	shown := flag.Int("show", 10, "how many of the worst mixes to describe")
 	flag.Parse()
 	if families[*family] == nil || *seeds < 1 || *only != "" && !slices.Contains(floodKinds, kind(*only)) {
@@ -46,7 +46,7 @@ func main() {
 			if *timeline {
 				fmt.Println(strings.Join(r.timeline(), "\n"))
 			}
-			r.trial, r.Verdict = nil, &fairness.Verdict{Worst: r.Worst, Held: r.Held}
+			r.trial, r.Verdict = nil, &fairness.Verdict{Worst: r.Worst, Held: r.Held, SaturatedWindows: r.SaturatedWindows, ShortWindows: r.ShortWindows}
 			reports[i] = r
 			return nil
 		})
@@ -63,8 +63,8 @@ func main() {
 
 // summarize takes reports from worst to best, and says whether all kept the promise.
 func summarize(reports []*report) bool {
-	var short, harmed, under90, refused, slow, waited, landed, attempts int
-	var goodput, held, heldP99 float64
+	var short, harmed, under90, refused, slow, waited, landed, attempts, saturated, shortWindows int
+	var goodput, held, heldP99, quiet float64
 	least, count := 1.0, float64(len(reports))
 	tally := func(counter *int, counts bool) {
 		if counts {
@@ -74,17 +74,18 @@ func summarize(reports []*report) bool {
 	for _, r := range reports {
 		tally(&short, r.worst() < fairness.Promised)
 		tally(&under90, r.worst() < 0.9)
-		tally(&harmed, r.bystander != nil)
+		tally(&harmed, ratio(r.bystander) < fairness.Promised)
 		tally(&refused, r.refused > 0)
 		tally(&slow, r.commitP99 > 100*time.Millisecond)
 		tally(&waited, r.startP99 > 2*time.Second)
 		goodput, least = goodput+r.goodput()/count, min(least, r.goodput())
 		held, heldP99 = held+r.Held.Share/count, heldP99+r.Held.P99Ms/count
+		saturated, shortWindows, quiet = saturated+r.SaturatedWindows, shortWindows+r.ShortWindows, quiet+ratio(r.bystander)/count
 		landed, attempts = landed+r.landed, attempts+r.attempts
 	}
-	fmt.Printf("%d mixes: %d short and %d under 90%%; worst %.0f%%, median %.0f%%\n",
-		len(reports), short, under90, 100*reports[0].worst(), 100*reports[len(reports)/2].worst())
-	fmt.Printf("tenants that never flood: short in %d, refused in %d, commit p99 over 100 ms in %d, start p99 over 2 s in %d\n", harmed, refused, slow, waited)
+	fmt.Printf("%d mixes: %d short and %d under 90%%; worst %.0f%%, median %.0f%%; %.1f%% of saturated windows short\n",
+		len(reports), short, under90, 100*reports[0].worst(), 100*reports[len(reports)/2].worst(), 100*float64(shortWindows)/float64(max(saturated, 1)))
+	fmt.Printf("tenants that never flood: mean worst %.1f%%, short in %d, refused in %d, commit p99 over 100 ms in %d, start p99 over 2 s in %d\n", 100*quiet, harmed, refused, slow, waited)
 	fmt.Printf("goodput %.1f%%, least %.0f%%; %.3f attempts a commit; %.1f%% of commits held, p99 %.0f ms\n",
 		100*goodput, 100*least, float64(attempts)/float64(max(landed, 1)), 100*held, heldP99)
 	return short+refused == 0

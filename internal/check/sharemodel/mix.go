@@ -125,6 +125,19 @@ func generate(seed uint64) *mix {
 	return m
 }
 
+// apart is generate, with no flood that reserves or rewrites what other tenants use.
+func apart(seed uint64) *mix {
+	m, random := generate(seed), rand.New(rand.NewPCG(seed, 3))
+	for _, t := range m.tenants {
+		for i := range t.floods {
+			for f := &t.floods[i]; f.kind == reserving || f.kind == hotWriting; {
+				f.kind = pick(random, floodKinds...)
+			}
+		}
+	}
+	return m
+}
+
 // narrow leaves one flood of one kind, unless that is empty, and the faults or none.
 func (m *mix) narrow(only kind, faults bool) {
 	if only != "" {

@@ -12,8 +12,9 @@ import (
 type report struct {
 	*mix
 	*fairness.Verdict
-	trial *fairness.Trial
-	// bystander is the worst window of the tenants that never flood, if it falls short.
+	trial   *fairness.Trial
+	seconds []second
+	// bystander is the worst window of the tenants that never flood.
 	bystander *fairness.Portion
 	// Of those tenants: refusals while they were within their shares, and the 99th percentiles of
 	// their small commits' latency and of their waits to start, outside faults.
@@ -45,8 +46,8 @@ func (w *world) report() *report {
 			}
 		}
 	}
-	report := &report{mix: w.mix, Verdict: fairness.Judge(trial), trial: trial}
-	for _, portion := range report.Shortfalls() {
+	report := &report{mix: w.mix, Verdict: fairness.Judge(trial), trial: trial, seconds: w.seconds}
+	for _, portion := range report.Verdict.Tenants {
 		i := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == portion.Tenant })
 		if len(w.tenants[i].floods) == 0 && (report.bystander == nil || portion.Ratio < report.bystander.Ratio) {
 			report.bystander = &portion
@@ -84,11 +85,13 @@ func p99(values []time.Duration) time.Duration {
 	return values[len(values)*99/100]
 }
 
-func (r *report) worst() float64 {
-	if r.Worst == nil {
+func (r *report) worst() float64 { return ratio(r.Worst) }
+
+func ratio(p *fairness.Portion) float64 {
+	if p == nil {
 		return 1
 	}
-	return r.Worst.Ratio
+	return p.Ratio
 }
 
 // goodput is the part of the capacity that landed.
@@ -99,24 +102,24 @@ func (r *report) goodput() float64 {
 func (r *report) String() string {
 	text := fmt.Sprintf("seed %d: %v; %d refused within their shares, commit p99 %v, start p99 %v, goodput %.0f%%, %d killed\n    %v",
 		r.seed, r.Worst, r.refused, r.commitP99, r.startP99, 100*r.goodput(), r.kills, r.mix)
-	if r.bystander != nil {
+	if ratio(r.bystander) < fairness.Promised {
 		text += "\n    bystander: " + r.bystander.String()
 	}
 	return text
 }
 
-// timeline returns what each tenant was offered, started, lost and landed in each second.
+// timeline returns what each tenant was offered, started, lost and landed in each second, and the first worker's seats, sandboxes and weights.
 func (r *report) timeline() (lines []string) {
-	type second struct {
+	type counts struct {
 		offered, started, lost int
 		landed, cpu            float64
 	}
-	seconds := make([][]second, (r.duration+drain)/time.Second+1)
+	seconds := make([][]counts, (r.duration+drain)/time.Second+1)
 	for i := range seconds {
-		seconds[i] = make([]second, len(r.tenants))
+		seconds[i] = make([]counts, len(r.tenants))
 	}
 	for run := range r.trial.Runs {
-		at := func(t time.Duration) *second { return &seconds[min(int(t/time.Second), len(seconds)-1)][run.Tenant] }
+		at := func(t time.Duration) *counts { return &seconds[min(int(t/time.Second), len(seconds)-1)][run.Tenant] }
 		if at(run.Arrived).offered++; run.Outcome != fairness.Refused {
 			at(run.Started).started++
 		}
@@ -130,9 +133,10 @@ func (r *report) timeline() (lines []string) {
 		}
 	}
 	for i, tenants := range seconds[:r.duration/time.Second] {
-		line := fmt.Sprintf("%2d", i)
-		for _, s := range tenants[:min(len(tenants), 8)] {
-			line += fmt.Sprintf(" |%5d %4d %4d %4.0f %4.1f", s.offered, s.started, s.lost, s.landed, s.cpu)
+		first := r.seconds[i]
+		line := fmt.Sprintf("%2d %3d/%-3d %4d", i, first.Seated, first.Window, first.Sandboxes.Running)
+		for k, s := range tenants[:min(len(tenants), 8)] {
+			line += fmt.Sprintf(" |%5d %4d %4d %4.0f %4.1f %5.1f", s.offered, s.started, s.lost, s.landed, s.cpu, first.weights[k])
 		}
 		lines = append(lines, line)
 	}

@@ -79,14 +79,22 @@ func (m *worker) beat(first bool) {
 
 func (m *worker) follow(lags []*pb.TenantUse) {
 	for i, t := range m.tenants {
-		var lag float64
-		for _, use := range lags {
-			if use.Tenant == name(i) {
-				lag = float64(use.WorkLag)
-			}
-		}
-		m.groups[i].weight = m.admission.SetShare(name(i), uint32(t.weight), lag)
+		m.groups[i].weight = m.admission.SetShare(name(i), uint32(t.weight), admission.LagOf(name(i), lags))
 	}
+}
+
+// A second is how one worker stood as it ended.
+type second struct {
+	admission.Load
+	weights []float64
+}
+
+func (m *worker) observe() second {
+	s := second{Load: m.admission.Load()}
+	for _, g := range m.groups {
+		s.weights = append(s.weights, g.weight)
+	}
+	return s
 }
 
 func (m *worker) offer(r *run) {

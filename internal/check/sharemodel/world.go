@@ -51,6 +51,7 @@ type world struct {
 	authors  map[uint64]int          // tenants, by version
 	receipts map[string]*api.Receipt // for a run that ends between two calls
 	struck   []fairness.Fault
+	seconds  []second
 }
 
 type gateway struct {
@@ -273,7 +274,9 @@ func play(m *mix, fifo bool) *report {
 		w.after(f.from, func() { w.strike(f) })
 	}
 	for w.now < m.duration+drain {
-		w.advance()
+		if w.advance(); w.now%time.Second == 0 {
+			w.seconds = append(w.seconds, w.machines[0].observe())
+		}
 	}
 	return w.report()
 }

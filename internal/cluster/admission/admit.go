@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -25,7 +26,6 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	// A tenant's weight doubles for each doublingLag of its share that it lacks, up to mostBoost times, and halves likewise.
-	doublingLag, mostBoost = 0.05, 4
 	// Runs arrive in clumps. A tenant within its share need not wait a whole round for the second of two.
 	burst = 7 * time.Millisecond
 	// A tenant has a backlog once a run has waited this long.
@@ -95,6 +95,23 @@ func New(options Options) *Controller {
 	return c
 }
 
+// WithinShare stands for the lag of a tenant that asks for less than its share.
+const WithinShare = math.MaxFloat64
+
+var doublingLag, mostBoost = fairqueue.K("dbl", 0.05), fairqueue.K("most", 4)
+var cpuExp, cpuFloor = fairqueue.K("cexp", 0), fairqueue.K("cfloor", 0)
+var withinBoost, withinStart = fairqueue.K("within", 32), fairqueue.K("wstart", 4)
+
+// LagOf returns a tenant's lag, given the leader's list of those that ask for more than their shares.
+func LagOf(tenant string, over []*pb.TenantUse) float64 {
+	for _, use := range over {
+		if use.Tenant == tenant {
+			return float64(use.WorkLag)
+		}
+	}
+	return WithinShare
+}
+
 // SetShare takes a tenant's weight and its lag across the cluster, and returns the weight that it has for now.
 func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64 {
 	c.mutex.Lock()
@@ -107,7 +124,12 @@ func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64
 		c.weight += float64(max(weight, 1)) - l.weight
 	}
 	l.weight, l.boost = float64(max(weight, 1)), min(max(math.Exp2(lag/doublingLag), 1.0/mostBoost), mostBoost)
-	return l.weight * l.boost
+	if l.within = lag == WithinShare; l.within {
+		if l.boost = withinStart; !c.backlogged(l) {
+			return l.weight * withinBoost
+		}
+	}
+	return l.weight * max(math.Pow(l.boost, cpuExp), cpuFloor)
 }
 
 // Offer starts a run now or in its turn, or refuses it.
@@ -141,18 +163,15 @@ func (c *Controller) Offer(offer *Offer) {
 // dispatch starts whatever may start, lowest tag first.
 func (c *Controller) dispatch() {
 	for c.queued > 0 {
-		var next *queue
-		for _, l := range c.active {
-			for i := range l.queues {
-				if q := &l.queues[i]; q.len() > 0 && (next == nil || q.before(next)) && c.mayStart(q) {
-					next = q
-				}
+		next := c.first(func(q *queue) bool { return c.early(q.line) && c.hasSeat(q) })
+		if next == nil {
+			next = c.first(func(q *queue) bool { return !passing || c.hasSeat(q) })
+			if next != nil && len(next.attempts) == 0 && !(c.hasSeat(next) && c.window.hasTime(next)) {
+				return
 			}
 		}
 		switch {
 		case next == nil:
-			return
-		case len(next.attempts) == 0 && !c.window.admits(next, c.backlogged(next.line), next.line.weight/c.weight):
 			return
 		case len(next.attempts) > 0:
 			t := next.attempts[0]
@@ -167,6 +186,35 @@ func (c *Controller) dispatch() {
 	}
 }
 
+func (c *Controller) first(among func(*queue) bool) (next *queue) {
+	for _, l := range c.active {
+		for i := range l.queues {
+			if q := &l.queues[i]; q.len() > 0 && (next == nil || q.before(next)) && among(q) && c.mayStart(q) {
+				next = q
+			}
+		}
+	}
+	return next
+}
+
+var mode, wpart, wfloor = int(fairqueue.K("mode", 4)), fairqueue.K("wpart", 4), fairqueue.K("wfloor", 1000)
+
+func (c *Controller) early(l *line) bool {
+	b := c.backlogged(l)
+	return [...]bool{!b, l.within, !b || l.within, !b && l.within, false}[mode] && c.window.work > -wfloor*c.window.cores
+}
+
+func (c *Controller) hasSeat(q *queue) bool {
+	l := q.line
+	part := l.weight / c.weight
+	if l.within && c.early(l) {
+		part = min(part*wpart, 1)
+	} else if !passing && !c.early(l) {
+		part = 0
+	}
+	return len(q.attempts) > 0 || c.window.hasSeat() || float64(l.held[busySeats]) < c.window.size*part
+}
+
 // mayStart reports whether a queue takes its turn. One that has no room is passed over, since it may have none for long.
 func (c *Controller) mayStart(q *queue) bool {
 	return c.hasRoom(q.line, q.pool) && (len(q.attempts) > 0 || c.hasRoom(q.line, busySeats))
@@ -178,7 +226,7 @@ func (c *Controller) start(q *queue) (*Offer, *Ticket) {
 }
 
 func (c *Controller) seat(q *queue, offer *Offer) *Ticket {
-	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1}
+	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1, began: c.ticks}
 	t.seats = min(max(int(q.cost/c.seatCost), 1), c.mostSeats)
 	t.sit()
 	c.window.budget -= q.sleeping

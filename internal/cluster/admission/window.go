@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
+)
 
 // The window
 //
@@ -37,12 +41,21 @@ const (
 	slowestPace = 0.5
 )
 
+var fullPace, depthTicks = fairqueue.K("full", 1.1), fairqueue.K("depth", 5)
+var calmPart, calmTicks = fairqueue.K("calmpart", 2), int(fairqueue.K("calm", 60))
+var restartPart = fairqueue.K("restart", 1)
+var karn, passing = fairqueue.K("karn", 1) > 0, fairqueue.K("pass", 1) > 0
+
 type window struct {
-	size, most float64
-	seated     int
-	seatedAt   [longTicks]int // by the tick at which they became busy
-	asking     int            // seats of runs that the leader has yet to accept. They keep them, however long that takes
-	woken      int            // seats of runs that are busy again after being idle
+	cores, work     float64
+	opening         bool
+	freed, unused   int
+	calm, stalledAt int
+	size, most      float64
+	seated          int
+	seatedAt        [longTicks]int // by the tick at which they became busy
+	asking          int            // seats of runs that the leader has yet to accept. They keep them, however long that takes
+	woken           int            // seats of runs that are busy again after being idle
 
 	latency, unloaded float64 // of calls: lately, and with the fewest seats
 	answered          bool    // a call, in this tick
@@ -57,18 +70,21 @@ type window struct {
 
 func newWindow(cores int) window {
 	most := float64(seatsPerCore * max(cores, fewestCores))
-	return window{size: most, most: most}
+	w := window{size: most, most: most, cores: fullPace * float64(cores) * float64(TickInterval)}
+	w.work = depthTicks * w.cores
+	w.size, w.opening = max(most/restartPart, fewestSeats), true
+	return w
 }
 
-// admits reports whether a queue's next run may have a seat, given its tenant's part of all weights.
-func (w *window) admits(q *queue, backlogged bool, part float64) bool {
-	switch {
-	case !backlogged: // nothing stops a flood's runs from waking, so others do not wait for those
-		return float64(max(w.seated, w.asking)) < w.size || float64(q.line.held[busySeats]) < part*w.size
-	case w.paced:
-		return float64(max(w.seated-w.woken, w.asking)) < w.size && (w.budget > 0 || q.sleeping < gain)
+func (w *window) hasSeat() bool {
+	if w.paced {
+		return float64(max(w.seated-w.woken, w.asking)) < w.size
 	}
 	return float64(max(w.seated, w.asking)) < w.size
+}
+
+func (w *window) hasTime(q *queue) bool {
+	return w.work > 0 && (!w.paced || w.budget > 0 || q.sleeping < gain)
 }
 
 // observe takes the latency of a run's slowest small call, and whether its tenant is within its share.
@@ -80,10 +96,20 @@ func (w *window) observe(latency time.Duration, within bool) {
 }
 
 func (w *window) tick(now, busy int, backlog, shared bool) {
-	w.seated -= w.seatedAt[now%longTicks]
+	w.seated, w.freed = w.seated-w.seatedAt[now%longTicks], w.freed+w.seatedAt[now%longTicks]
 	w.seatedAt[now%longTicks] = 0
+	if w.unused++; float64(w.seated) > w.size/2 || backlog {
+		w.unused = 0
+	}
+	if least := max(w.most/restartPart, fewestSeats); w.unused > usualTicks/3 && w.size > least {
+		w.size, w.opening, w.unused = max(w.size/2, least), true, 1
+	}
 	w.resize(backlog && shared)
 	w.pace(busy, backlog)
+	w.work = min(max(w.work, -depthTicks*w.cores)+w.cores, depthTicks*w.cores)
+	if w.silent >= longTicks && busy > 0 && karn {
+		w.stalledAt = now
+	}
 }
 
 func (w *window) resize(contested bool) {
@@ -97,10 +123,13 @@ func (w *window) resize(contested bool) {
 		w.unloaded += gain * (w.latency - w.unloaded)
 	}
 	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
-	if w.answered || room > 0 {
+	if w.answered && room < 0 || room > 0 && (w.unused == 0 || restartPart == 1) {
 		w.size = min(max(w.size*(1+gain*max(room, -1)), fewestSeats), w.most)
 	}
-	w.answered = false
+	if w.opening = w.opening && room > 0; w.opening && w.unused == 0 {
+		w.size = min(w.size+float64(w.freed), w.most)
+	}
+	w.answered, w.freed = false, 0
 }
 
 func (w *window) pace(busy int, backlog bool) {
@@ -112,7 +141,10 @@ func (w *window) pace(busy int, backlog bool) {
 		w.usual += (w.ended - w.usual) / usualTicks
 		w.load += gain * (float64(w.seated)/w.size - w.load)
 	}
-	w.paced = backlog && (w.paced || float64(w.woken) > w.size)
+	if w.calm++; float64(w.woken) > w.size/calmPart {
+		w.calm = 0
+	}
+	w.paced = backlog && w.calm < calmTicks && (w.paced || float64(w.woken) > w.size)
 	allowed := max(w.usual*(leastPace+(mostPace-leastPace)/(1+w.load)), slowestPace)
 	w.budget, w.ended = min(max(w.budget, -1)+allowed, longTicks*allowed), 0
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -55,8 +53,8 @@ func (l *Leader) recentUse() *tenantUse {
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
 				LiveRuns: uint32(t.live), Refused: t.refused, WorkLag: float32(t.startLag()), CommitLag: float32(t.lag()),
 			})
-			if lag := t.startLag(); math.Abs(lag) >= leastLag {
-				l.use.lags = append(l.use.lags, &pb.TenantUse{Tenant: t.Name, WorkLag: float32(lag)})
+			if !t.work.Within() {
+				l.use.lags = append(l.use.lags, &pb.TenantUse{Tenant: t.Name, WorkLag: float32(t.startLag())})
 			}
 		}
 	}

@@ -18,8 +18,6 @@ const (
 	// The cluster is saturated while this part of a window's commits is waiting. Yielding throws paid work away, so
 	// fewer than fewestWaiting runs prove nothing.
 	saturatedPart, fewestWaiting = 0.05, 20
-	// Workers do not hear of less lag than this.
-	leastLag = 0.002
 	// Shares as small as these, over the horizon, move weights half as much.
 	smallWork, smallCommits = 2e6, 100
 )
@@ -36,6 +34,7 @@ type standing struct {
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // it has over a second of runs waiting to start
 	inLine       float64 // runs, whose calls wait here
+	favour       float64
 	stock
 	ration
 }
@@ -51,8 +50,10 @@ func (s *standing) lag() float64 { return s.lacks(s.hampered) }
 // startLag returns the lag by which workers weigh a tenant. Work is what they divide, so that where tenants' runs are
 // unlike, some must be short of commits. Those get a little more work, since the promise excuses only a full share of it.
 func (s *standing) startLag() float64 {
-	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag/2)
+	return s.work.Lag(smallWork) + s.favour
 }
+
+var favour = fairqueue.K("favour", 0.15)
 
 // shares is what a leader knows of them all.
 type shares struct {
@@ -122,10 +123,23 @@ func (l *Leader) balanceShares() {
 			t.blocked = claim.runs
 		}
 	}
+	favourShort(tenants)
 	l.makeWayForAll()
 	for _, t := range tenants {
 		l.releaseCommits(t)
 		t.refill(l.clock)
+	}
+}
+
+func favourShort(tenants []*tenant) {
+	var sum, weight float64
+	for _, t := range tenants {
+		if t.favour = min(max(t.landed.Lag(smallCommits), 0), favour); !t.work.Within() {
+			sum, weight = sum+t.favour*t.work.Weight, weight+t.work.Weight
+		}
+	}
+	for _, t := range tenants {
+		t.favour -= sum / max(weight, 1)
 	}
 }
 
