@@ -98,9 +98,9 @@ func (w *worker) follow(ctx context.Context) {
 	for {
 		changed := w.link.Changed()
 		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
-		over := w.link.Use()
+		lag := admission.Lags(w.link.Use())
 		for name, tenant := range settings.Tenants {
-			weight := w.admission.SetShare(name, tenant.Weight, admission.LagOf(name, over))
+			weight := w.admission.SetShare(name, tenant.Weight, lag(name))
 			if math.Abs(weight-applied[name]) < weight/weightSteps || w.cpu.fifo {
 				continue
 			}

@@ -15,6 +15,9 @@ const (
 	// Horizon is the window of the promise.
 	Horizon = 10 * time.Second
 	steps   = int(Horizon / Step)
+	// A tenant is within its share while it asks for no more than withinPart of it, give or take a burst of so many steps.
+	// Those nearer than that would cross the line all the time.
+	withinPart, burstSteps = 0.8, 8
 )
 
 // An Account is one tenant's part of one resource. Amounts are in any one unit.
@@ -24,7 +27,9 @@ type Account struct {
 
 	served, wanted, earned float64 // in this step
 	recent                 [steps]float64
-	received, lag, credit  float64
+	received, lag          float64
+	overdrawn              float64 // of its burst
+	burst                  float64
 }
 
 // Serve counts work that was done for the tenant.
@@ -52,19 +57,15 @@ func (a *Account) part(lacking, damping float64) float64 {
 	return lacking / (max(a.received+lacking, a.received, -lacking) + damping)
 }
 
-// Within reports whether the tenant asks for less than its share: its credit covers all that it has waiting.
-func (a *Account) Within() bool { return a.credit >= a.Waiting }
-
-var settle = int(K("settle", 7))
-var margin = K("margin", 0.8)
-var burst = K("burst", 1.5)
+// Within reports whether the tenant asks for less than its share, with what it has waiting.
+func (a *Account) Within() bool { return a.overdrawn+a.Waiting <= a.burst }
 
 // Owed returns the waiting work that the ideal server would have done.
 func (a *Account) Owed() float64 { return max(a.lag, 0) }
 
 // A Book keeps the accounts of one resource in step. The zero value is ready to use.
 type Book struct {
-	step    int
+	step   int
 	claims []Claim
 }
 
@@ -80,9 +81,6 @@ func (b *Book) Balance(accounts []*Account, spare float64) {
 	for _, a := range accounts {
 		a.earned = step.Gives(a.stepClaim())
 		a.lag = min(a.lag+a.earned-a.served, a.Waiting)
-		if b.step < settle {
-			a.lag = 0
-		}
 		a.recent[b.step%steps], a.received = a.served, 0
 		for _, served := range a.recent {
 			a.received += served
@@ -94,10 +92,8 @@ func (b *Book) Balance(accounts []*Account, spare float64) {
 	usual := b.divide(total, accounts, (*Account).usualClaim)
 	for _, a := range accounts {
 		share := usual.WouldGive(a.usualClaim()) / float64(min(max(b.step+1, steps/2), steps))
-		if b.step == 0 {
-			a.credit = share * burst / Step.Seconds()
-		}
-		a.credit, a.served = min(max(a.credit+margin*share-a.served, -share), share*burst/Step.Seconds()), 0
+		a.burst = burstSteps * share
+		a.overdrawn, a.served = min(max(a.overdrawn+a.served-withinPart*share, 0), a.burst+share), 0
 	}
 	b.step++
 }

@@ -42,3 +42,26 @@ func TestATenantIsOwedNoMoreThanItHasWaiting(t *testing.T) {
 		t.Errorf("with three waiting it is owed %v, and lags by %v", parked.Owed(), parked.Lag(0))
 	}
 }
+
+func TestOnlyATenantThatAsksForLessThanItCouldHaveIsWithinItsShare(t *testing.T) {
+	book, quiet, near, flood := &Book{}, &Account{Weight: 1}, &Account{Weight: 1}, &Account{Weight: 1, Waiting: 1e6}
+	accounts := []*Account{quiet, near, flood}
+	play(book, accounts, 20, 39, 41)
+	if !quiet.Within() || near.Within() || flood.Within() {
+		t.Errorf("within their shares: %v, %v and %v", quiet.Within(), near.Within(), flood.Within())
+	}
+	for waiting, want := range map[float64]bool{100: true, 1000: false} {
+		if quiet.Waiting = waiting; quiet.Within() != want {
+			t.Errorf("with %v waiting, it is within its share: %v", waiting, !want)
+		}
+	}
+}
+
+func TestAModestClaimCouldHaveAsMuchAsTheOthers(t *testing.T) {
+	modest, flood := Claim{Want: 10, Weight: 1}, Claim{Want: 1000, Weight: 3}
+	d := Divide(100, []Claim{flood, modest})
+	got := [...]float64{d.Gives(modest), d.Gives(flood), d.WouldGive(modest), d.WouldGive(flood), d.WouldGive(Claim{Weight: 2})}
+	if want := [...]float64{10, 90, 25, 90, 36}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -77,9 +77,10 @@ func (m *worker) beat(first bool) {
 	})
 }
 
-func (m *worker) follow(lags []*pb.TenantUse) {
+func (m *worker) follow(over []*pb.TenantUse) {
+	lag := admission.Lags(over)
 	for i, t := range m.tenants {
-		m.groups[i].weight = m.admission.SetShare(name(i), uint32(t.weight), admission.LagOf(name(i), lags))
+		m.groups[i].weight = m.admission.SetShare(name(i), uint32(t.weight), lag(name(i)))
 	}
 }
 

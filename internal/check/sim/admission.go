@@ -18,12 +18,10 @@ import (
 func (n *workerNode) startAdmission() {
 	n.admission = admission.New(admission.Options{Cores: 1, Sandboxes: n.sim.shape.sandboxes})
 	n.Every(admission.TickInterval, func() {
+		lagOf := admission.Lags(n.link.use)
 		for _, tenant := range n.link.config.Tenants {
-			var lag float32
-			if i := slices.IndexFunc(n.link.use, func(use *pb.TenantUse) bool { return use.Tenant == tenant.Name }); i >= 0 {
-				lag = n.link.use[i].WorkLag
-			}
-			if n.admission.SetShare(tenant.Name, tenant.Weight, float64(lag)) != float64(max(tenant.Weight, 1)) {
+			lag := lagOf(tenant.Name)
+			if n.admission.SetShare(tenant.Name, tenant.Weight, lag); lag != admission.WithinShare && lag != 0 {
 				n.sim.Events[Reweighed]++
 			}
 		}

@@ -3,7 +3,7 @@
 // Below this point a run passes through many queues that cannot tell tenants apart: Go's scheduler, the kernel's,
 // sockets and disks. Rather than make each of them fair, a worker keeps all of them short. A run is busy while it
 // computes or waits for the cluster, and idle while its agent sleeps or waits for another run. A new run starts when
-// the window of busy runs has a seat for it, and there is a place to run it in. The excess waits here: not yet
+// the window of busy runs has a seat for it, the cores have time for it, and there is a place to run it in. The excess waits here: not yet
 // accepted, holding nothing that could go stale, and in the order of start-time fair queuing by the work that
 // each tenant has had. The leader's measure of lag corrects the weights, so that workers' shares add up.
 //
@@ -17,7 +17,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -26,6 +25,9 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	// A tenant's weight doubles for each doublingLag of its share that it lacks, up to mostBoost times, and halves likewise.
+	doublingLag, mostBoost = 0.05, 4
+	// A tenant within its share has this many times its weight for CPU. It cannot use much, so that costs the others little.
+	withinBoost = 8
 	// Runs arrive in clumps. A tenant within its share need not wait a whole round for the second of two.
 	burst = 7 * time.Millisecond
 	// A tenant has a backlog once a run has waited this long.
@@ -98,21 +100,22 @@ func New(options Options) *Controller {
 // WithinShare stands for the lag of a tenant that asks for less than its share.
 const WithinShare = math.MaxFloat64
 
-var doublingLag, mostBoost = fairqueue.K("dbl", 0.05), fairqueue.K("most", 4)
-var cpuExp, cpuFloor = fairqueue.K("cexp", 0), fairqueue.K("cfloor", 0)
-var withinBoost, withinStart = fairqueue.K("within", 32), fairqueue.K("wstart", 4)
-
-// LagOf returns a tenant's lag, given the leader's list of those that ask for more than their shares.
-func LagOf(tenant string, over []*pb.TenantUse) float64 {
+// Lags returns each tenant's lag, given the leader's list of those that ask for more than their shares.
+func Lags(over []*pb.TenantUse) func(tenant string) float64 {
+	lags := make(map[string]float64, len(over))
 	for _, use := range over {
-		if use.Tenant == tenant {
-			return float64(use.WorkLag)
-		}
+		lags[use.Tenant] = float64(use.WorkLag)
 	}
-	return WithinShare
+	return func(tenant string) float64 {
+		if lag, listed := lags[tenant]; listed {
+			return lag
+		}
+		return WithinShare
+	}
 }
 
-// SetShare takes a tenant's weight and its lag across the cluster, and returns the weight that it has for now.
+// SetShare takes a tenant's weight and its lag across the cluster, and returns its weight for CPU.
+// Lag corrects only the order of starts. It counts a run as it starts, so a tenant is ahead just when its runs need the cores.
 func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -123,13 +126,13 @@ func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64
 	if l.active {
 		c.weight += float64(max(weight, 1)) - l.weight
 	}
-	l.weight, l.boost = float64(max(weight, 1)), min(max(math.Exp2(lag/doublingLag), 1.0/mostBoost), mostBoost)
-	if l.within = lag == WithinShare; l.within {
-		if l.boost = withinStart; !c.backlogged(l) {
-			return l.weight * withinBoost
-		}
+	l.weight, l.boost = float64(max(weight, 1)), 1
+	if lag != WithinShare {
+		l.boost = min(max(math.Exp2(lag/doublingLag), 1.0/mostBoost), mostBoost)
+	} else if !c.backlogged(l) { // the leader hears of a flood a second late
+		return l.weight * withinBoost
 	}
-	return l.weight * max(math.Pow(l.boost, cpuExp), cpuFloor)
+	return l.weight
 }
 
 // Offer starts a run now or in its turn, or refuses it.
@@ -163,15 +166,18 @@ func (c *Controller) Offer(offer *Offer) {
 // dispatch starts whatever may start, lowest tag first.
 func (c *Controller) dispatch() {
 	for c.queued > 0 {
-		next := c.first(func(q *queue) bool { return c.early(q.line) && c.hasSeat(q) })
-		if next == nil {
-			next = c.first(func(q *queue) bool { return !passing || c.hasSeat(q) })
-			if next != nil && len(next.attempts) == 0 && !(c.hasSeat(next) && c.window.hasTime(next)) {
-				return
+		var next *queue
+		for _, l := range c.active {
+			for i := range l.queues {
+				if q := &l.queues[i]; q.len() > 0 && (next == nil || q.before(next)) && c.mayStart(q) {
+					next = q
+				}
 			}
 		}
 		switch {
 		case next == nil:
+			return
+		case len(next.attempts) == 0 && !c.window.hasTime(next):
 			return
 		case len(next.attempts) > 0:
 			t := next.attempts[0]
@@ -186,38 +192,18 @@ func (c *Controller) dispatch() {
 	}
 }
 
-func (c *Controller) first(among func(*queue) bool) (next *queue) {
-	for _, l := range c.active {
-		for i := range l.queues {
-			if q := &l.queues[i]; q.len() > 0 && (next == nil || q.before(next)) && among(q) && c.mayStart(q) {
-				next = q
-			}
-		}
-	}
-	return next
-}
-
-var mode, wpart, wfloor = int(fairqueue.K("mode", 4)), fairqueue.K("wpart", 4), fairqueue.K("wfloor", 1000)
-
-func (c *Controller) early(l *line) bool {
-	b := c.backlogged(l)
-	return [...]bool{!b, l.within, !b || l.within, !b && l.within, false}[mode] && c.window.work > -wfloor*c.window.cores
-}
-
-func (c *Controller) hasSeat(q *queue) bool {
-	l := q.line
-	part := l.weight / c.weight
-	if l.within && c.early(l) {
-		part = min(part*wpart, 1)
-	} else if !passing && !c.early(l) {
-		part = 0
-	}
-	return len(q.attempts) > 0 || c.window.hasSeat() || float64(l.held[busySeats]) < c.window.size*part
-}
-
 // mayStart reports whether a queue takes its turn. One that has no room is passed over, since it may have none for long.
 func (c *Controller) mayStart(q *queue) bool {
-	return c.hasRoom(q.line, q.pool) && (len(q.attempts) > 0 || c.hasRoom(q.line, busySeats))
+	l := q.line
+	return c.hasRoom(l, q.pool) && (len(q.attempts) > 0 || c.window.hasSeat(l.held[busySeats], c.surePart(l)) && c.hasRoom(l, busySeats))
+}
+
+// surePart returns the part of the window that a tenant may always hold. One with a backlog gets most of its seats in its turn.
+func (c *Controller) surePart(l *line) float64 {
+	if c.backlogged(l) {
+		return l.weight / c.weight / mostBoost
+	}
+	return l.weight / c.weight
 }
 
 func (c *Controller) start(q *queue) (*Offer, *Ticket) {
@@ -226,7 +212,7 @@ func (c *Controller) start(q *queue) (*Offer, *Ticket) {
 }
 
 func (c *Controller) seat(q *queue, offer *Offer) *Ticket {
-	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1, began: c.ticks}
+	t := &Ticket{controller: c, queue: q, bytes: offer.Bytes, busy: 1, prompt: c.progress-offer.arrived <= 1}
 	t.seats = min(max(int(q.cost/c.seatCost), 1), c.mostSeats)
 	t.sit()
 	c.window.budget -= q.sleeping

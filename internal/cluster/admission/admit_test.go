@@ -164,7 +164,7 @@ func (m *model) started(tenant string) (count int) {
 func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
 	for lag, want := range map[float64]float64{doublingLag: 2, -doublingLag: 0.5, 1: mostBoost} {
 		m := newModel(false)
-		weight := m.SetShare("lagging", 1, lag)
+		m.SetShare("lagging", 1, lag)
 		for tick := range 100 {
 			if tick == 20 {
 				clear(m.done)
@@ -173,9 +173,51 @@ func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
 			m.offer("other", 200, time.Millisecond)
 			m.step()
 		}
-		if ratio := float64(m.done["lagging"]) / float64(m.done["other"]); weight != want || ratio < 0.95*want || ratio > 1.05*want {
-			t.Errorf("at a lag of %v the weight is %v, and the tenant got %.2f times the other's work", lag, weight, ratio)
+		if ratio := float64(m.done["lagging"]) / float64(m.done["other"]); ratio < 0.95*want || ratio > 1.05*want {
+			t.Errorf("at a lag of %v the tenant got %.2f times the other's work", lag, ratio)
 		}
+	}
+}
+
+func TestOnlyATenantWithinItsShareGoesFirstForCPU(t *testing.T) {
+	m := newModel(false)
+	over := []*pb.TenantUse{{Tenant: "ahead", WorkLag: -1}, {Tenant: "lagging", WorkLag: 1}}
+	m.offer("unheard", 1000, 5*time.Millisecond)
+	for range 2 * backlogTicks {
+		m.step()
+	}
+	for tenant, want := range map[string]float64{"ahead": 3, "lagging": 3, "unheard": 3, "quiet": 3 * withinBoost} {
+		if got := m.SetShare(tenant, 3, Lags(over)(tenant)); got != want {
+			t.Errorf("%s has the weight %v, want %v", tenant, got, want)
+		}
+	}
+}
+
+// Each takes 10 ms when it wakes, so two cores can serve 10 in a tick.
+func TestSleepersStartNoFasterThanTheCoresCouldServeThem(t *testing.T) {
+	m := newModel(false)
+	m.Controller = New(Options{Cores: modelCores, Sandboxes: 10_000})
+	m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 2000, 0)
+	for asleep := 0; m.ticks < 60; m.Tick() {
+		for ; asleep < len(m.queue); asleep++ {
+			m.queue[asleep].ticket.Idle()
+		}
+	}
+	if started := m.started("flood"); started < 600 || started > 750 {
+		t.Errorf("%d started in 3 s", started)
+	}
+}
+
+// The flood's runs wait for something slow, and use none of the work by which turns are taken.
+func TestATenantThatIsAheadKeepsSomeSeats(t *testing.T) {
+	m := newModel(false)
+	m.offer("ahead", 1, maxCharge)
+	m.step()
+	m.line("ahead").queues[inline].cost = inlineGuess
+	m.offer("flood", 1000, 0)
+	m.offer("ahead", 10, 0)
+	if m.started("ahead") != 10 {
+		t.Errorf("%d of its runs started", m.started("ahead"))
 	}
 }
 
@@ -218,8 +260,10 @@ func TestAnAttemptThatLostToAnotherTenantIsFree(t *testing.T) {
 func TestWokenRunsHoldBackAFloodAndNoOtherTenant(t *testing.T) {
 	m := newModel(false)
 	m.offer("sleepy", 1000, 0)
-	for i := 0; i < len(m.queue); i++ {
-		m.queue[i].ticket.Idle()
+	for i := 0; i < 1000; m.Tick() {
+		for ; i < len(m.queue); i++ {
+			m.queue[i].ticket.Idle()
+		}
 	}
 	if load := m.Load(); load.Queued != 0 || load.Seated != 0 {
 		t.Fatalf("with every run asleep, the load is %+v", load)
@@ -309,8 +353,10 @@ func TestNoOverdraftPassesTheMostSandboxes(t *testing.T) {
 		for i, tenant := range []string{"flood", "quiet", "third", "fourth", "fifth"} {
 			m.SetShare(tenant, 1<<(3*i), 1)
 			m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 60, 0)
-			for ; asleep < len(m.queue); asleep++ {
-				m.queue[asleep].ticket.Idle()
+			for range 2 * burstTicks {
+				for m.Tick(); asleep < len(m.queue); asleep++ {
+					m.queue[asleep].ticket.Idle()
+				}
 			}
 		}
 		for _, run := range m.queue[:5] {

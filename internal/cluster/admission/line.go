@@ -35,7 +35,6 @@ type line struct {
 	tenant        string
 	weight, boost float64
 	tag           float64 // the work that it has had, for its weight
-	within        bool
 	active        bool
 	runs, bytes   int // queued or live
 	held          [pools]int

@@ -18,10 +18,9 @@ type Ticket struct {
 	controller   *Controller
 	queue        *queue
 	seats, bytes int
-	prompt       bool // it hardly waited to start
-	began        int
-	computed     atomic.Int64
+	prompt       bool         // it hardly waited to start
 	cost         atomic.Int64 // of this attempt
+	computed     atomic.Int64 // the part of that which its agent used
 	slowest      atomic.Int64 // of its small calls
 
 	// Guarded by the controller's mutex.
@@ -50,7 +49,10 @@ func (t *Ticket) Charge(cost time.Duration) {
 }
 
 // Computed adds CPU time that the run's agent used.
-func (t *Ticket) Computed(cost time.Duration) { t.cost.Add(int64(cost)); t.computed.Add(int64(cost)) }
+func (t *Ticket) Computed(cost time.Duration) {
+	t.cost.Add(int64(cost))
+	t.computed.Add(int64(cost))
+}
 
 // Answered notes how long the cluster took over a small call, not counting waits for other runs.
 func (t *Ticket) Answered(latency time.Duration) {
@@ -149,7 +151,7 @@ func (t *Ticket) Done() {
 	q.sleeping += gain * (float64(min(t.slept/longTicks, 1)) - q.sleeping)
 	q.line.runs, q.line.bytes = q.line.runs-1, q.line.bytes-t.bytes
 	c.window.ended++
-	if latency := time.Duration(t.slowest.Load()); latency > 0 && t.began >= c.window.stalledAt {
+	if latency := time.Duration(t.slowest.Load()); latency > 0 {
 		c.window.observe(latency, t.prompt && !c.backlogged(q.line))
 	}
 	c.dispatch()
@@ -160,12 +162,12 @@ func (t *Ticket) Done() {
 func (t *Ticket) place() {
 	c, q := t.controller, t.queue
 	l := q.line
-	l.tag, c.lastStart = max(l.tag, c.now-float64(burst)), c.ticks
-	c.now = max(c.now, l.tag)
+	l.tag = max(l.tag, c.now-float64(burst))
+	c.now, c.lastStart = max(c.now, l.tag), c.ticks
 	if t.paid == 0 {
 		t.paid = q.cost
 		t.charge(t.paid)
-		c.window.work -= float64(t.paid)
+		c.window.time -= float64(t.paid)
 	}
 	l.work.Add(int64(t.paid))
 	t.hasPlace, q.rate, q.rated = true, q.usualRate(c.progress)+1.0/usualTicks, c.progress
@@ -202,7 +204,8 @@ func (t *Ticket) settle() time.Duration {
 		t.queue.settled++
 		t.queue.cost += time.Duration(max(gain, 1/(1+t.queue.settled)) * float64(cost-t.queue.cost))
 	}
-	t.controller.window.work += float64(t.paid - min(time.Duration(t.computed.Swap(0)), cost, max(t.paid, 0)))
+	// Other nodes did the rest of the work.
+	t.controller.window.time += float64(max(t.paid-time.Duration(t.computed.Swap(0)), 0))
 	t.paid = 0
 	return cost
 }
@@ -236,7 +239,6 @@ func (t *Ticket) sit() {
 
 func (t *Ticket) rise() {
 	t.occupy(-1)
-	t.controller.window.freed += t.seats
 	t.since = t.controller.ticks
 }
 

@@ -1,10 +1,6 @@
 package admission
 
-import (
-	"time"
-
-	"github.com/branchyard/branchyard/internal/base/fairqueue"
-)
+import "time"
 
 // The window
 //
@@ -14,8 +10,9 @@ import (
 // answers about as fast as it does with almost nothing to do.
 //
 // A run that sleeps does most of its work when it wakes, long after the window let it in. Seats alone then start too
-// many while few are awake, and none while those wake together. So once woken runs crowd the window, and for as long
-// as there is a backlog, sleepers start at about the rate at which runs end.
+// many while few are awake, and none while those wake together. So runs never start much faster than the cores
+// could serve them. Something else may be slower, so once woken runs crowd the window, and for as long as there is a
+// backlog, sleepers start at about the rate at which runs end.
 
 const (
 	// The window has between fewestSeats and seatsPerCore. A busy run mostly waits for other nodes, and that
@@ -39,27 +36,23 @@ const (
 	leastPace, mostPace = 0.9, 1.2
 	// However few end, this many may start in a tick.
 	slowestPace = 0.5
+	// Runs may start at fullPace times what the cores can do, and burstTicks ahead of that.
+	fullPace, burstTicks = 1.1, 5
 )
 
-var fullPace, depthTicks = fairqueue.K("full", 1.1), fairqueue.K("depth", 5)
-var calmPart, calmTicks = fairqueue.K("calmpart", 2), int(fairqueue.K("calm", 60))
-var restartPart = fairqueue.K("restart", 1)
-var karn, passing = fairqueue.K("karn", 1) > 0, fairqueue.K("pass", 1) > 0
-
 type window struct {
-	cores, work     float64
-	opening         bool
-	freed, unused   int
-	calm, stalledAt int
-	size, most      float64
-	seated          int
-	seatedAt        [longTicks]int // by the tick at which they became busy
-	asking          int            // seats of runs that the leader has yet to accept. They keep them, however long that takes
-	woken           int            // seats of runs that are busy again after being idle
+	size, most float64
+	seated     int
+	seatedAt   [longTicks]int // by the tick at which they became busy
+	asking     int            // seats of runs that the leader has yet to accept. They keep them, however long that takes
+	woken      int            // seats of runs that are busy again after being idle
 
 	latency, unloaded float64 // of calls: lately, and with the fewest seats
 	answered          bool    // a call, in this tick
 	hurried           int     // ticks for which a tenant within its share counts as present
+
+	// time is the CPU time that runs may start with, and tickTime what a tick adds.
+	time, tickTime float64
 
 	paced        bool
 	budget       float64 // sleepers that may start
@@ -70,21 +63,23 @@ type window struct {
 
 func newWindow(cores int) window {
 	most := float64(seatsPerCore * max(cores, fewestCores))
-	w := window{size: most, most: most, cores: fullPace * float64(cores) * float64(TickInterval)}
-	w.work = depthTicks * w.cores
-	w.size, w.opening = max(most/restartPart, fewestSeats), true
-	return w
+	tickTime := fullPace * float64(cores) * float64(TickInterval)
+	return window{size: most, most: most, time: burstTicks * tickTime, tickTime: tickTime}
 }
 
-func (w *window) hasSeat() bool {
+// hasSeat reports whether there is a seat for a tenant, given those that it holds and its part of all weights.
+// Others' runs may keep theirs for long, waiting for something that this tenant does not need, so it can always have its part.
+func (w *window) hasSeat(held int, part float64) bool {
+	seated := w.seated
 	if w.paced {
-		return float64(max(w.seated-w.woken, w.asking)) < w.size
+		seated -= w.woken
 	}
-	return float64(max(w.seated, w.asking)) < w.size
+	return float64(max(seated, w.asking)) < w.size || float64(held) < part*w.size
 }
 
+// hasTime reports whether the cores can take a queue's next run, whenever it comes to need them.
 func (w *window) hasTime(q *queue) bool {
-	return w.work > 0 && (!w.paced || w.budget > 0 || q.sleeping < gain)
+	return w.time > 0 && (!w.paced || w.budget > 0 || q.sleeping < gain)
 }
 
 // observe takes the latency of a run's slowest small call, and whether its tenant is within its share.
@@ -96,20 +91,11 @@ func (w *window) observe(latency time.Duration, within bool) {
 }
 
 func (w *window) tick(now, busy int, backlog, shared bool) {
-	w.seated, w.freed = w.seated-w.seatedAt[now%longTicks], w.freed+w.seatedAt[now%longTicks]
+	w.seated -= w.seatedAt[now%longTicks]
 	w.seatedAt[now%longTicks] = 0
-	if w.unused++; float64(w.seated) > w.size/2 || backlog {
-		w.unused = 0
-	}
-	if least := max(w.most/restartPart, fewestSeats); w.unused > usualTicks/3 && w.size > least {
-		w.size, w.opening, w.unused = max(w.size/2, least), true, 1
-	}
 	w.resize(backlog && shared)
+	w.time = min(max(w.time, -burstTicks*w.tickTime)+w.tickTime, burstTicks*w.tickTime)
 	w.pace(busy, backlog)
-	w.work = min(max(w.work, -depthTicks*w.cores)+w.cores, depthTicks*w.cores)
-	if w.silent >= longTicks && busy > 0 && karn {
-		w.stalledAt = now
-	}
 }
 
 func (w *window) resize(contested bool) {
@@ -123,13 +109,10 @@ func (w *window) resize(contested bool) {
 		w.unloaded += gain * (w.latency - w.unloaded)
 	}
 	room := 1 - w.latency/max(float64(target), slower*w.unloaded)
-	if w.answered && room < 0 || room > 0 && (w.unused == 0 || restartPart == 1) {
+	if w.answered || room > 0 {
 		w.size = min(max(w.size*(1+gain*max(room, -1)), fewestSeats), w.most)
 	}
-	if w.opening = w.opening && room > 0; w.opening && w.unused == 0 {
-		w.size = min(w.size+float64(w.freed), w.most)
-	}
-	w.answered, w.freed = false, 0
+	w.answered = false
 }
 
 func (w *window) pace(busy int, backlog bool) {
@@ -141,10 +124,7 @@ func (w *window) pace(busy int, backlog bool) {
 		w.usual += (w.ended - w.usual) / usualTicks
 		w.load += gain * (float64(w.seated)/w.size - w.load)
 	}
-	if w.calm++; float64(w.woken) > w.size/calmPart {
-		w.calm = 0
-	}
-	w.paced = backlog && w.calm < calmTicks && (w.paced || float64(w.woken) > w.size)
+	w.paced = backlog && (w.paced || float64(w.woken) > w.size)
 	allowed := max(w.usual*(leastPace+(mostPace-leastPace)/(1+w.load)), slowestPace)
 	w.budget, w.ended = min(max(w.budget, -1)+allowed, longTicks*allowed), 0
 }

@@ -10,8 +10,8 @@ import (
 // Shares
 //
 // Only the leader sees the whole cluster, so it measures how far each tenant lags behind its share (see package fair),
-// in each of the two things that are promised. Lag in work goes to the workers with each heartbeat's answer, and
-// corrects the weights by which they start runs and divide CPU. Lag in commits decides who yields: see yield.go.
+// in each of the two things that are promised. Each heartbeat's answer tells a worker which tenants ask for more work than
+// their shares, and how far those lag. Lag in commits decides who yields: see yield.go.
 // None of it is logged. A new leader starts from nothing, and meanwhile the workers' own fair queues hold.
 
 const (
@@ -34,7 +34,6 @@ type standing struct {
 	pressed      bool    // the cluster is saturated, and by enough runs at workers or of its own
 	over         bool    // it has over a second of runs waiting to start
 	inLine       float64 // runs, whose calls wait here
-	favour       float64
 	stock
 	ration
 }
@@ -50,10 +49,8 @@ func (s *standing) lag() float64 { return s.lacks(s.hampered) }
 // startLag returns the lag by which workers weigh a tenant. Work is what they divide, so that where tenants' runs are
 // unlike, some must be short of commits. Those get a little more work, since the promise excuses only a full share of it.
 func (s *standing) startLag() float64 {
-	return s.work.Lag(smallWork) + s.favour
+	return s.work.Lag(smallWork) + min(max(s.landed.Lag(smallCommits), 0), behindLag/2)
 }
-
-var favour = fairqueue.K("favour", 0.15)
 
 // shares is what a leader knows of them all.
 type shares struct {
@@ -123,23 +120,10 @@ func (l *Leader) balanceShares() {
 			t.blocked = claim.runs
 		}
 	}
-	favourShort(tenants)
 	l.makeWayForAll()
 	for _, t := range tenants {
 		l.releaseCommits(t)
 		t.refill(l.clock)
-	}
-}
-
-func favourShort(tenants []*tenant) {
-	var sum, weight float64
-	for _, t := range tenants {
-		if t.favour = min(max(t.landed.Lag(smallCommits), 0), favour); !t.work.Within() {
-			sum, weight = sum+t.favour*t.work.Weight, weight+t.work.Weight
-		}
-	}
-	for _, t := range tenants {
-		t.favour -= sum / max(weight, 1)
 	}
 }
 

@@ -626,7 +626,7 @@ type Response struct {
 	Reservations []*api.Reservation `protobuf:"bytes,13,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Inspect: each node's last heartbeat.
 	Heartbeats []*Heartbeat `protobuf:"bytes,14,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// Heartbeat and inspect. A worker gets only work_lag, of the tenants that have any.
+	// Heartbeat and inspect. A worker gets only work_lag, of the tenants that ask for more than their shares.
 	Use []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
 	// Recall: the ids that may have been accepted.
 	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
