@@ -47,7 +47,7 @@ func (w *world) report() *report {
 		}
 	}
 	report := &report{mix: w.mix, Verdict: fairness.Judge(trial), trial: trial, seconds: w.seconds}
-	for _, portion := range report.Verdict.Tenants {
+	for _, portion := range report.Tenants {
 		i := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == portion.Tenant })
 		if len(w.tenants[i].floods) == 0 && (report.bystander == nil || portion.Ratio < report.bystander.Ratio) {
 			report.bystander = &portion
