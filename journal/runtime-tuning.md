@@ -16,7 +16,7 @@ three sequencers took 0.27 cores for 20 commits a second, and the goal was 0.1.
 | and 250 µs of timer slack in every role | 16,081, 14,123, 14,960 | no |
 | `GOGC=100` in place of the headroom | 16,710, 15,580, 16,906 | yes |
 
-Neither controller can be told from its absence, so both are gone. On a slower machine with 8 cores, the fitted processors gave 5,741 and 5,975
+Neither controller could be told from its absence by the rate, so both went. [That was wrong](second-designs-for-cost.md) for the first, which is back. On a slower machine with 8 cores, the fitted processors gave 5,741 and 5,975
 against 5,670 and 6,032 without. `GOGC=100` gave 5,188 there, in one run, which is the only sign that the headroom ever mattered.
 
 ## A quiet cluster

@@ -31,6 +31,25 @@ We did not profile that. The other roles are within eb55a06's range, but for `be
 The last row includes any gain in the scripted agent's own start, which was not measured apart here. Removing the polls did not make the sequencers cheaper at 800 runs a second.
 eb55a06's worst run was on a machine that waited 15 s for its host, had a backlog, and failed the check of fairness.
 
+## Again, with fitted processors
+
+After [second designs](second-designs-for-cost.md), at 0122cde. The host was busy: in each round of two to three minutes, the machine's cores waited 90 to 420 s for it.
+
+| measure | earlier, each run | now, each run | ratio of medians | goal |
+| --- | --- | --- | ---: | ---: |
+| `commit-path`, commits/s: PostgreSQL | 6,510, 6,557, 7,287 | 13,756, 13,974, 17,138 | 2.13 | 3 |
+| eb55a06 | 14,216, 15,030, 15,988 | | 0.93 | |
+| its gateways, µs a commit | 77, 80, 86 | 73, 91, 91 | 1.14 | |
+| d1aa4df and 1c04692, for 5 s, on another machine | 9,484, 10,651, 12,456 | 16,759, 19,061, 19,673 | 1.79 | |
+| the machine's ms for a sandboxed run: eb55a06 | 27.0, 27.5, 35.5 | 18.5, 18.8, 19.9 | 0.68 | 0.5 |
+| the scripted agent's start and exit, ms: eb55a06 | 3.31, 4.06, 4.93 | 3.35, 4.14, 5.05 | 1.02 | |
+| `--agents mount` against `process` | | 26.2, 29.8, 31.3 | 1.58 | 1.3 |
+
+**None of the gain is in the scripted agent's start.** That is the median CPU of 400 starts with no script, taking turns, from fresh copies of both binaries.
+eb55a06 fell behind the offered rate in two runs, and so did `mount`. Against eb55a06's one run that kept up, the ratio is 0.70. The mount's ratio rose because `process` gained more.
+
+**`commit-path` is still slower than eb55a06's.** Two more machines gave 0.86 and 0.96. A restart's digest of each request is 5% of a gateway. Workers take up to a fifth more, and comparing profiles showed no one cause.
+
 ## Two traps
 
 **Busy time has two readings.** We took elapsed time less idle, waiting and stolen time. The sum of the busy columns of `/proc/stat` is lower: 21.7 to 27.9 ms for eb55a06, 16.7 to 17.0 now,
