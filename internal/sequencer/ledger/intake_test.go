@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -38,22 +39,39 @@ func TestANewRunIsRefusedOnlyAfterItsTenantHasHadItsShareForLong(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.setTenant(&api.Tenant{Name: "flood"})
 	request := c.acceptance("flood", "more")
-	more, rounds := c.enqueue(request), 0
-	for ; more.Response == nil; rounds++ {
-		for range 2 { // each fills a flush
-			c.enqueue(&pb.Request{Tenant: "flood", Call: &pb.Request_Inspect{Inspect: &pb.Inspect{Runs: flushWork}}})
-		}
+	more := c.enqueue(request)
+	round := func() {
+		c.enqueue(&pb.Request{Tenant: "flood", Call: &pb.Request_Inspect{Inspect: &pb.Inspect{Runs: flushWork}}}) // it fills a flush
 		c.now = c.now.Add(timerPeriod)
 		c.enqueue(&pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: c.beats[0]}})
 		c.flushOnce()
-		if rounds == 2*acceptPatience {
-			c.flush()
-		}
+	}
+	for range 10 * time.Second / timerPeriod {
+		round()
+	}
+	more.waits()
+	for range 3 {
+		round()
 	}
 	same(t, more.is(pb.Response_REFUSED).Refusal.Quota, api.QuotaShare)
-	same(t, rounds > acceptPatience, true)
 	c.send(request).is(pb.Response_REFUSED)
 	c.start("quiet")
+}
+
+func TestAFullQueueSendsBackOnlyItsOwnTenantsCalls(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "flood"})
+	head := func(tenant string) *answer {
+		return c.enqueue(&pb.Request{Tenant: tenant, Call: &pb.Request_GetHead{}})
+	}
+	for range laneCalls - 1 {
+		head("flood")
+	}
+	last, tooMany, quiet := head("flood"), head("flood"), head(api.DefaultTenant)
+	c.flush()
+	last.ok()
+	tooMany.is(pb.Response_WAITING)
+	quiet.ok()
 }
 
 func TestALongLineIsSentBackALittleAtATime(t *testing.T) {

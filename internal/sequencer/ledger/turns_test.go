@@ -150,15 +150,19 @@ func busy(t *testing.T, length time.Duration) *cluster {
 
 // The reader may be hung, or an agent that polls for the very file and ends only once it has been stopped.
 func TestProtectedReadsParkACommitOnlySoLong(t *testing.T) {
-	for usual, longest := range map[time.Duration]time.Duration{0: 2 * time.Second, 10 * time.Second: 19 * time.Second, time.Minute: reservation.LongestProtection} {
-		c := busy(t, usual)
+	for _, test := range []struct{ usual, least, most time.Duration }{
+		{0, 2 * time.Second, 3 * time.Second},
+		{10 * time.Second, 19 * time.Second, 22 * time.Second}, // the usual length is an estimate
+		{time.Minute, reservation.LongestProtection, reservation.LongestProtection + time.Second},
+	} {
+		c := busy(t, test.usual)
 		poller, writer := c.start("poller"), c.start("writer")
 		poller.reserve(files("done"), nil).ok()
-		for waited := time.Duration(0); waited < longest; waited += time.Second {
+		for waited := time.Duration(0); waited < test.least; waited += time.Second {
 			writer.submit(nil, create("done")).waits()
 			c.pass(time.Second)
 		}
-		c.pass(3 * time.Second)
+		c.pass(test.most - test.least)
 		same(t, c.ends["writer"].GetReceipt().GetOutcome(), api.Committed)
 		poller.check().is(pb.Response_CONFLICT)
 	}
