@@ -2,6 +2,7 @@ package fairqueue
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -63,5 +64,22 @@ func TestAModestClaimCouldHaveAsMuchAsTheOthers(t *testing.T) {
 	got := [...]float64{d.Gives(modest), d.Gives(flood), d.WouldGive(modest), d.WouldGive(flood), d.WouldGive(Claim{Weight: 2})}
 	if want := [...]float64{10, 90, 25, 90, 36}; got != want {
 		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestClaimsThatAddUpToTheTotalAreAllMet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 10_000 {
+		claims, total := make([]Claim, 1+random.IntN(4)), 0.0
+		for i := range claims {
+			claims[i] = Claim{Want: 100 * random.Float64(), Weight: float64(1 + random.IntN(16))}
+			total += claims[i].Want
+		}
+		d := Divide(total, claims)
+		for _, c := range claims {
+			if got, most := d.Gives(c), d.WouldGive(c); !(math.Abs(got-c.Want) < 1e-9 && most > got-1e-9 && most < total+1e-9) {
+				t.Fatalf("of %v, %v gets %v and could have %v", claims, c, got, most)
+			}
+		}
 	}
 }

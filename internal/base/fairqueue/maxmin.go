@@ -26,7 +26,7 @@ func Divide(total float64, claims []Claim) Division {
 	d.restWeight = d.weight
 	for _, c := range claims {
 		if c.Want > 0 && d.satisfies(c) {
-			d.rest, d.restWeight = d.rest-c.Want, d.restWeight-c.Weight
+			d.rest, d.restWeight = max(d.rest-c.Want, 0), d.restWeight-c.Weight // rounding may take a little too much
 		}
 	}
 	return d

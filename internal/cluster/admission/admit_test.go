@@ -260,7 +260,7 @@ func TestAnAttemptThatLostToAnotherTenantIsFree(t *testing.T) {
 func TestWokenRunsHoldBackAFloodAndNoOtherTenant(t *testing.T) {
 	m := newModel(false)
 	m.offer("sleepy", 1000, 0)
-	for i := 0; i < 1000; m.Tick() {
+	for i := 0; i < 1000 && m.ticks < 20; m.Tick() {
 		for ; i < len(m.queue); i++ {
 			m.queue[i].ticket.Idle()
 		}
