@@ -162,7 +162,7 @@ func (m *model) started(tenant string) (count int) {
 }
 
 func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
-	for lag, want := range map[float64]float64{doublingLag: 2, -doublingLag: 0.5, 1: mostBoost} {
+	for lag, want := range map[float64]float64{doublingLag: 2, -doublingLag: 0.5, 1: mostBoost, -1: 1.0 / mostBoost} {
 		m := newModel(false)
 		m.SetShare("lagging", 1, lag)
 		for tick := range 100 {
