@@ -23,7 +23,7 @@ var errBraking = errors.New("the store is busy applying the log, and new runs mu
 // messages does not, and could leave the stores ever further behind. But every run starts by asking a store
 // whether its id has a receipt. A store with a backlog refuses to say no, so the caller turns to another replica,
 // and waits if they all refuse. Afterwards it says no only a few times for each stretch, or the runs
-// that waited would start together and make a larger backlog. A store that has just started has a backlog until
+// that waited would start together and make a larger backlog. A store that has just started says nothing of receipts until
 // it has caught up and filled its cache, or runs that read nothing would have the cluster to themselves after a blackout.
 type brake struct {
 	mutex    sync.Mutex

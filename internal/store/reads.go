@@ -99,28 +99,28 @@ func (s *server) serveLookups() {
 
 // serveReceipts answers for a new run at once, since that costs less than queueing the call would.
 func (s *server) serveReceipts() {
-	braked := func(run string, reply *pb.ReceiptReply, err error) (*pb.ReceiptReply, error) {
+	braked := func(reply *pb.ReceiptReply, err error) (*pb.ReceiptReply, error) {
 		// A store whose disk is full applies nothing, and the leader refuses new runs with that reason.
-		if err != nil || reply.End != nil || s.halted() {
-			return reply, err
-		}
-		if caughtUp := s.warmed.Load() && s.shards[keys.ShardOfName(run, len(s.shards))].current.Load(); !caughtUp || !s.brake.pass(reply.Index, time.Now()) {
+		if err == nil && reply.End == nil && !s.halted() && !s.brake.pass(reply.Index, time.Now()) {
 			return nil, errBraking
 		}
-		return reply, nil
+		return reply, err
 	}
 	queue := queuer(s, storeapi.Receipt, func(r *replica.Replica, _ *replica.Scratch, request *pb.ReceiptRequest) (*pb.ReceiptReply, error) {
-		reply, err := r.Receipt(request)
-		return braked(request.Run, reply, err)
+		return braked(r.Receipt(request))
 	})
 	storeapi.Receipt.HandleAsync(s.node.Server, func(request *pb.ReceiptRequest, reply func(*pb.ReceiptReply, error)) {
+		if caughtUp := s.warmed.Load() && s.shards[keys.ShardOfName(request.Run, len(s.shards))].current.Load(); !caughtUp && !s.halted() {
+			reply(nil, errBraking)
+			return
+		}
 		var none *pb.ReceiptReply
 		_ = s.with(func(r *replica.Replica) error {
 			none = r.NoReceipt(request)
 			return nil
 		})
 		if none != nil {
-			reply(braked(request.Run, none, nil))
+			reply(braked(none, nil))
 		} else {
 			queue(request, reply, true)
 		}

@@ -42,12 +42,18 @@ func (c *currents) evict(hash, version uint64) {
 
 // offer caches an entry that was read from the rows at a version. Every change since then has been put in
 // the cache, so if none of those was lost and the name is absent, the entry still holds.
+// A rewrite that was cached without its predecessor learns from it where their piece is.
 func (c *currents) offer(n name, entry current, version uint64) {
 	hash := n.hash()
 	c.Lock()
 	defer c.Unlock()
-	if _, present := c.table.Get(hash); !present && c.lost <= version {
+	switch cached, present := c.table.Get(hash); {
+	case !present && c.lost <= version:
 		c.remember(hash, entry)
+	case present && len(cached.delta()) > 0 && cached.location() == location{}:
+		cached = slices.Clone(cached)
+		cached.inherit(entry)
+		c.remember(hash, cached)
 	}
 }
 

@@ -30,3 +30,19 @@ func TestASlowReaderCannotCacheWhatHasChangedSince(t *testing.T) {
 		}
 	}
 }
+
+func TestARewriteCachedWithoutItsPredecessorLearnsWhereItsPieceIs(t *testing.T) {
+	n, at := name{pb.Space_PATHS, "a"}, location{1, 2, 3}
+	file := func(version, serial uint64, delta string) current {
+		return newCurrent(n, &pb.Entry{Kind: pb.Entry_FILE, Version: version, Size: 9, Body: &pb.Body{Serial: serial, Size: 9, Delta: []byte(delta)}})
+	}
+	for serial, want := range map[uint64]location{5: at, 4: {}} {
+		c, older := newCurrents(new(sync.Mutex), 1000, 0), file(3, serial, "")
+		c.remember(n.hash(), file(7, 5, "delta"))
+		older.locate(at)
+		c.offer(n, older, 6)
+		if found, _ := c.table.Get(n.hash()); found.version() != 7 || found.location() != want {
+			t.Errorf("offered the piece of run %d, the cache has version %d at %v", serial, found.version(), found.location())
+		}
+	}
+}
