@@ -87,6 +87,7 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 		wait := math.Inf(1)
 		if receipt.GetOutcome() == api.Committed {
 			wait = (a.now - a.born - a.own).Seconds()
+			r.drained = max(a.now-r.began-r.duration, 0)
 			if t.landed++; wait >= leastDelay.Seconds() {
 				t.delays = append(t.delays, delay{float32(wait), a.causes})
 			}
@@ -153,7 +154,7 @@ func (r *report) print(out io.Writer) {
 	_ = table.Flush() // as with Fprintf, there is nowhere to say that printing failed
 	fmt.Fprintf(out, "worst aborts %d, killed %d, overridden %d; attempts that held their writes %d, everything %d, the token %d\n",
 		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.holdAll, r.token)
-	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run ended %.0f s after arrivals stopped\n",
+	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run landed %.0f s after arrivals stopped\n",
 		r.longestThink.Seconds(), r.longestPark.Seconds(), r.drained.Seconds())
 	if r.worstShare != nil {
 		fmt.Fprintln(out, r.worstShare)

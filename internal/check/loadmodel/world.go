@@ -262,7 +262,6 @@ func (w *world) play() (*report, error) {
 	}
 	end := r.began + r.duration
 	w.playUntil(func() bool { return w.now >= end && len(w.live) == 0 || w.now >= end+w.drain })
-	r.drained = w.now - end
 	for _, a := range w.live {
 		r.count(a, nil)
 	}

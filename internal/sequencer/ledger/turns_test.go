@@ -227,3 +227,18 @@ func TestABatchWaitsForAWriterThatIsParkedAtAnotherKey(t *testing.T) {
 	c.pass(time.Second)
 	reader.holding(files("x"), nil)
 }
+
+func TestATurnLapsesUnlessItsRunHasBeenSeenToEnd(t *testing.T) {
+	for _, finished := range []bool{false, true} {
+		c := busy(t, 0)
+		holder, next := c.start("holder"), c.start("next")
+		c.start("winner").submit(nil, create("n")).commits()
+		if finished {
+			holder.submit(files("n"), put("n")).is(pb.Response_CONFLICT)
+		}
+		holder.began(holder.retry("n", nil, files("n")))
+		next.retry("n", nil, files("n")).waits()
+		c.pass(10 * time.Second)
+		same(t, next.retry("n", nil, files("n")).Response == nil, finished)
+	}
+}

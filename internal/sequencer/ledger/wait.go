@@ -51,6 +51,7 @@ func (l *Leader) tryOrWait(r *run, c *call) {
 	var response *pb.Response
 	switch kind := c.request.Call.(type) {
 	case *pb.Request_Submit:
+		r.finished = true
 		response = l.submit(r, kind.Submit, c.commit)
 	case *pb.Request_Reserve:
 		response = l.extend(r, kind.Reserve)

@@ -67,7 +67,7 @@ func (l *Leader) makeWay(r *run) {
 		return
 	}
 	other, t := l.state.runs.logged(blocker.Serial), r.tenant
-	if r.owner.WaitsForProtectedRead() && l.protectionIsOver(other, r) {
+	if !isFence && l.holdHasLapsed(other, r) {
 		l.state.reservations.LetPass(r.owner)
 		return
 	} else if other.tenant == t {
@@ -90,11 +90,15 @@ func (l *Leader) makeWay(r *run) {
 	}
 }
 
-// protectionIsOver reports whether a reader below the level All has kept a writer waiting for long enough.
-// One that runs ahead has shown that it ends, and one that has logged chunks has no other attempt.
-func (l *Leader) protectionIsOver(reader, writer *run) bool {
-	lapsed := l.parking.Lapsed(reader.age) && !reader.owner.RunsAhead()
-	return len(reader.chunks) == 0 && (lapsed || l.clock-writer.wait.since >= reservation.LongestProtection)
+// holdHasLapsed reports whether an attempt below the level All has kept a run waiting for long enough. One that has
+// never been seen to end may be hung, and then keeps not even its turn at a key. One that has logged chunks has no other attempt.
+func (l *Leader) holdHasLapsed(holder, waiter *run) bool {
+	if !holder.owner.Yields || len(holder.chunks) > 0 {
+		return false
+	}
+	old, read := l.parking.Lapsed(holder.age), waiter.owner.WaitsForProtectedRead()
+	return old && !holder.finished && l.parking.Busy() ||
+		read && (old && !holder.owner.RunsAhead() || l.clock-waiter.wait.since >= reservation.LongestProtection)
 }
 
 func (l *Leader) makeWayForAll() {
