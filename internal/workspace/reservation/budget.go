@@ -20,7 +20,7 @@ const (
 	// parkedShare is the budget, as a share of the commits in about the last budgetWindow.
 	parkedShare, budgetWindow = 0.009, 2 * time.Minute
 	// slowShare of the attempts that commit run for long enough to be protected, though none that is under leastAtStake.
-	slowShare, leastAtStake = 0.02, time.Second
+	slowShare, leastAtStake = 0.015, time.Second
 	// A protected read lapses when its attempt is this many times as old as that.
 	lapse = 2
 	// LongestProtection bounds one writer's wait. The attempt may be waiting for that very write, and never end by itself.
