@@ -29,8 +29,8 @@ type batch struct {
 	scanned int
 
 	opened, drained time.Duration
-	// The table's count of tickets when it opened, and when the readers had gone. The second is zero until then.
-	openedAt, drainedAt uint64
+	// The table's count of tickets when it opened, when the readers had gone, and when the writers' turn ended. Each is zero until then.
+	openedAt, drainedAt, closedAt uint64
 }
 
 // joinBatch reports whether a request to start now waits with a batch.
@@ -106,6 +106,7 @@ func (t *Table) Tick(now time.Duration) {
 			t.admit(o)
 		}
 		for _, key := range b.keys {
+			t.passSlowAttempts(t.locks.get(key))
 			t.update(key, func(l *lock) { l.batch = nil })
 		}
 		return true
@@ -122,11 +123,18 @@ func (t *Table) admit(o *Owner) {
 
 func (t *Table) due(b *batch) bool {
 	holdingUpAWriter := func(l *lock) *Owner {
-		if writer := first(l.intents, b.wouldOvertake); writer != nil {
-			return writer.wait.blocker
-		}
 		return first(l.readers, func(o *Owner) bool {
 			return len(l.intents) > 0 && !o.Yields && o.granted < max(b.openedAt, b.drainedAt)
+		})
+	}
+	writer := func(l *lock) *Owner {
+		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
+	}
+	// A writer that has done its work is never overtaken, even if it is parked at a key that the batch does not read.
+	finishedWriter := func(l *lock) *Owner {
+		return first(l.intents, func(o *Owner) bool {
+			w := o.wait
+			return o.ticket < b.closedAt && w != nil && w.purpose != Start && w.blocker != nil && (w.kind == aReader || o.ahead) && !o.waitsForSlowAttempt()
 		})
 	}
 	if t.now < regroup || t.waits(b, holdingUpAWriter) {
@@ -135,18 +143,26 @@ func (t *Table) due(b *batch) bool {
 	if b.drainedAt == 0 {
 		b.drained, b.drainedAt = t.now, t.nextTicket()
 	}
-	writer := func(l *lock) *Owner {
-		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
+	if b.closedAt == 0 {
+		// Some writer always thinks for long, so they get half as long as the readers took.
+		if t.now-b.drained < (b.drained-b.opened)/2 && t.waits(b, writer) {
+			return false
+		}
+		b.closedAt = t.nextTicket()
 	}
-	// Some writer always thinks for long, so they get half as long as the readers took.
-	return t.now-b.drained >= (b.drained-b.opened)/2 || !t.waits(b, writer)
+	return !t.waits(b, finishedWriter)
 }
 
-// wouldOvertake reports whether a writer still waits, with its work done, for a holder from before the writers' turn.
-// That may be at a key that the batch does not read.
-func (b *batch) wouldOvertake(writer *Owner) bool {
-	w := writer.wait
-	return w != nil && w.purpose != Start && w.blocker != nil && w.blocker.granted < b.drainedAt && (w.kind == aReader || writer.ahead)
+// waitsForSlowAttempt reports whether a waiter sleeps on a protected read that nothing depends on.
+func (o *Owner) waitsForSlowAttempt() bool { return o.WaitsForProtectedRead() && !o.wait.blocker.ahead }
+
+// passSlowAttempts lets a key's writers land before a batch starts.
+func (t *Table) passSlowAttempts(l *lock) {
+	for _, o := range l.intents {
+		if o.waitsForSlowAttempt() {
+			t.LetPass(o)
+		}
+	}
 }
 
 // waits reports whether a batch has anyone in its way at any of its keys.
