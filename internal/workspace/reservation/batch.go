@@ -29,6 +29,7 @@ type batch struct {
 	scanned int
 
 	opened, drained time.Duration
+	held            time.Duration // the longest that a reader in its way had held its keys
 	// The table's count of tickets when it opened, when the readers had gone, and when the writers' turn ended. Each is zero until then.
 	openedAt, drainedAt, closedAt uint64
 }
@@ -137,7 +138,13 @@ func (t *Table) due(b *batch) bool {
 			return o.ticket < b.closedAt && w != nil && w.purpose != Start && w.blocker != nil && (w.kind == aReader || o.ahead) && !o.waitsForSlowAttempt()
 		})
 	}
-	if t.now < regroup || t.waits(b, holdingUpAWriter) {
+	if t.now < regroup {
+		return false
+	}
+	if t.waits(b, holdingUpAWriter) {
+		if reader := b.blocker; reader.granted < b.openedAt { // the writers' turn has yet to come
+			b.held, b.drainedAt, b.closedAt = max(b.held, t.now-reader.since), 0, 0
+		}
 		return false
 	}
 	if b.drainedAt == 0 {
@@ -145,7 +152,7 @@ func (t *Table) due(b *batch) bool {
 	}
 	if b.closedAt == 0 {
 		// Some writer always thinks for long, so they get half as long as the readers took.
-		if t.now-b.drained < (b.drained-b.opened)/2 && t.waits(b, writer) {
+		if t.now-b.drained < b.held/2 && t.waits(b, writer) {
 			return false
 		}
 		b.closedAt = t.nextTicket()

@@ -31,7 +31,9 @@ type Owner struct {
 
 	shared, exclusive []keys.Key
 	token             bool
-	granted           uint64 // the table's count of tickets when it began to hold reads
+	// The table's count of tickets, and its clock, when it began to hold reads.
+	granted uint64
+	since   time.Duration
 
 	// ticket orders readers and writers by when they came. It lasts, with the intents, until the run ends.
 	ticket     uint64
@@ -123,7 +125,9 @@ func (t *Table) Holders(key keys.Key) iter.Seq[*Owner] {
 // Hold records that the owner holds more keys, none of which it held before.
 func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	if len(o.shared) == 0 {
-		o.granted = t.tickets
+		if o.granted, o.since = t.tickets, t.now; o.Waits() && o.wait.admitted {
+			o.granted = o.ticket // however late it starts, it belongs to its batch
+		}
 	}
 	t.locks.load(shared)
 	for _, key := range shared {
