@@ -131,11 +131,6 @@ func (t *Table) due(b *batch) bool {
 	writer := func(l *lock) *Owner {
 		return first(l.intents, func(o *Owner) bool { return o.ticket < b.drainedAt || o.parked() })
 	}
-	writerInLine := func(l *lock) *Owner {
-		return first(l.intents, func(o *Owner) bool {
-			return o.ticket < b.drainedAt && o.wait != nil && o.wait.blocker != nil && o.wait.kind != aReader
-		})
-	}
 	// A writer that has done its work is never overtaken, even if it is parked at a key that the batch does not read.
 	finishedWriter := func(l *lock) *Owner {
 		return first(l.intents, func(o *Owner) bool {
@@ -156,8 +151,8 @@ func (t *Table) due(b *batch) bool {
 		b.drained, b.drainedAt = t.now, t.nextTicket()
 	}
 	if b.closedAt == 0 {
-		// Some writer always thinks for long, so they get half as long as the readers took, or as long if a line still moves.
-		if turn := t.now - b.drained; turn < b.held/2 && t.waits(b, writer) || turn < b.held && t.waits(b, writerInLine) {
+		// Some writer always thinks for long, so they get half as long as the readers took.
+		if t.now-b.drained < b.held/2 && t.waits(b, writer) {
 			return false
 		}
 		b.closedAt = t.nextTicket()
