@@ -42,6 +42,13 @@ func (t *tenant) backlog() float64 {
 // floods reports whether a tenant has over a second of backlog, and far more than another. Where all wait alike, none floods.
 func (t *tenant) floods(other *tenant) bool { return t.backlog() > max(1, floodRatio*other.backlog()) }
 
+// sharesAJamWith reports whether two tenants wait about as long, and only for reservations. Aborting the holders of one
+// would give the other nothing: they would hold the same keys again, and the jam would last longer for both.
+func (t *tenant) sharesAJamWith(other *tenant) bool {
+	mine, theirs := t.backlog(), other.backlog()
+	return !t.over && !other.over && mine <= floodRatio*theirs && theirs <= floodRatio*mine
+}
+
 // behind reports whether a tenant's runs should stop risking conflicts.
 func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
 
@@ -79,8 +86,9 @@ func (l *Leader) makeWay(r *run) {
 	}
 	flood := floods && t.pressed && other.givesWay(r, isFence)
 	outranks := t.pressed && (flood || t.lag()-other.tenant.lag() >= behindLag)
-	atStake := outranks && t.lacks(t.blocked) >= stakeLag
-	abortable := (other.aborts > 0 || !other.began.GetReserving()) && other.aborts < limits.Attempts-1
+	asked := other.aborts == 0 && other.began.GetReserving()
+	atStake := outranks && t.lacks(t.blocked) >= stakeLag && (asked || !t.sharesAJamWith(other.tenant))
+	abortable := !asked && other.aborts < limits.Attempts-1
 	switch paused := other.tenant.Paused; {
 	case isFence && (outranks || paused), abortable && (outranks && flood || atStake):
 		l.state.reservations.LetPass(r.owner)
