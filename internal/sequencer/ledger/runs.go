@@ -55,7 +55,7 @@ type run struct {
 	length    time.Duration     // of its first attempt, if that lost
 	advance   advance           // that its attempt was rationed
 	tolerated bool              // its tenant has counted it as held up by a flood
-	finished bool // an attempt has run to its end
+	finished  bool              // an attempt has run to its end
 	// submitted is the last attempt whose commit could have been held.
 	submitted uint32
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
