@@ -35,11 +35,11 @@ func TestOnABusyClusterARunThatHangsNeverReserves(t *testing.T) {
 	for landed := 0; landed < 300; {
 		landed += c.bench("commit-path", "--duration", "1s", "--scale", "0.01", "--concurrency", "16").Committed
 	}
-	c.sh("touch popular")
-	c.ok("run", "--detach", "--id", "hung", "--timeout", "15s", "--", "sh", "-c", `cat popular; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
+	c.sh("touch popular1 popular2 popular3 popular4")
+	c.ok("run", "--detach", "--id", "hung", "--timeout", "15s", "--", "sh", "-c", `cat popular1 popular2 popular3 popular4; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
 	for attempt := 1; attempt <= 4; attempt++ {
 		c.awaitOutput("hung", fmt.Sprint("attempt ", attempt))
-		c.sh("echo changed >> popular")
+		c.sh(fmt.Sprint("echo changed >> popular", attempt))
 	}
 	if receipt := c.receipt("hung"); receipt.Reason != api.ReasonTimeLimit || receipt.Attempts != 4 {
 		t.Errorf("it ended for %q in attempt %d", receipt.Reason, receipt.Attempts)
