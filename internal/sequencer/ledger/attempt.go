@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -96,7 +97,8 @@ func (l *Leader) advise(start *pb.Start) {
 	if start.Attempt > 1 {
 		r := l.state.runs.logged(start.Serial)
 		age, insists = l.now.Sub(time.Unix(0, r.UnixNs)), l.insists(r)
-		start.MustFinish = l.policy.LastChance(r.aborts) && l.parking.Busy()
+		// A new leader has seen few commits, however busy the cluster is.
+		start.MustFinish = l.policy.LastChance(r.aborts) && (l.parking.Busy() || l.clock < fairqueue.Horizon && l.state.runs.count >= fewestWaiting)
 	}
 	if l.policy.Protect {
 		start.ProtectAfterMs = uint32(l.parking.ProtectAfter(age, insists).Milliseconds())

@@ -182,6 +182,15 @@ func TestTheAttemptBeforeAReservationIsProtectedAndMustFinish(t *testing.T) {
 	c.start("parked all the same").submit(nil, create("x")).waits()
 }
 
+func TestANewLeaderWithManyLiveRunsCountsAsBusy(t *testing.T) {
+	c := settled(t)
+	for i := range fewestWaiting {
+		c.start(fmt.Sprint("thinking", i))
+	}
+	c.failOver()
+	same(t, c.start("fourth").losing(3).start.MustFinish, true)
+}
+
 // retryWide reports the loss of one of many files that the attempt rewrote after thinking.
 func (a *agent) retryWide() *answer {
 	many := manyFiles("f")
