@@ -84,3 +84,20 @@ func TestALastAttemptThatSlowsAllTenantsAlikeIsNotKilled(t *testing.T) {
 	}
 	same(t, c.reason("last"), "")
 }
+
+func TestAHolderStarvesNoTenantByParkingSomeOfItsOwnRunsToo(t *testing.T) {
+	for _, own := range []int{0, 40, 80} {
+		c := settled(t)
+		c.setTenant(&api.Tenant{Name: "other"})
+		c.flow(10, map[string]int{"other": 30, api.DefaultTenant: 30})
+		c.startAs("other", "holder").losing(4).reserve(manyFiles("f"), nil).ok()
+		for i := range own {
+			c.startAs("other", fmt.Sprint("its own", i)).submit(nil, create(fmt.Sprint("f", 100+i)))
+		}
+		for i := range 80 {
+			c.start(fmt.Sprint("mine", i)).submit(nil, create(fmt.Sprint("f", i)))
+		}
+		c.flow(2, map[string]int{"other": 30})
+		same(t, c.ends["mine0"].GetReceipt().GetOutcome(), api.Committed)
+	}
+}

@@ -44,10 +44,14 @@ func (t *tenant) floods(other *tenant) bool { return t.backlog() > max(1, floodR
 
 // sharesAJamWith reports whether two tenants wait about as long, and only for reservations. Aborting the holders of one
 // would give the other nothing: they would hold the same keys again, and the jam would last longer for both.
+// One that lands more than its share is in no jam, however many of its runs wait.
 func (t *tenant) sharesAJamWith(other *tenant) bool {
 	mine, theirs := t.backlog(), other.backlog()
-	return !t.over && !other.over && mine <= floodRatio*theirs && theirs <= floodRatio*mine
+	return !t.over && !other.ahead() && mine <= floodRatio*theirs && theirs <= floodRatio*mine
 }
+
+// ahead reports whether a tenant asks for more than its share of work, or lands more than its share of commits.
+func (t *tenant) ahead() bool { return t.over || t.landed.Lag(0) <= -behindLag/2 }
 
 // behind reports whether a tenant's runs should stop risking conflicts.
 func (l *Leader) behind(t *tenant) bool { return t.pressed && t.lag() >= behindLag }
@@ -62,7 +66,7 @@ func (l *Leader) outrun(r *run, footprint *pb.Footprint) bool {
 		})
 	}
 	flood := func(winner *tenant) bool { return winner != nil && winner.floods(r.tenant) }
-	ahead := func(winner *tenant) bool { return winner == nil || winner.over || winner.landed.Lag(0) <= -behindLag/2 }
+	ahead := func(winner *tenant) bool { return winner == nil || winner.ahead() }
 	return lostTo(flood) && slices.ContainsFunc(footprint.GetLost(), l.state.reservations.Wanted) ||
 		l.behind(r.tenant) && (r.tenant.lag() >= stakeLag || lostTo(ahead))
 }
