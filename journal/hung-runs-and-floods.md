@@ -70,10 +70,11 @@ At 577147f. `tidewater` at scale 1 for eight minutes, and at scale 10 for four, 
 The first two seeds are the earlier entry's, and were not used in tuning. There, all runs' p99 was 21.4 and 18.2, so that has not improved. Half a percent of runs write a file that a long run holds,
 and wait 30 s for it. Protecting runs by their age, within the budget that those leave, moved p99 by about a second.
 
-| random mixes of three minutes | all landed | with plain retry | p99 worse than plain retry's |
+| random mixes, of three minutes unless said | all landed | with plain retry | p99 worse than plain retry's |
 | --- | ---: | ---: | ---: |
 | `-mixes 200 -seed 90000 -scale 0.03` | 200 | 20 | 41 |
 | `-mixes 40 -seed 92000 -scale 1` | 40 | 2 | 1 |
+| `-mixes 60 -seed 93000 -scale 0.03 -duration 12m` | 58 | 4 | 14 |
 
 Two mixes of two minutes, at scales 3 and 10, landed every run too. Of the 41, the report puts 33 down to long runs, 4 to hung ones, 3 to rerunning and 1 to outages. Plain retry starved some run in 39 of them.
 
@@ -83,4 +84,5 @@ Two mixes of two minutes, at scales 3 and 10, landed every run too. Of the 41, t
   A hold that parks a hundredth of all commits for a minute makes the cluster saturated by the promise's reading, and a small tenant is then short for want of two or three commits.
 - **Crowded mixes.** Over twelve minutes, the backlog was still rising, or runs were killed, in 8 of 160 mixes of the tuning set, before 577147f. Seed 70152 holds a thousand late runs.
   There, a file that all read is written in bursts between long runs, and ordinary runs lose four times in one burst. With a failover every 20 s, seed 90082 does the same.
+  Among the fresh mixes of twelve minutes, seeds 93039 and 93051 had backlogs that grew, and each lost two runs. We did not look into those.
 - **A hung run can still come to reserve.** In seed 60002 one did, and p99 was 45 against plain retry's 2.1, on a real cluster. The model has the same 45. We think that its fourth attempt began before the cluster counted as busy.
