@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/local"
 )
@@ -44,6 +49,37 @@ func TestRollingRestartFailsNoRun(t *testing.T) {
 			c.ok("node", "start", node.Name)
 		}
 	})
+}
+
+func TestAGatewayThatIsToldToStopFinishesItsImports(t *testing.T) {
+	c := up(t, "--gateways", "1")
+	cluster := c.client(func(options *client.Options) { options.Patience = time.Second })
+	nodes := c.nodes()
+	gateway := nodes[slices.IndexFunc(nodes, func(n nodeStatus) bool { return n.Name == "gateway-1" })]
+	resume, ended := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(ended)
+		// The gateway may be gone before it answers.
+		_, _ = cluster.Import(t.Context(), &api.ImportHeader{Id: "slow"}, func(yield func(client.File, error) bool) {
+			yield(client.File{Path: "large", Data: make([]byte, 2<<20)}, nil)
+			<-resume
+		})
+	}()
+	eventually(t, "the import is under way", func() bool {
+		return len(succeeds(cluster.Runs(t.Context(), &api.ListRunsRequest{LiveOnly: true}))(t).Live) == 1
+	})
+	c.signal(syscall.SIGTERM, gateway)
+	eventually(t, "new imports are turned away", func() bool {
+		_, err := cluster.Import(t.Context(), nil, filesOf(client.File{Path: "late"}))
+		return errors.Is(err, client.ErrUnavailable)
+	})
+	close(resume)
+	<-ended
+	c.ok("node", "stop", gateway.Name)
+	c.ok("node", "start", gateway.Name)
+	if receipt := c.receipt("slow"); receipt.Outcome != api.Committed {
+		t.Errorf("the import ended %v", receipt)
+	}
 }
 
 func TestEveryKindOfNodeCanBeReplaced(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -25,6 +26,8 @@ const (
 	cacheBytes = 128 << 20
 	// batchBytes is the size at which a stream's message is sent without waiting for more.
 	batchBytes = 1 << 20
+	// finishPatience is how long a gateway that is told to stop waits for its imports, whose clients may have stalled.
+	finishPatience = time.Minute
 )
 
 // gateway implements apiconnect.BranchyardHandler.
@@ -43,11 +46,14 @@ type gateway struct {
 	usage   usage
 
 	lifetime   context.Context
-	standingBy sync.Map // of standByKey
+	standingBy sync.Map     // of standByKey
+	ownRuns    sync.RWMutex // each holds it shared
 }
 
-// Serve runs a gateway until ctx ends.
-func Serve(ctx context.Context, n *node.Node) error {
+// Serve runs a gateway until stop ends. It then begins no run of its own, and returns once those under way have ended.
+func Serve(stop context.Context, n *node.Node) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
 	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
 	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
@@ -82,9 +88,23 @@ func Serve(ctx context.Context, n *node.Node) error {
 		}
 		select {
 		case <-changed:
-		case <-ctx.Done():
+		case <-stop.Done():
+			g.finishOwnRuns()
 			return nil
 		}
+	}
+}
+
+// finishOwnRuns keeps new ones out for good, and waits a while for the rest.
+func (g *gateway) finishOwnRuns() {
+	finished := make(chan struct{})
+	go func() {
+		g.ownRuns.Lock()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(finishPatience):
 	}
 }
 

@@ -46,6 +46,10 @@ func (conflicted) Error() string { return "the run lost to another commit" }
 // execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
 // Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
 func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, work func(*ownRun) error) (*api.Receipt, error) {
+	if !g.ownRuns.TryRLock() {
+		return nil, unavailable("%s is stopping", g.node.Name)
+	}
+	defer g.ownRuns.RUnlock()
 	run, receipt, err := g.accept(who, tenant, id, summary)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
 		return g.receiptDespite(ctx, err, who, tenant, id)
