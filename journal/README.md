@@ -56,6 +56,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [stranded-runs](stranded-runs.md) | What keeps a flood from taking every sandbox while a fault keeps other tenants' runs away? |
 | [levelling](levelling.md) | How are shares kept when every tenant is over, and runs think for seconds? |
 | [large-commits](large-commits.md) | Can a tenant with one 800-file commit get its share in every window? |
+| [tenants-within-their-shares](tenants-within-their-shares.md) | What protects a quiet tenant before it falls behind, and which floods cannot have their shares? |
+| [after-a-blackout](after-a-blackout.md) | Why did tenants that read fall short just after every node had restarted? |
 | [lag-and-sandboxes](lag-and-sandboxes.md) | What can lag do when sandboxes are the limit? |
 | [refusals-in-doubt](refusals-in-doubt.md) | How does a gateway know that a run it refuses was never accepted? |
 | **Sandboxes** | |
