@@ -58,3 +58,17 @@ The thread's profile was flat: deciding 48%, loading ahead 16%, timers 12%, taki
 **Our wrong guess** was that the workers' window would hold back a load that the leader cannot take. It bounds the runs that are active, and those that think or wait do not count.
 So runs were accepted faster than they were decided, up to the 1.6 million slots that we had configured, and goodput fell as they piled up. The next step is for the leader's own queue
 to limit acceptance. After that, ordering would have to be split between threads.
+
+## Again, with a leader that limits what it accepts
+
+One run each, on fresh seeds. [The manual](../docs/performance.md#landing-agent-runs) has them in full.
+
+| | commit | result |
+| --- | --- | --- |
+| scale 10, inline, on 60 machines | 8ef68c2 | 30,385 a second, checked, with no wrong answer. Live runs levelled off near 530,000, and later swung up to 760,000 |
+| scale 1 | de7615f | all, p99 18.5 s; long 54, 97; wide 24, 98 |
+| with a leader, a store and two workers killed | de7615f | all, p99 20.0 s; long 52, 116; wide 13, 110. Commit p99 was 130 ms, where an earlier run had 55. We do not know why |
+| with a flood, and a leader, a store and ten workers killed | de7615f | 73 short windows of 901, the worst at 78% |
+
+[The leader's own queue](a-full-leader.md) and [its faster thread](the-thread-waits-for-memory.md) ended the collapse at scale 10. They did not show 40,000: the budget gave the workers 224 cores, where an inline run took 4.8 ms,
+and those were full. The deciding thread was busy for 0.73 to 0.87 s in each second, which is 24 to 29 µs for each run that landed, against the 14 to 17 that we had estimated from its benchmark. So it would be the next wall, near 35,000 to 41,000.

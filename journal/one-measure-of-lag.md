@@ -101,6 +101,8 @@ The old mechanism was never put in this model, so nothing here says that it did 
 
 ## The settings as built
 
+[A later entry](tenants-within-their-shares.md) changed who gets seats and CPU, and [another](hung-runs-and-floods.md) who yields.
+
 **Admission control.** Each worker has one queue for each tenant, served by start-time fair queuing. A tenant is charged for its CPU,
 reads, commits and failed attempts, except those that lost to another tenant. A run waits there before it is accepted, and leaves
 with a sandbox and a seat in the *window* of busy runs. A run that sleeps, or waits for another, has no seat.
