@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/builtin"
 )
 
@@ -36,9 +37,9 @@ func (s *session) runAgent() error {
 	return s.agentFailed(s.runBuiltin())
 }
 
-// agentFailed turns the error of an agent that runs inside the worker into the run's ending.
+// agentFailed turns the error of an agent that runs inside the worker into the run's ending. A conflict ends only the attempt.
 func (s *session) agentFailed(err error) error {
-	if err == nil || s.ctx.Err() != nil {
+	if _, lost := errors.AsType[*branch.Conflict](err); lost || err == nil || s.ctx.Err() != nil {
 		return err
 	}
 	if diverged, ok := errors.AsType[*builtin.Diverged](err); ok {
