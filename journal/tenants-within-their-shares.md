@@ -20,7 +20,8 @@ Each row differs from its neighbour in that change alone. The pairs were measure
 | change | short mixes, without and with | for a quiet tenant | the crowd's median | |
 | --- | --- | --- | --- | --- |
 | a tenant within its share has 8 times its weight for CPU | 53, 54 | 11, 11; its mean worst window 91.7%, 93.3% | 79%, 79% | kept |
-| lag no longer sets weights for CPU | 53, 46 | 8, 8 | 60%, 75% | kept |
+| lag does not set weights for CPU | 53, 46 | 8, 8 | 60%, 75% | see below |
+| against that, it raises them and never lowers them | 54, 57 | 9, 10 | 77%, 80% | kept |
 | a tenant may always hold a part of the seats | 62, 54 | 13, 9 | 78%, 77% | kept |
 | runs start no faster than the cores could serve them | 54, 54 | 12, 9 | 78%, 77% | kept |
 | nobody skips the order of starts | 54, 54 | 10, 9 | 76%, 77%; short windows 10%, 7% | kept |
@@ -31,22 +32,26 @@ Each row differs from its neighbour in that change alone. The pairs were measure
 | a tenant that is short of commits is favoured by 15% in work, or 30% | 53, 54, 55 | 11, 11, 15 | | dropped |
 
 **Local credit** was the design that we expected to win: a token bucket at each worker, filled at what the tenant could have had. But those amounts add up to more than the worker has, so in a crowd everyone had credit.
-The leader's flag has the same flaw, and is safe only because it sets nothing but CPU weights, and stops at 80% of a share.
+The leader's flag has the same flaw, and is safe only because it sets only weights for CPU, and stops at 80% of a share.
+
+**Weights for CPU.** We first took lag out of them, since the model preferred that. Then the audit's `cpu` load, of real spinning shells, fell short in more windows under faults than it had before.
+With no fault but one delay, and the same seed, short windows of about 950 were 536 at da8649b, 455 with no lag in those weights, and 365 with lag that only raises them. Only in the last did every tenant but the flood keep its share.
+That is one run each, on four cores of a busy machine.
 
 ## On fresh seeds
 
 These also have [the rationing of a flood's reservations](hung-runs-and-floods.md), which is what slows quiet tenants' commits. All are `-from 9001`.
 
-| | da8649b | de7615f |
+| | da8649b | now |
 | --- | ---: | ---: |
-| `-seeds 200`: short | 131 | 112 |
-| for a tenant that never floods | 62 | 35 |
-| its commit p99 was over 100 ms | 24 | 42 |
+| `-seeds 200`: short | 131 | 113 |
+| for a tenant that never floods | 62 | 39 |
+| its commit p99 was over 100 ms | 24 | 39 |
 | its wait to start was over 2 s at p99 | 21 | 13 |
-| `-mix crowd -seeds 16`: short, and the worst | 9, 65% | 9, 71% |
+| `-mix crowd -seeds 16`: short, and the worst | 9, 65% | 6, 73% |
 | `-mix lone -seeds 12`: the least goodput | 92% | 92% |
 
-With `-mix apart`, 103 of 200 were short, and 28 for a quiet tenant. That is twice the rate of the seeds that we tuned on.
+The lone tenant, and all that follows, were measured at de7615f or just before, with no lag in the weights for CPU. With `-mix apart`, 103 of 200 were short, and 28 for a quiet tenant. That is twice the rate of the seeds that we tuned on.
 
 On one machine with real sandboxes, `tidewater` at scale 0.05 with a flood landed 263 runs a second both before and after. The quiet tenants' wait to start fell from 670 to 395 ms at p99, and the worst
 window went from 82% to 78%. Those were one run each, and the short tenant lacked eight commits. So on real processes no gain in shares is shown at that size.

@@ -115,7 +115,7 @@ func Lags(over []*pb.TenantUse) func(tenant string) float64 {
 }
 
 // SetShare takes a tenant's weight and its lag across the cluster, and returns its weight for CPU.
-// Lag corrects only the order of starts. It counts a run as it starts, so a tenant is ahead just when its runs need the cores.
+// Being ahead does not lower that. Lag counts a run as it starts, so a tenant is ahead just when its runs need the cores.
 func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -132,7 +132,7 @@ func (c *Controller) SetShare(tenant string, weight uint32, lag float64) float64
 	} else if !c.backlogged(l) { // the leader hears of a flood a second late
 		return l.weight * withinBoost
 	}
-	return l.weight
+	return l.weight * max(l.boost, 1)
 }
 
 // Offer starts a run now or in its turn, or refuses it.

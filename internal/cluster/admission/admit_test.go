@@ -179,14 +179,14 @@ func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
 	}
 }
 
-func TestOnlyATenantWithinItsShareGoesFirstForCPU(t *testing.T) {
+func TestATenantThatLagsOrIsWithinItsShareGoesFirstForCPU(t *testing.T) {
 	m := newModel(false)
 	over := []*pb.TenantUse{{Tenant: "ahead", WorkLag: -1}, {Tenant: "lagging", WorkLag: 1}}
 	m.offer("unheard", 1000, 5*time.Millisecond)
 	for range 2 * backlogTicks {
 		m.step()
 	}
-	for tenant, want := range map[string]float64{"ahead": 3, "lagging": 3, "unheard": 3, "quiet": 3 * withinBoost} {
+	for tenant, want := range map[string]float64{"ahead": 3, "lagging": 3 * mostBoost, "unheard": 3, "quiet": 3 * withinBoost} {
 		if got := m.SetShare(tenant, 3, Lags(over)(tenant)); got != want {
 			t.Errorf("%s has the weight %v, want %v", tenant, got, want)
 		}
