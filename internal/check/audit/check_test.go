@@ -162,6 +162,16 @@ func (s story) crowd(runs int) {
 	}
 }
 
+// givenUp has an earlier request of the refused run accepted after all. It ends at some time, and is looked up much later.
+func (s story) givenUp(ended float64) {
+	job := s["refused"].Job
+	s["unsure"] = &event{Kind: kindRun, Sent: at(3), Got: at(3.9), ID: "refused", Job: job, Error: "unknown"}
+	s["found"] = &event{Kind: kindLookup, Sent: at(194), Got: at(195), ID: "refused", Receipt: &api.Receipt{
+		Id: "refused", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Attempts: 1, Worker: "worker-1",
+		AcceptedUnixNs: at(4.2).UnixNano(), EndedUnixNs: at(ended).UnixNano(),
+	}}
+}
+
 func TestPlantedFaultsAreFound(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule  string
@@ -217,6 +227,8 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			s.overread(wideFiles, `"sh" read too much`)
 			s["overread"].Output += beginLine + "\n"
 		}},
+		"looked up late":        {"", func(s story) { s.givenUp(5) }},
+		"late, and given up":    {"3 one receipt", func(s story) { s.givenUp(190) }},
 		"late receipt":          {"3 one receipt", func(s story) { s["lost"].Got = at(190) }},
 		"lost commit":           {"1 history", func(s story) { s["end"].Version = 2; delete(s, "log b") }},
 		"commit applied twice":  {"1 history", func(s story) { s["log b"].ID = "a" }},

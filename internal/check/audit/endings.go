@@ -48,6 +48,15 @@ func (r *run) accepted() time.Time {
 	return r.sent
 }
 
+// awaitedUntil returns when a run's receipt came. A run that was given up after a refusal may yet be accepted from an
+// earlier request. Nobody asks for that one again until the load is over, so its receipt's own time counts.
+func (r *run) awaitedUntil() time.Time {
+	if r.requests[len(r.requests)-1].Refused && r.dated() {
+		return time.Unix(0, r.receipt.EndedUnixNs)
+	}
+	return r.answered
+}
+
 // dated says whether both times in a run's receipt can be true, which they cannot if the leader's clock had jumped.
 func (r *run) dated() bool {
 	accepted, ended := time.Unix(0, r.receipt.GetAcceptedUnixNs()), time.Unix(0, r.receipt.GetEndedUnixNs())
@@ -57,7 +66,7 @@ func (r *run) dated() bool {
 // checkEnding checks that a run ended in time, for a reason that it or a fault gave, and within five aborts.
 func (c *checker) checkEnding(r *run) {
 	receipt := r.receipt
-	if waited := r.answered.Sub(r.accepted()); waited > receiptPatience {
+	if waited := r.awaitedUntil().Sub(r.accepted()); waited > receiptPatience {
 		c.fail("3 one receipt", "%s: %s (%s) got its receipt %v after it was accepted", clock(r.answered), r.id, r.job.Label, waited)
 	}
 	c.counts[strings.TrimSpace("runs: "+receipt.Outcome+" "+receipt.Reason)]++
