@@ -7,10 +7,82 @@ public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run 
 The checks of [`522a9c2`](#the-check-of-522a9c2), [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
 virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
 
+## The check of `ad7d7d3`
+
+A model that wrote none of the system ran five trials side by side, once each, with `-calm 60s`: **569 faults and 654,111 commits, with no wrong answer.
+Promise 4 was missed in all five, and two imports were killed needlessly.** [guarantees.md](../docs/guarantees.md#results) has a row for each. In that order, the seeds were
+82417, 94603, 26849, 57191 and 39563, and then 39563 and 15863 on `98f346c`. The load average was about 130, on 32 cores.
+
+| promise | what had changed since the last check | in the five trials | result |
+| --- | --- | --- | --- |
+| 1 | how the leader and followers prepare and apply commits; Raft's ticks; stores' start; mapped writes | receipts, the watcher, the log, the model and 36 replicas agree | held |
+| 2 | implied reads and the filter of edited files; cached misses in the mount | 135,522 values that agents read | held |
+| 3 | restarts are accepted at once; a run that is placed again is watched; kills in batches | 1,866 runs started again, each from a worker with a fault | held for agents; see below |
+| 4 | admission, CPU weights, the leader's intake, rationing | 14,636 of 20,166 saturated windows were short | **missed** |
+| 5 | batches, holds that lapse, who yields | 123 runs lost five times, and none a sixth | held |
+| 6 | refusals by a full leader; stores that let no run in as they start; fewer threads | no refused run ran on that request. With a majority of every role, the longest time without a commit was 2.5 s | held |
+
+No trial filled the leader, killed thousands of runs at once, or ran on the kernels that the changes to the mount are for.
+
+| found by | what | since |
+| --- | --- | --- |
+| the trial of `changes` | SIGTERM ended a gateway's imports, though the manual says that no run fails in a rolling restart | `98f346c` waits for them. The same trial then passed |
+| reading | A holder that parked 40 of its own tenant's commits counted as being in one jam with its victim, which then landed nothing for the two minutes that were played | `de7615f`: 2 s. Of 30 mixes in the load model, 28 did not change, and p99 moved by 3% in the others |
+| reading | When claims added up to the total, rounding could give a share of minus infinity, in 0.8% of random cases | `51ac5a1` |
+| three trials | `check` reported 21 receipts as over three minutes late. The audit had given each run up after three minutes of refusals. An earlier request, whose outcome was unknown, was then accepted, and nobody asked again until the end. Twenty ended within 2 s of acceptance, and one lost its worker and ended after 81 s | Such a run is timed by its receipt. The saved records were judged again, with no new trial |
+| the trial of `rough` | One more receipt seemed late. A clock was a minute fast, so `check` dated its acceptance to the first request, before three minutes of retries. The receipt came 18 s after the last request | left as it is |
+
+This table has each kind's worst share. A tenant is modest in a window if it asked for at most 5% over its share. Calm windows have no fault in them or in the 5 s before.
+
+| load | the flood | in calm windows | steady | in calm windows | other tenants | in calm windows |
+| --- | --- | --- | --- | --- | --- | --- |
+| `full` | 21% of CPU | 29% | 20% of commits after a blackout; 31% of CPU while modest | 70% | the holder 4%; main and the pulse 33%, and held 50%, beside outages | the holder 8% |
+| `neighbours` | 49% of CPU | 61% | 35% of commits after a blackout; 70% of CPU while modest | 77% | held 0% and main 10%, as both gateways came back; the holder 8% | the holder 8% |
+| `sandboxes` | 36% of CPU | 52% | 52% of CPU while modest | 71% | none short | |
+| `cpu` | 2% of commits after a blackout | 25% | 16% of commits while modest, and 24% of CPU, after blackouts | 41% of commits, 68% of CPU | main 33%; limited 62% | 74% |
+| `commits` | none short | | none short | | main 67%, while a store was replaced and a worker delayed | none short |
+
+`cpu` was short more often than before, so it ran for 90 calm seconds on each of two commits, once, with the seed 44021. The flood has gained and the steady tenant has lost.
+
+| commit | short windows | the flood's commits and CPU | the steady tenant's commits |
+| --- | --- | --- | --- |
+| `da8649b` | 536 of 950 | 5% and 37% | 68%, short in 22 windows |
+| `98f346c` | 455 of 946 | 12% and 61% | 54%, short in 114 |
+
+An earlier trial of `commits` on `1d80ee5`, with 131 faults of `basic` and the seed 61002, had 533,795 commits and no wrong answer. 136 of 2,665 windows were short, all beside faults, and the pulse got 33% after a blackout.
+So had one of `full`, with 20 of `rough` and the seed 61001, which was short in 613 of 722.
+
+### The tests that changed after `da8649b`
+
+The judge of shares, the benchmark's checker and the audit judged as before. No test was removed without a successor.
+
+| change | verdict |
+| --- | --- |
+| `TestAFloodWaitsBehindItself` expects no refusal at 8,192 calls | **Was looser; tightened.** Its successor set no latest time for the refusal, and nothing bounded the queue. Now 6 s and 15 s both fail, and so does a queue with no bound |
+| `TestProtectedReadsParkACommitOnlySoLong` has three cases | **Was looser; tightened.** It allowed 63 s for the bound of a minute, and allows 61 s again |
+| `TestLagCorrectsWeightsWithinBounds` ignores the weight for CPU | As strict for the order of starts, and now has the lower bound too. Lag no longer sets that weight, which a new test says |
+| `TestWokenRunsHoldBackAFloodAndNoOtherTenant` and `TestNoOverdraftPassesTheMostSandboxes` tick | The first could tick for ever, and now has 20. Each fails with its rule for the quiet tenant or the limit undone. The first passes, as it did before, if the window ignores woken runs |
+| `TestWaitingUsesUpNoTimeLimit`, `TestALaggingFloodKeepsOnlyItsNarrowReservations` | As strict: each fails with its rule undone. The second now covers only a writer with no tolerance left, and a new test covers the other |
+| The tests of the budget and of processors | As strict, for mechanisms that were replaced |
+| `TestOnABusyClusterARunThatHangsNeverReserves` loses four files in place of one | Right, since losing one file twice lets an attempt run on under another rule. That case has no test on a cluster |
+| The simulation has the real admission, and two stories of floods | Stricter. It counts a weight as corrected when a lag is reported, whatever admission does with it, which the unit test covers |
+| The share model finds the receipt of a run that ends between two calls | Right. It had counted those as killed |
+
 ## The check of `522a9c2`
 
 A model that wrote none of the system ran five trials once each: **161 faults and 476,662 commits, with no wrong answer. Promise 4 was missed in four.**
-[guarantees.md](../docs/guarantees.md#results) has a row for each. Those on one machine had the seeds 7121, 7151, 6007 and 7129, in that order. No binary was built with the profile that guides optimisation.
+Those on one machine had the seeds 7121, 7151, 6007 and 7129, in that order. No binary was built with the profile that guides optimisation.
+The last two rows are of [a later commit](#after-the-last-rule-for-refusals).
+
+| where | load | faults | commits | promises 1, 2, 3, 5, 6 | promise 4: short windows, and the worst share |
+| --- | --- | --- | ---: | --- | --- |
+| separate machines | `full` | 42, among them 2 losses of power everywhere, 3 partitions, 8 bad disks and 3 machines lost for good | 91,104 | held | **4,754 of 4,926; 8%** |
+| one machine | `sandboxes` | 41 of `rough` | 13,111 | held | **794 of 1,203; 39%** |
+| one machine | `cpu` | 30 of `basic` | 4,676 | held | **317 of 913; 17%** |
+| one machine | `commits` | 17 of `changes` | 254,549 | held | **18 of 854; 64%** |
+| one machine | `commits` | 31 of `basic` | 113,222 | held | none of 691; 86% |
+| one machine | `full` | 77 of `basic` | 25,735 | held | **1,962 of 2,008; 8%** |
+| one machine | `sandboxes` | 77 of `basic` | 18,722 | held | **1,464 of 1,752; 46%** |
 
 One trial ran for 505 s on 18 separate machines, with the load `full` and the seed 90821. Each server had two cores, and 18 workers with two slots each and no cgroups shared six machines.
 A throwaway script struck fixed rounds, most of them on several roles at once. They took the leader away seven times.
@@ -578,7 +650,7 @@ added, on which it has to commit. Relaying was first judged by the gateways' own
 ## After the last rule for refusals
 
 Somebody who had not written 3cc1a39 ran `full` (seed 48611) and `sandboxes` (seed 73259) on it, once each, with `-mix basic -faults 75` on six cores of a busy machine.
-[The manual](../docs/guarantees.md#results) has both rows: no wrong answer, and promise 4 missed in the ways above. In `full`, the steady tenant was refused 812 times, and `check` does not judge whether it was over its share.
+[The table above](#the-check-of-522a9c2) has both rows: no wrong answer, and promise 4 missed in the ways above. In `full`, the steady tenant was refused 812 times, and `check` does not judge whether it was over its share.
 
 `TestChaosFindsNoViolation` fails promise 4 with the race detector in the nodes: three times of four, at 50 to 75%, in windows that end a few seconds after commits resume from `kill:all`.
 It passes with the binary as it ships. Two guesses were wrong: it also fails alone on the machine, and the judge already dates the outage to the first commit after it. The test was not changed.
