@@ -26,7 +26,7 @@ No trial filled the leader, killed thousands of runs at once, or ran on the kern
 
 | found by | what | since |
 | --- | --- | --- |
-| the trial of `changes` | SIGTERM ended a gateway's imports, though the manual says that no run fails in a rolling restart | `98f346c` waits for them. The same trial then passed |
+| the trial of `changes` | SIGTERM ended a gateway's imports, though the manual says that no run fails in a rolling restart | `98f346c` waits for them. The same trial then passed, and so did one with 60 restarts of gateways and the seed 71347 |
 | reading | A holder that parked 40 of its own tenant's commits counted as being in one jam with its victim, which then landed nothing for the two minutes that were played | `de7615f`: 2 s. Of 30 mixes in the load model, 28 did not change, and p99 moved by 3% in the others |
 | reading | When claims added up to the total, rounding could give a share of minus infinity, in 0.8% of random cases | `51ac5a1` |
 | three trials | `check` reported 21 receipts as over three minutes late. The audit had given each run up after three minutes of refusals. An earlier request, whose outcome was unknown, was then accepted, and nobody asked again until the end. Twenty ended within 2 s of acceptance, and one lost its worker and ended after 81 s | Such a run is timed by its receipt. The saved records were judged again, with no new trial |
