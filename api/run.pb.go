@@ -526,7 +526,9 @@ type Receipt struct {
 	// The part of parked_us that was spent waiting for other tenants' shares. The rest was for reservations or a pause.
 	LevelledUs uint64 `protobuf:"varint,27,opt,name=levelled_us,json=levelledUs,proto3" json:"levelled_us,omitempty"`
 	// Set if the run was started again after this worker was lost. The lost attempt counts among the attempts.
-	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// The operator's typed calls, or a restore. Only the operator sees such a run, and no tenant is charged for it.
+	Operators     bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *Receipt) GetLostWorker() string {
 	return ""
 }
 
+func (x *Receipt) GetOperators() bool {
+	if x != nil {
+		return x.Operators
+	}
+	return false
+}
+
 // Conflict names what an attempt lost, and to whom.
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -847,7 +856,9 @@ type LiveRun struct {
 	State     string      `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	Conflicts []*Conflict `protobuf:"bytes,8,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// See Receipt.
-	LostWorker    string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	LostWorker string `protobuf:"bytes,50,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// See Receipt.
+	Operators     bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +954,13 @@ func (x *LiveRun) GetLostWorker() string {
 		return x.LostWorker
 	}
 	return ""
+}
+
+func (x *LiveRun) GetOperators() bool {
+	if x != nil {
+		return x.Operators
+	}
+	return false
 }
 
 // Reservation describes a run that holds keys or waits for them.
@@ -1113,7 +1131,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd4\x06\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xf2\x06\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1146,12 +1164,13 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlevelled_us\x18\x1b \x01(\x04R\n" +
 	"levelledUs\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
-	"lostWorker\"d\n" +
+	"lostWorker\x12\x1c\n" +
+	"\toperators\x18< \x01(\bR\toperators\"d\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt\"\x95\x02\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\"\xb3\x02\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1162,7 +1181,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x05state\x18\a \x01(\tR\x05state\x125\n" +
 	"\tconflicts\x18\b \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
-	"lostWorker\"\x94\x02\n" +
+	"lostWorker\x12\x1c\n" +
+	"\toperators\x18< \x01(\bR\toperators\"\x94\x02\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

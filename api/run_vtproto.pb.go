@@ -184,6 +184,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.ChangesKept = m.ChangesKept
 	r.LevelledUs = m.LevelledUs
 	r.LostWorker = m.LostWorker
+	r.Operators = m.Operators
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -250,6 +251,7 @@ func (m *LiveRun) CloneVT() *LiveRun {
 	r.Attempt = m.Attempt
 	r.State = m.State
 	r.LostWorker = m.LostWorker
+	r.Operators = m.Operators
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -629,6 +631,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 	if this.LostWorker != that.LostWorker {
 		return false
 	}
+	if this.Operators != that.Operators {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -712,6 +717,9 @@ func (this *LiveRun) EqualVT(that *LiveRun) bool {
 		}
 	}
 	if this.LostWorker != that.LostWorker {
+		return false
+	}
+	if this.Operators != that.Operators {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1177,6 +1185,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Operators {
+		i--
+		if m.Operators {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.LostWorker) > 0 {
 		i -= len(m.LostWorker)
 		copy(dAtA[i:], m.LostWorker)
@@ -1483,6 +1503,18 @@ func (m *LiveRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Operators {
+		i--
+		if m.Operators {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.LostWorker) > 0 {
 		i -= len(m.LostWorker)
@@ -1934,6 +1966,9 @@ func (m *Receipt) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Operators {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2003,6 +2038,9 @@ func (m *LiveRun) SizeVT() (n int) {
 	l = len(m.LostWorker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Operators {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3829,6 +3867,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4297,6 +4355,26 @@ func (m *LiveRun) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LostWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6492,6 +6570,26 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostWorker = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6992,6 +7090,26 @@ func (m *LiveRun) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LostWorker = stringValue
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Operators", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Operators = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

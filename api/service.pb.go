@@ -273,8 +273,10 @@ type RunResult struct {
 	Tag     uint64   `protobuf:"varint,5,opt,name=tag,proto3" json:"tag,omitempty"`
 	Refusal *Refusal `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// A Connect error code and its text.
-	ErrorCode     uint32 `protobuf:"varint,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
-	Error         string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	ErrorCode uint32 `protobuf:"varint,7,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
+	Error     string `protobuf:"bytes,8,opt,name=error,proto3" json:"error,omitempty"`
+	// The run's output was never stored, or is no longer kept.
+	OutputLost    bool `protobuf:"varint,9,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +365,13 @@ func (x *RunResult) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *RunResult) GetOutputLost() bool {
+	if x != nil {
+		return x.OutputLost
+	}
+	return false
 }
 
 // Refusal says that nothing was accepted, and why.
@@ -2082,7 +2091,9 @@ type ImportRequest struct {
 	Header *ImportHeader          `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	Files  []*ImportFile          `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	// Nothing lands unless the last message sets this.
-	Last          bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	Last bool `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	// More of the header's file_reads.
+	FileReads     []string `protobuf:"bytes,4,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2138,6 +2149,13 @@ func (x *ImportRequest) GetLast() bool {
 	return false
 }
 
+func (x *ImportRequest) GetFileReads() []string {
+	if x != nil {
+		return x.FileReads
+	}
+	return nil
+}
+
 type ImportHeader struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2152,7 +2170,9 @@ type ImportHeader struct {
 	// Paths that the caller could not merge. Nothing lands, and the receipt names who last changed each.
 	Conflicts []string `protobuf:"bytes,7,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// Conflict if one of these files was changed after the base, even by a change that merges.
-	FileReads     []string `protobuf:"bytes,8,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
+	FileReads []string `protobuf:"bytes,8,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
+	// The operator is restoring a backup. It is charged to no tenant, and may have paths under .git.
+	Restore       bool `protobuf:"varint,9,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2241,6 +2261,13 @@ func (x *ImportHeader) GetFileReads() []string {
 		return x.FileReads
 	}
 	return nil
+}
+
+func (x *ImportHeader) GetRestore() bool {
+	if x != nil {
+		return x.Restore
+	}
+	return false
 }
 
 // ImportFile puts or deletes one path. Content may continue in ImportFiles that have no path.
@@ -2828,7 +2855,9 @@ type DiffRequest struct {
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Only this file, or those under this directory.
-	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	// Of kept changes, first give those to context keys, counters and mailboxes.
+	Values        bool `protobuf:"varint,4,opt,name=values,proto3" json:"values,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2884,6 +2913,13 @@ func (x *DiffRequest) GetPath() string {
 	return ""
 }
 
+func (x *DiffRequest) GetValues() bool {
+	if x != nil {
+		return x.Values
+	}
+	return false
+}
+
 // FileDiff is one changed file. A side on which it does not exist is unset.
 type FileDiff struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2891,7 +2927,9 @@ type FileDiff struct {
 	Before *File                  `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
 	After  *File                  `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
 	// A side is over 8 MiB, so neither has data.
-	DataOmitted   bool `protobuf:"varint,4,opt,name=data_omitted,json=dataOmitted,proto3" json:"data_omitted,omitempty"`
+	DataOmitted bool `protobuf:"varint,4,opt,name=data_omitted,json=dataOmitted,proto3" json:"data_omitted,omitempty"`
+	// Set, in place of all the rest, for a kept change that is not a file's.
+	Value         *Change `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2952,6 +2990,13 @@ func (x *FileDiff) GetDataOmitted() bool {
 		return x.DataOmitted
 	}
 	return false
+}
+
+func (x *FileDiff) GetValue() *Change {
+	if x != nil {
+		return x.Value
+	}
+	return nil
 }
 
 // ReplayRequest names the versions above after, up to and including last.
@@ -4772,7 +4817,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06detach\x18\x02 \x01(\bR\x06detach\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06resent\x18\n" +
-	" \x01(\bR\x06resent\"\x97\x02\n" +
+	" \x01(\bR\x06resent\"\xb8\x02\n" +
 	"\tRunResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x1b\n" +
@@ -4782,7 +4827,9 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\arefusal\x18\x06 \x01(\v2\x16.branchyard.v1.RefusalR\arefusal\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\a \x01(\rR\terrorCode\x12\x14\n" +
-	"\x05error\x18\b \x01(\tR\x05error\"]\n" +
+	"\x05error\x18\b \x01(\tR\x05error\x12\x1f\n" +
+	"\voutput_lost\x18\t \x01(\bR\n" +
+	"outputLost\"]\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
@@ -4902,11 +4949,13 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x03_at\"P\n" +
 	"\tFileBatch\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
-	"\x05files\x18\x02 \x03(\v2\x13.branchyard.v1.FileR\x05files\"\x89\x01\n" +
+	"\x05files\x18\x02 \x03(\v2\x13.branchyard.v1.FileR\x05files\"\xa8\x01\n" +
 	"\rImportRequest\x123\n" +
 	"\x06header\x18\x01 \x01(\v2\x1b.branchyard.v1.ImportHeaderR\x06header\x12/\n" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x8b\x02\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1d\n" +
+	"\n" +
+	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xa5\x02\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -4916,7 +4965,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\rcontext_reads\x18\x06 \x03(\tR\fcontextReads\x12\x1c\n" +
 	"\tconflicts\x18\a \x03(\tR\tconflicts\x12\x1d\n" +
 	"\n" +
-	"file_reads\x18\b \x03(\tR\tfileReadsB\a\n" +
+	"file_reads\x18\b \x03(\tR\tfileReads\x12\x18\n" +
+	"\arestore\x18\t \x01(\bR\arestoreB\a\n" +
 	"\x05_base\"\xc6\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
@@ -4971,16 +5021,18 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04pathB\b\n" +
-	"\x06_after\"K\n" +
+	"\x06_after\"c\n" +
 	"\vDiffRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"\x99\x01\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
+	"\x06values\x18\x04 \x01(\bR\x06values\"\xc6\x01\n" +
 	"\bFileDiff\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
 	"\x05after\x18\x03 \x01(\v2\x13.branchyard.v1.FileR\x05after\x12!\n" +
-	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\"R\n" +
+	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\x12+\n" +
+	"\x05value\x18\x05 \x01(\v2\x15.branchyard.v1.ChangeR\x05value\"R\n" +
 	"\rReplayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x17\n" +
@@ -5290,104 +5342,105 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	36, // 27: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
 	29, // 28: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
 	29, // 29: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	45, // 30: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 31: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	69, // 32: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	36, // 33: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	47, // 34: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	49, // 35: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	74, // 36: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	74, // 37: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 38: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 39: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 40: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	61, // 41: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	62, // 42: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	64, // 43: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	63, // 44: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	67, // 45: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	66, // 46: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 47: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 48: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 49: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 50: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 51: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 52: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 53: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 54: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 55: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	17, // 56: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 57: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 58: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 59: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 60: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	26, // 61: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	26, // 62: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	30, // 63: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	32, // 64: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	38, // 65: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	40, // 66: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	41, // 67: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	43, // 68: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	46, // 69: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	46, // 70: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	46, // 71: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	46, // 72: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	46, // 73: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	46, // 74: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 75: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 76: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 77: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 78: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	54, // 79: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	56, // 80: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	57, // 81: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	57, // 82: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	59, // 83: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 84: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 85: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 86: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 87: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 88: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 89: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 90: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 91: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 92: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	24, // 93: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	21, // 94: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 95: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 96: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 97: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	25, // 98: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	28, // 99: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	29, // 100: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	31, // 101: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	35, // 102: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	39, // 103: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	39, // 104: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	42, // 105: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	44, // 106: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	47, // 107: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	48, // 108: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	49, // 109: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	50, // 110: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	51, // 111: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	52, // 112: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	53, // 113: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	55, // 114: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	60, // 115: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	65, // 116: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	71, // 117: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	74, // 118: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	58, // 119: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 120: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 121: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	68, // 122: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	85, // [85:123] is the sub-list for method output_type
-	47, // [47:85] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	37, // 30: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	45, // 31: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 32: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	69, // 33: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	36, // 34: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	47, // 35: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	49, // 36: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	74, // 37: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	74, // 38: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 39: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 40: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 41: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	61, // 42: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	62, // 43: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	64, // 44: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	63, // 45: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	67, // 46: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	66, // 47: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 48: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 49: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 50: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 51: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 52: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 53: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 54: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 55: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 56: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	17, // 57: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 58: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 59: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 60: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 61: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	26, // 62: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	26, // 63: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	30, // 64: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	32, // 65: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	38, // 66: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	40, // 67: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	41, // 68: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	43, // 69: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	46, // 70: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	46, // 71: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	46, // 72: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	46, // 73: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	46, // 74: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	46, // 75: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 76: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 77: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 78: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 79: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	54, // 80: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	56, // 81: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	57, // 82: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	57, // 83: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	59, // 84: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 85: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 86: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 87: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 88: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 89: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 90: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 91: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 92: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 93: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	24, // 94: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	21, // 95: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 96: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 97: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 98: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	25, // 99: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	28, // 100: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	29, // 101: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	31, // 102: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	35, // 103: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	39, // 104: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	39, // 105: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	42, // 106: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	44, // 107: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	47, // 108: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	48, // 109: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	49, // 110: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	50, // 111: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	51, // 112: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	52, // 113: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	53, // 114: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	55, // 115: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	60, // 116: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	65, // 117: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	71, // 118: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	74, // 119: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	58, // 120: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 121: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 122: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	68, // 123: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	86, // [86:124] is the sub-list for method output_type
+	48, // [48:86] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 )
 
 // ExportOptions configures ExportDir.
@@ -70,10 +71,14 @@ type exporter struct {
 	small map[string][]*api.File // by directory, with only their names as paths
 	bytes int
 	large *os.File
+	// The current file is one that is left out.
+	skipping bool
 }
 
 func (e *exporter) receive(file *api.File) error {
-	if file.Entry == nil {
+	if file.Entry == nil && e.skipping {
+		return nil
+	} else if file.Entry == nil {
 		_, err := e.large.Write(file.Data)
 		return err
 	}
@@ -91,6 +96,10 @@ func (e *exporter) receive(file *api.File) error {
 		name = path.Base(name)
 	} else if e.options.Path != "" {
 		name = strings.TrimPrefix(name, e.options.Path+"/")
+	}
+	// Git would obey such a file, and run its commands. Some file systems ignore case.
+	if e.skipping = gitignore.InGitDir(strings.ToLower(name)); e.skipping {
+		return nil
 	}
 	if _, err := e.checkDir(path.Dir(name)); err != nil {
 		return err

@@ -38,6 +38,7 @@ type gateway struct {
 	// Probes have their own, so as not to wait behind large messages.
 	calls, ownRuns, probes service
 
+	servedAt atomic.Int64 // when it last answered a probe, in Unix nanoseconds
 	waiting  atomic.Int64
 	answers  atomic.Uint64
 	watching atomic.Bool
@@ -82,7 +83,8 @@ func (c *Client) connect(address string, dial func(context.Context, string, stri
 	transport := &http.Transport{
 		Protocols: &protocols, DialContext: dial, TLSClientConfig: c.options.TLS.Clone(), TLSHandshakeTimeout: 3 * time.Second, DisableCompression: true,
 		// Pings end a connection that is dead though its gateway lives, or has no other to be compared with.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 1 << 20},
+		// Only a whole frame is a sign of life, so frames are as small as HTTP/2 allows.
+		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 16 << 10},
 	}
 	c.transports = append(c.transports, transport)
 	return apiconnect.NewBranchyardClient(bearer{transport, "Bearer " + c.options.Token}, baseURL(address),
@@ -168,7 +170,11 @@ func (g *gateway) awaitService(ctx context.Context) bool {
 // serves reports whether the gateway answers a call that needs the leader.
 func (g *gateway) serves(ctx context.Context) bool {
 	_, err := g.probes.GetHead(ctx, &api.Empty{})
-	return ctx.Err() == nil && !errors.Is(translate(err), ErrUnavailable)
+	if ctx.Err() != nil || errors.Is(translate(err), ErrUnavailable) {
+		return false
+	}
+	g.servedAt.Store(time.Now().UnixNano())
+	return true
 }
 
 // leaveFor fails the calls that wait on the gateway. They are then sent to another.

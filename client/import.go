@@ -26,6 +26,9 @@ type File struct {
 	ExpectSHA256 []byte
 	// Merge says that the content is a rewrite of the file at the header's base, which merges with later edits under its rule.
 	Merge bool
+
+	// unchanged says that the file is as the header's base has it. The import conflicts if it does not stay so.
+	unchanged bool
 }
 
 // Import lands any number of files as one commit, which no reader sees half of. Deletions must come before
@@ -75,7 +78,10 @@ func (s *importSender) sendAll(files iter.Seq2[File, error]) error {
 }
 
 func (s *importSender) sendFile(file File) error {
-	if file.Open == nil {
+	if file.unchanged {
+		s.batch.FileReads = append(s.batch.FileReads, api.QuotePath(file.Path))
+		return s.grow(len(file.Path))
+	} else if file.Open == nil {
 		file.Size = int64(len(file.Data))
 	}
 	if err := errors.Join(limits.CheckPath(file.Path), limits.Check("the size of "+file.Path, file.Size, limits.FileSize)); err != nil {
@@ -109,7 +115,12 @@ func (s *importSender) sendFile(file File) error {
 
 func (s *importSender) add(piece *api.ImportFile) error {
 	s.batch.Files = append(s.batch.Files, piece)
-	if s.bytes += len(piece.Path) + len(piece.Data) + 32; s.bytes < batchBytes {
+	return s.grow(len(piece.Path) + len(piece.Data))
+}
+
+// grow counts what has been added to the batch, and sends that once it is full.
+func (s *importSender) grow(bytes int) error {
+	if s.bytes += bytes + 32; s.bytes < batchBytes {
 		return nil
 	}
 	full := s.batch

@@ -219,6 +219,7 @@ func (f *tree) load(group fileGroup) (files []File, err error) {
 		}
 		if same {
 			f.unchanged.Add(1)
+			files = append(files, File{Path: file.Path, unchanged: true})
 		} else {
 			files, room = append(files, file), room-int64(len(file.Data))
 		}

@@ -81,6 +81,9 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 			c.answered.Store(true)
 			return nil
 		}
+		if own, ok := errors.AsType[visitError](err); ok {
+			return own.cause
+		}
 		if ctx.Err() != nil {
 			r.uncertain = true
 			return ctx.Err()
@@ -88,7 +91,8 @@ func (r *retrier) do(ctx context.Context, try func(service) error) error {
 		if errors.Is(err, ErrUnavailable) {
 			c.current.CompareAndSwap(current, (current+1)%int64(len(c.gateways)))
 		}
-		if time.Since(started) > servedAfter {
+		// A probe that the gateway answered a while into the call shows that it was being served.
+		if time.Since(started) > servedAfter || c.gateways[current].servedAt.Load() > started.Add(time.Second).UnixNano() {
 			r.failures = 0
 		}
 		delay, again := r.next(err)
@@ -121,6 +125,11 @@ func (r *retrier) tryAt(ctx context.Context, g *gateway, try func(service) error
 type unsent struct{ error }
 
 func (u unsent) Unwrap() error { return u.error }
+
+// A visitError is the caller's own, and says nothing about the call, whatever its cause. So it does not unwrap.
+type visitError struct{ cause error }
+
+func (v visitError) Error() string { return v.cause.Error() }
 
 type service = apiconnect.BranchyardClient
 
@@ -168,7 +177,7 @@ func receive[Request, Response any](ctx context.Context, r *retrier, s service,
 		r.failures = 0
 		r.client.answered.Store(true)
 		if err := visit(stream.Msg()); err != nil {
-			return err
+			return visitError{err}
 		}
 	}
 	return stream.Err()

@@ -44,6 +44,7 @@ func (c *Client) RunAttached(ctx context.Context, spec *api.RunSpec, visit func(
 	if events.result != nil {
 		return events.result, nil
 	}
+	r.uncertain = r.uncertain || events.next > 0 // only an accepted run has output
 	return nil, r.outcome(spec.Id, err)
 }
 

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +57,10 @@ branch could not run it to its end.`,
 		if info, err := os.Stdin.Stat(); *stdin || !c.Flags().Changed("stdin") && err == nil && info.Mode()&fs.ModeCharDevice == 0 {
 			input = c.InOrStdin()
 		}
-		code, err := c.Cluster.Branch(c.Operands[0]).Exec(c.Context(), c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
+		// Dying of these would leave the command waiting for ever for a reader.
+		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP, syscall.SIGPIPE)
+		defer stop()
+		code, err := c.Cluster.Branch(c.Operands[0]).Exec(ctx, c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
 		if err != nil || code == 0 {
 			return err
 		}

@@ -12,7 +12,7 @@ import (
 )
 
 func newDiff() *cobra.Command {
-	request := &api.DiffRequest{}
+	request := &api.DiffRequest{Values: true}
 	var namesOnly bool
 	command := &cobra.Command{
 		Use:     "diff (ID | --version V)",
@@ -24,9 +24,13 @@ func newDiff() *cobra.Command {
 				return UsageError("name one run, or give --version")
 			}
 			out := bufio.NewWriter(c.OutOrStdout())
-			files := []map[string]any{}
+			files, values := []map[string]any{}, []map[string]any{}
 			err := c.Cluster.Diff(c.Context(), request, func(diff *api.FileDiff) error {
-				switch {
+				switch value := diff.Value; {
+				case value != nil && WantsJSON(c.Command):
+					values = append(values, withContent(map[string]any{"key": value.Key, "kind": value.Kind, "amount": value.Amount}, "value", value.Value))
+				case value != nil && namesOnly:
+					fmt.Fprintf(out, "%-6s %s\n", value.Kind, Inert(value.Key))
 				case WantsJSON(c.Command):
 					file := map[string]any{"path": diff.Path, "kind": patch.Kind(diff)}
 					if !namesOnly {
@@ -46,7 +50,7 @@ func newDiff() *cobra.Command {
 				return err
 			}
 			if WantsJSON(c.Command) {
-				return PrintJSON(c.Command, map[string]any{"files": files})
+				return PrintJSON(c.Command, map[string]any{"files": files, "values": values})
 			}
 			return out.Flush()
 		}),

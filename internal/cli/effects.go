@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 const effectScope = "\nInside a run this acts on the run's branch. Outside, it acts on the head, and a change is a commit of its own."
@@ -26,7 +28,7 @@ func effect(use, short, example string, args cobra.PositionalArgs, run func(*cob
 		RunE: func(command *cobra.Command, args []string) error {
 			branch, err := agent.Connect()
 			if errors.Is(err, agent.ErrOutsideRun) {
-				return Connected(func(c Call) error { return run(command, head{c}, args) })(command, args)
+				return Connected(func(c Call) error { return run(command, &head{Call: c}, args) })(command, args)
 			} else if err != nil {
 				return err
 			}
@@ -51,7 +53,7 @@ func change(use, short, example string, run func(to target, key, value string) e
 		if err := command.Flags().Parse(args[2:]); err != nil {
 			return UsageError("%w", err)
 		}
-		if _, outside := to.(head); !outside && command.Flags().Changed("tenant") {
+		if _, outside := to.(*head); !outside && command.Flags().Changed("tenant") {
 			return errHeadOnly
 		}
 		if command.Flags().NArg() > 0 {
@@ -65,8 +67,30 @@ func change(use, short, example string, run func(to target, key, value string) e
 
 func newAppend() *cobra.Command {
 	return change("append PATH TEXT", "Add a line at the end of a file", `append NEWS "- Fixed the parser."`, func(to target, path, text string) error {
+		if _, outside := to.(*head); !outside {
+			var err error
+			if path, err = pathInRun(path); err != nil {
+				return err
+			}
+		}
 		return to.Append(workspacePath(path), []byte(text+"\n"))
 	})
+}
+
+// pathInRun reads a path as other programs in the sandbox do. From outside the workspace, a relative one starts at its root.
+func pathInRun(typed string) (string, error) {
+	const root = "/workspace"
+	dir, err := os.Getwd()
+	if err != nil || !access.Within(dir, root) {
+		dir = root
+	}
+	if filepath.IsAbs(typed) {
+		dir = ""
+	}
+	if full := filepath.Join(dir, typed); access.Within(full, root) {
+		return full[len(root):], nil
+	}
+	return "", UsageError("%q is outside %s", typed, root)
 }
 
 func newCounter() *cobra.Command {
@@ -169,7 +193,13 @@ func receiveMessage(command *cobra.Command, from target, args []string) error {
 	} else if !found {
 		return fmt.Errorf("the mailbox %q is empty", args[0])
 	}
-	return printValue(command, map[string]any{"mailbox": api.QuotePath(args[0])}, "text", message)
+	err = printValue(command, map[string]any{"mailbox": api.QuotePath(args[0])}, "text", message)
+	if outside, ok := from.(*head); ok && err != nil {
+		return exitError{exitUnknown, fmt.Errorf("a message was taken, and `branchyard logs %s` has it: %w", outside.taker, err)}
+	} else if err != nil {
+		return exitError{exitUnknown, fmt.Errorf("a message was taken: %w", err)}
+	}
+	return nil
 }
 
 // printValue prints bytes as they are, with a newline, or adds them to a JSON object.

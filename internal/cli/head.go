@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -26,21 +27,24 @@ type target interface {
 }
 
 // head makes each change a run of its own.
-type head struct{ Call }
+type head struct {
+	Call
+	taker string // the run that has received a message
+}
 
-func (h head) tenant() string {
+func (h *head) tenant() string {
 	tenant, _ := h.Flags().GetString("tenant") // every effect has it
 	return tenant
 }
 
 // spec takes an effect whose key is still plain bytes.
-func (h head) spec(effect *api.Effect) *api.RunSpec {
+func (h *head) spec(effect *api.Effect) *api.RunSpec {
 	effect.Key = api.QuotePath(effect.Key)
 	return &api.RunSpec{Tenant: h.tenant(), Effects: []*api.Effect{effect}}
 }
 
 // commit says nothing when it succeeds, unless JSON was asked for.
-func (h head) commit(effect *api.Effect) error {
+func (h *head) commit(effect *api.Effect) error {
 	result, err := h.Cluster.Run(h.Context(), h.spec(effect))
 	if err != nil || result.Receipt.Outcome == api.Committed && !WantsJSON(h.Command) {
 		return err
@@ -48,28 +52,28 @@ func (h head) commit(effect *api.Effect) error {
 	return conclude(h.Call, result.Receipt)
 }
 
-func (h head) Append(path string, data []byte) error {
+func (h *head) Append(path string, data []byte) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: path, Value: data})
 }
 
-func (h head) CounterAdd(key string, amount int64) error {
+func (h *head) CounterAdd(key string, amount int64) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: key, Amount: amount})
 }
 
-func (h head) ContextPut(key string, value []byte) error {
+func (h *head) ContextPut(key string, value []byte) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_CONTEXT_PUT, Key: key, Value: value})
 }
 
-func (h head) ContextDelete(key string) error {
+func (h *head) ContextDelete(key string) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_CONTEXT_DELETE, Key: key})
 }
 
-func (h head) Send(mailbox string, message []byte) error {
+func (h *head) Send(mailbox string, message []byte) error {
 	return h.commit(&api.Effect{Kind: api.Effect_KIND_MESSAGE_SEND, Key: mailbox, Value: message})
 }
 
 // ReceiveWait starts a run only when there is a message for it, or the time is up.
-func (h head) ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool, error) {
+func (h *head) ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool, error) {
 	for pause := range sleep.Polls(patience) {
 		if waiting, err := h.Cluster.HasMessage(h.Context(), h.fullName(mailbox)); err != nil {
 			return nil, false, err
@@ -85,7 +89,7 @@ func (h head) ReceiveWait(mailbox string, patience time.Duration) ([]byte, bool,
 	return h.receive(mailbox)
 }
 
-func (h head) receive(mailbox string) (message []byte, found bool, err error) {
+func (h *head) receive(mailbox string) (message []byte, found bool, err error) {
 	result, err := h.Cluster.RunAttached(h.Context(), h.spec(&api.Effect{Kind: api.Effect_KIND_MESSAGE_RECEIVE, Key: mailbox}),
 		func(frame *api.OutputFrame) {
 			if !frame.Stderr {
@@ -95,7 +99,10 @@ func (h head) receive(mailbox string) (message []byte, found bool, err error) {
 	switch {
 	case err != nil:
 		return nil, false, err
+	case result.Receipt.Outcome == api.Committed && result.OutputLost:
+		return nil, false, exitError{exitUnknown, fmt.Errorf("run %s took a message at version %d, and the cluster no longer keeps it", result.Id, result.Receipt.Version)}
 	case result.Receipt.Outcome == api.Committed:
+		h.taker = result.Id
 		return message, true, nil
 	case result.Receipt.Reason == api.ReasonExit:
 		return nil, false, nil
@@ -103,11 +110,11 @@ func (h head) receive(mailbox string) (message []byte, found bool, err error) {
 	return nil, false, conclude(h.Call, result.Receipt)
 }
 
-func (h head) CounterGet(key string) (string, error) {
+func (h *head) CounterGet(key string) (string, error) {
 	return h.Cluster.Counter(h.Context(), key, h.version("at"))
 }
 
-func (h head) ContextGet(key string) ([]byte, bool, error) {
+func (h *head) ContextGet(key string) ([]byte, bool, error) {
 	value, err := h.Cluster.Context(h.Context(), key, h.version("at"))
 	if errors.Is(err, client.ErrNotFound) {
 		return nil, false, nil
@@ -115,7 +122,7 @@ func (h head) ContextGet(key string) ([]byte, bool, error) {
 	return value, err == nil, err
 }
 
-func (h head) ContextList(prefix string) ([]agent.Pair, error) {
+func (h *head) ContextList(prefix string) ([]agent.Pair, error) {
 	entries, err := h.Cluster.ListContext(h.Context(), prefix, h.version("at"))
 	pairs := make([]agent.Pair, len(entries))
 	for i, entry := range entries {
@@ -125,12 +132,12 @@ func (h head) ContextList(prefix string) ([]agent.Pair, error) {
 	return pairs, err
 }
 
-func (h head) Messages(mailbox string) ([][]byte, error) {
+func (h *head) Messages(mailbox string) ([][]byte, error) {
 	return h.Cluster.Messages(h.Context(), h.fullName(mailbox), h.version("at"))
 }
 
 // fullName is for calls that name no tenant. A tenant reads only its own mailboxes, so any short name is one of those.
-func (h head) fullName(mailbox string) string {
+func (h *head) fullName(mailbox string) string {
 	switch first, _, _ := strings.Cut(mailbox, "/"); {
 	case h.tenant() == "" || strings.HasPrefix(mailbox, api.FullMailbox):
 		return mailbox

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
+	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -56,7 +58,13 @@ func (o *mergeFileOptions) run(command *cobra.Command, files []string) error {
 		result["conflict"] = conflict.Error()
 		err = fmt.Errorf("conflict in %s under the rule %s: %s", Inert(o.name), cmp.Or(rule.Kind, "none"), Inert(conflict.Error()))
 	} else if result["content"] = string(merged); o.write {
-		err = os.WriteFile(files[1], merged, 0o666)
+		var ours string
+		if ours, err = filepath.EvalSymlinks(files[1]); err == nil {
+			err = renameio.WriteFile(ours, merged, 0o666, renameio.WithTempDir(filepath.Dir(ours)))
+		}
+		if err != nil {
+			return UsageError("%w", err)
+		}
 	} else if !WantsJSON(command) {
 		_, err = command.OutOrStdout().Write(merged)
 	}

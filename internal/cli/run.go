@@ -167,7 +167,7 @@ func (s *submission) submit(c Call) error {
 	switch {
 	case err != nil && c.Context().Err() != nil && !s.detach:
 		return killInterrupted(c, s.spec.Id)
-	case errors.Is(err, client.ErrInvalid):
+	case errors.Is(err, client.ErrInvalid) && exitCode(err) != exitUnknown:
 		return exitError{exitUsage, err}
 	case err != nil:
 		return reportUnfinished(c, s.spec.Id, err)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -78,8 +79,34 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, answer) // fails only if the client has gone
 			return
 		}
+		r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 	})
+}
+
+// An authenticatedBody ends once its token is revoked, so that a call which is slow to arrive does not outlast that.
+type authenticatedBody struct {
+	io.ReadCloser
+	gateway *gateway
+	token
+}
+
+// A token is one that a roster has accepted.
+type token struct {
+	text   string
+	roster *roster
+}
+
+func (b *authenticatedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 && b.gateway.currentRoster() != b.roster {
+		who, revoked := b.gateway.identify(b.text, nil)
+		if revoked != nil {
+			return 0, revoked
+		}
+		b.roster = who.roster
+	}
+	return n, err
 }
 
 // namingARun lists the calls whose request has the id of a run to start. RunMany's client takes a refused stream for a broken one.
@@ -105,7 +132,8 @@ func (g *gateway) authenticate(r *http.Request) (*caller, error) {
 	if !found {
 		return nil, failure(connect.CodeUnauthenticated, `the header "Authorization: Bearer TOKEN" is needed`)
 	}
-	if r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure {
+	// The operator needs the status most when there is no leader.
+	if r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure && g.node.IsAdmin(token) {
 		if who, err := g.identify(token, nil); err == nil {
 			return who, nil
 		}

@@ -42,7 +42,7 @@ func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path s
 		if err != nil {
 			return nil, err
 		}
-		kind := changeKind(who, end.Receipt.Tenant, m)
+		kind := changeKind(who, end.Receipt.Owner(), m)
 		if kind == "" || path != "" && (m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, path)) {
 			continue
 		}
@@ -60,13 +60,20 @@ func (g *gateway) describe(ctx context.Context, who *caller, end *pb.End, path s
 	return publicCommit(who, end, changes), nil
 }
 
+// maxChangeBytes bounds the changes that one commit lists, so that any commit fits in a page.
+const maxChangeBytes = 8 << 20
+
 func byKey(a, b *api.Change) int { return cmp.Compare(a.Key, b.Key) }
 
 func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
 	receipt := end.Receipt
+	shown := 0
+	for size := 0; shown < min(len(changes), maxChanges) && size < maxChangeBytes; shown++ {
+		size += changes[shown].SizeVT()
+	}
 	commit := &api.Commit{
 		Version: end.Commit.Version, Run: receipt.Id, Tenant: receipt.Tenant, UnixNs: receipt.EndedUnixNs, Hash: end.Commit.Hash,
-		Changes: changes[:min(len(changes), maxChanges)], ChangesOmitted: len(changes) > maxChanges,
+		Changes: changes[:shown], ChangesOmitted: shown < len(changes),
 	}
 	if who.owns(receipt.Tenant) || len(changes) > 0 {
 		commit.Message = receipt.Message

@@ -40,7 +40,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 		case live != nil:
 			return invalid("run %q has not ended yet", request.Id)
 		case end.Receipt.Outcome != api.Committed:
-			return g.diffKept(ctx, who, end, within, stream)
+			return g.diffKept(ctx, who, end, within, request.Values, stream)
 		}
 		version = end.Receipt.Version
 	} else if _, err := g.viewAt(ctx, &version); err != nil {

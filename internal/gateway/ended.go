@@ -10,6 +10,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -63,24 +64,32 @@ func (f *runFilter) matches(end *pb.End) bool {
 }
 
 // listEnded adds a page of receipts to a list, newest first.
-func (g *gateway) listEnded(ctx context.Context, who *caller, head uint64, filter *runFilter, list *api.RunList) error {
+func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Response, filter *runFilter, list *api.RunList) error {
 	ctx, cancel := context.WithTimeout(ctx, readPatience)
 	defer cancel()
 	var found []*pb.End
+	size := 0
 	keepNewest := func() { // and one more, which shows that there is another page
 		slices.SortFunc(found, func(a, b *pb.End) int { return placeOf(b).compare(placeOf(a)) })
+		size = 0
+		for i, end := range found {
+			if size += end.Receipt.SizeVT(); size > listedBytes {
+				filter.limit = min(filter.limit, i+1)
+				break
+			}
+		}
 		found = found[:min(len(found), filter.limit+1)]
 	}
-	newest, reached := min(head, filter.before.head), int64(math.MaxInt64)
+	newest, reached := min(position.Head, filter.before.head), int64(math.MaxInt64)
 	err := backwards(newest, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
-		for end, err := range g.stores.At(who.tenant, last).History(ctx, first, true) {
+		for end, err := range g.stores.At(who.tenant, last).Ends(ctx, first, position.Index) {
 			if err != nil {
 				return false, err
 			}
-			if reached = min(reached, end.Receipt.EndedUnixNs); filter.matches(end) {
-				found = append(found, &pb.End{Head: end.Head, Serial: end.Serial, Receipt: end.Receipt})
+			if reached = min(reached, end.Receipt.EndedUnixNs); filter.matches(end) && who.owns(end.Receipt.Owner()) {
+				found, size = append(found, &pb.End{Head: end.Head, Serial: end.Serial, Receipt: listable(end.Receipt)}), size+end.Receipt.SizeVT()
 			}
-			if len(found) > 2*filter.limit {
+			if len(found) > 2*filter.limit || size > 4*listedBytes {
 				keepNewest()
 			}
 		}
@@ -99,4 +108,16 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, head uint64, filte
 		list.Ended = append(list.Ended, end.Receipt)
 	}
 	return err
+}
+
+// listedBytes is the size at which a page of receipts ends.
+const listedBytes = 16 << 20
+
+// listable leaves out what would keep a page from being sent. Stored receipts may be of any size, and not all text.
+func listable(receipt *api.Receipt) *api.Receipt {
+	if receipt.SizeVT() > limits.ReceiptSize {
+		receipt.Detail, receipt.AppliedFrom, receipt.IgnoredPaths, receipt.Merged, receipt.Excused = "Its receipt is too large to list.", "", nil, nil, nil
+	}
+	receipt.AppliedFrom = strings.ToValidUTF8(receipt.AppliedFrom, "\ufffd")
+	return receipt
 }

@@ -67,7 +67,9 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Request: pb.Execute{Spec: spec, Detach: request.Detach, Operator: operator}, Resent: request.Resent}}, nil
+	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
+		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
+	}}}, nil
 }
 
 func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
@@ -185,13 +187,13 @@ func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed
 }
 
 func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResult, error) {
-	result := &api.RunResult{Id: end.Receipt.Id, Receipt: end.Receipt}
+	result := &api.RunResult{Id: end.Receipt.Id, Receipt: end.Receipt, OutputLost: outputLost(end)}
 	if end.Output.GetSize() > shortOutput {
 		return result, nil
 	}
 	frames, err := e.gateway.storedOutput(ctx, end)
 	result.Output, e.wholeOutput = frames, true
-	return result, err
+	return result, afterAcceptance(err)
 }
 
 func (g *gateway) Run(ctx context.Context, request *api.RunRequest) (*api.RunResult, error) {

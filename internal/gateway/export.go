@@ -17,6 +17,9 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 	if err != nil {
 		return err
 	}
+	if !request.OneFile {
+		defer g.pin(v.caller, v.Version, v.caller.linger())()
+	}
 	path, entry, err := v.find(ctx, request.Path, !request.EntriesOnly)
 	if err != nil {
 		return err

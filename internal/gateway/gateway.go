@@ -44,6 +44,7 @@ type gateway struct {
 	contact *contact
 	ready   atomic.Bool
 	usage   usage
+	pins    pins
 
 	lifetime   context.Context
 	standingBy sync.Map     // of standByKey
@@ -54,9 +55,9 @@ type gateway struct {
 func Serve(stop context.Context, n *node.Node) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics)}
+	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics), pins: pins{held: map[uint64]*pin{}}}
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
-	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready = g.ready.Load() })
+	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready, beat.PinnedVersion = g.ready.Load(), g.pins.oldest() })
 	g.stores = storeclient.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
 		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
@@ -71,7 +72,7 @@ func Serve(stop context.Context, n *node.Node) error {
 		g.link.Relay(request, reply)
 	})
 	prefix, handler := apiconnect.NewBranchyardHandler(g,
-		connect.WithCodec(codec.Binary{}), connect.WithCodec(codec.JSON("json")), connect.WithCodec(codec.JSON("json; charset=utf-8")),
+		connect.WithCodec(codec.Binary{Requests: true}), connect.WithCodec(codec.JSON("json")), connect.WithCodec(codec.JSON("json; charset=utf-8")),
 		connect.WithCompressMinBytes(64<<10), connect.WithReadMaxBytes(codec.MaxMessage),
 		connect.WithInterceptors(outcomes{g.metrics}))
 	n.HTTP.Handle(prefix, g.authenticated(handler))

@@ -107,7 +107,14 @@ func (g *gateway) Log(ctx context.Context, request *api.LogRequest) (*api.Commit
 		if err != nil {
 			return nil, err
 		}
-		if entries[0].Kind != pb.Entry_DIRECTORY {
+		wasDir := entries[0].Kind == pb.Entry_DIRECTORY
+		for _, err := range v.EntriesEver(ctx, path) {
+			if wasDir = true; err != nil {
+				return nil, err
+			}
+			break
+		}
+		if !wasDir {
 			if err := g.logFile(ctx, v, path, page); err != nil || page.seen > 0 {
 				return page.list(), unlessCollected(err)
 			}

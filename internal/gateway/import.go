@@ -34,7 +34,8 @@ const (
 // part publishes them all, so an import that fails at any point leaves nothing.
 type importer struct {
 	*ownRun
-	base storeclient.Snapshot
+	rules access.Rules
+	base  storeclient.Snapshot
 	// seen is the client's base, if that is before the fork. The ledger forgets what changed before every live fork.
 	seen     *storeclient.Snapshot
 	ordinals atomic.Uint32
@@ -52,7 +53,9 @@ type importer struct {
 	result  *api.ImportResult
 	dirs    map[string]pb.Entry_Kind // what each ancestor of an imported path is at the fork
 	deleted map[keys.Key]bool
-	needed  map[string]string // files at the fork that must be deleted, and a path that needs each to be a directory
+	// How many files there have been, and the size of the paths of their new directories.
+	files, dirBytes int
+	needed          map[string]string // files at the fork that must be deleted, and a path that needs each to be a directory
 }
 
 func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.ImportRequest]) (*api.ImportResult, error) {
@@ -73,7 +76,10 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return nil, err
 	}
 	rules := access.Rules{Tenant: tenant, Operator: who.operator && header.Tenant == ""}
-	if len(tenant.RequiredCheck) > 0 && !who.operator {
+	if header.Restore && !rules.Operator {
+		return nil, denied("only the operator may restore a backup")
+	}
+	if len(tenant.RequiredCheck) > 0 && !rules.Operator {
 		return nil, denied("the tenant %q has a required check, which an import cannot run", tenant.Name)
 	}
 	id, badID := runID(header.Id)
@@ -93,10 +99,13 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 	defer transfers.leave()
 
-	result := &api.ImportResult{}
-	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, func(run *ownRun) error {
+	result, repeated := &api.ImportResult{}, true
+	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, header.Restore, func(run *ownRun) error {
+		if repeated = false; !rules.Operator {
+			run.permit = &pb.Permit{WritePrefixes: tenant.WritePrefixes}
+		}
 		i := &importer{
-			ownRun: run, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
+			ownRun: run, rules: rules, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
 		}
 		if header.Base != nil && *header.Base < run.fork {
@@ -111,12 +120,35 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if err := i.holdFiles(ctx, header.FileReads, rules); err != nil {
 			return err
 		}
-		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir})
+		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{},
+			hold: func(quoted []string) error { return i.holdFiles(ctx, quoted, rules) }})
 	})
-	if result.Receipt.GetOutcome() == api.Committed {
+	switch {
+	case err != nil || result.Receipt.GetOutcome() != api.Committed:
+	case repeated:
+		err = afterAcceptance(g.recount(ctx, result))
+	default:
 		g.metrics.importedFiles.Add(float64(result.Written + result.Deleted))
 	}
 	return result, err
+}
+
+// recount fills in what an import that committed earlier wrote and deleted, if the history still says.
+func (g *gateway) recount(ctx context.Context, result *api.ImportResult) error {
+	end, err := patiently(ctx, g.stores.At(result.Receipt.Tenant, result.Receipt.Version).Commit)
+	if err != nil {
+		return unlessCollected(err)
+	}
+	for m, err := range g.stores.Mutations(ctx, result.Receipt.Tenant, end) {
+		if err != nil {
+			return unlessCollected(err)
+		} else if m.Op == pb.Mutation_DELETE_FILE {
+			result.Deleted++
+		} else if m.Op < pb.Mutation_DELETE_FILE {
+			result.Written, result.Bytes = result.Written+1, result.Bytes+m.Body.GetSize()
+		}
+	}
+	return nil
 }
 
 func (i *importer) run(ctx context.Context, source *upload) error {
@@ -232,11 +264,16 @@ func (i *importer) nameConflicts(ctx context.Context, stale []*pb.Stale) error {
 				return err
 			}
 			keys.Changed(m, func(changed keys.Key, _ bool) {
-				if changed == key.Key {
+				switch isContext := m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT; {
+				case changed != key.Key:
+				case isContext && i.rules.CanUseContext(m.Key):
+					conflict.Path = api.QuotePath(contextKind + m.Key)
+				case isContext:
+					conflict.Path = contextKind + "*"
+				case i.rules.CanSee(m.Key):
 					conflict.Path = api.QuotePath(m.Key)
-					if m.Op == pb.Mutation_PUT_CONTEXT || m.Op == pb.Mutation_DELETE_CONTEXT {
-						conflict.Path = api.QuotePath(contextKind + m.Key)
-					}
+				default:
+					conflict.Path = "/"
 				}
 			})
 			if conflict.Path != "" {

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"iter"
 	"maps"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
@@ -49,6 +50,8 @@ func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefi
 		prefix, err := api.UnquotePath(quoted)
 		if err != nil {
 			return invalid("%v", err)
+		} else if strings.HasPrefix(prefix, "private/") && !rules.CanUseContext(prefix) {
+			return denied("the tenant %q may not read the context keys under %q", i.tenant, prefix)
 		}
 		if i.reads = append(i.reads, keys.ContextRange(prefix)); i.seen == nil {
 			continue

@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -77,6 +78,10 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		i.count(file, m)
 		switch {
 		case m == nil:
+			// The import says what this path holds, though it need not write it.
+			if i.read(file.path); moved {
+				unexpected = append(unexpected, file.path)
+			}
 			continue
 		case moved || file.expect != nil && !bytes.Equal(file.expect, oldHash):
 			unexpected = append(unexpected, file.path)
@@ -117,11 +122,23 @@ func unchanged(seen, present *pb.Entry) bool {
 	return seen.GetKind() == present.GetKind() && (seen.GetKind() != pb.Entry_FILE || seen.Version == present.Version)
 }
 
+// read makes the commit depend on a file, or past maxFileReads on all of them.
+func (i *importer) read(path string) {
+	const maxFileReads = 1 << 20
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.reads) < maxFileReads {
+		i.reads = append(i.reads, keys.File(path))
+	} else if everything := keys.Tree(""); i.reads[len(i.reads)-1] != everything {
+		i.reads = append(i.reads, everything)
+	}
+}
+
 // holdFiles makes the commit depend on files that the client has read.
 func (i *importer) holdFiles(ctx context.Context, quoted []string, rules access.Rules) error {
 	paths, err := i.readablePaths(quoted, rules)
 	for _, path := range paths {
-		i.reads = append(i.reads, keys.File(path))
+		i.read(path)
 	}
 	if len(paths) == 0 || i.seen == nil {
 		return err
@@ -243,7 +260,10 @@ func (i *importer) stage(ctx context.Context, p *part) (err error) {
 
 // lookup returns what each file's path is at the fork, or nil. It asks nothing about paths in new directories.
 func (i *importer) lookup(ctx context.Context, files []*uploaded) ([]*pb.Entry, error) {
-	dirs := i.unknownDirs(files)
+	dirs, err := i.unknownDirs(files)
+	if err != nil {
+		return nil, err
+	}
 	found, err := lookup(ctx, i.base, dirs, false)
 	if err != nil {
 		return nil, err
@@ -252,7 +272,9 @@ func (i *importer) lookup(ctx context.Context, files []*uploaded) ([]*pb.Entry, 
 	var positions []int
 	i.mutex.Lock()
 	for n, dir := range dirs {
-		i.dirs[strings.Clone(dir)] = found[n].Kind
+		if i.dirs[strings.Clone(dir)] = found[n].Kind; found[n].Kind == pb.Entry_DIRECTORY {
+			i.dirBytes -= len(dir)
+		}
 	}
 	for n, file := range files {
 		dir := keys.Parent(file.path)
@@ -277,7 +299,8 @@ func (i *importer) lookup(ctx context.Context, files []*uploaded) ([]*pb.Entry, 
 	return present, nil
 }
 
-func (i *importer) unknownDirs(files []*uploaded) []string {
+// unknownDirs returns the directories above some files that have not been looked up. Until they are, they count as new.
+func (i *importer) unknownDirs(files []*uploaded) ([]string, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	unknown := map[string]bool{}
@@ -286,8 +309,12 @@ func (i *importer) unknownDirs(files []*uploaded) []string {
 			if _, known := i.dirs[dir]; known {
 				break
 			}
-			unknown[dir] = true
+			unknown[dir], i.dirBytes = true, i.dirBytes+len(dir)
+		}
+		// Parts that are under way may count the same ones.
+		if i.files++; limits.CheckDirs(i.dirBytes/partsAhead, i.files) != nil {
+			return nil, limits.CheckDirs(i.dirBytes, i.files)
 		}
 	}
-	return slices.Collect(maps.Keys(unknown))
+	return slices.Collect(maps.Keys(unknown)), nil
 }

@@ -30,7 +30,7 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 }
 
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
-func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, stream *connect.ServerStream[api.FileDiff]) error {
+func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, values bool, stream *connect.ServerStream[api.FileDiff]) error {
 	if end.Collected && end.Receipt.ChangesKept {
 		return storeclient.ErrCollected
 	} else if end.KeptChanges == nil {
@@ -43,8 +43,16 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 	if err := cmp.Or(err, kept.UnmarshalVT(data)); err != nil {
 		return err
 	}
+	for _, m := range kept.Mutations {
+		if kind := changeKind(who, end.Receipt.Owner(), m); values && kind != "" && m.Op > pb.Mutation_DELETE_FILE {
+			change := &api.Change{Kind: kind, Key: api.QuotePath(m.Key), Amount: m.Amount, Value: m.Value, ValueSize: uint64(len(m.Value))}
+			if err := stream.Send(&api.FileDiff{Value: change}); err != nil {
+				return err
+			}
+		}
+	}
 	changes := slices.DeleteFunc(kept.Mutations, func(m *pb.Mutation) bool {
-		return m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, within)
+		return m.Op > pb.Mutation_DELETE_FILE || !access.Within(m.Key, within) || !who.rules.CanRead(m.Key)
 	})
 	slices.SortFunc(changes, func(a, b *pb.Mutation) int { return cmp.Compare(a.Key, b.Key) })
 	fork := g.stores.At(who.tenant, kept.Fork)

@@ -27,7 +27,7 @@ func (g *gateway) SetPolicy(ctx context.Context, request *api.SetPolicyRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return g.execute(ctx, who, who.tenant, id, "policy set", "Set the merge policy", func(run *ownRun) error {
+	return g.execute(ctx, who, who.tenant, id, "policy set", "Set the merge policy", false, func(run *ownRun) error {
 		response, err := run.submit(&pb.Commit{Policy: &request.Text}, nil)
 		if err != nil {
 			return err
@@ -65,5 +65,6 @@ func (g *gateway) Verify(ctx context.Context, _ *api.Empty) (*api.VerifyReport, 
 	if err := who.mustBeOperator("verify the cluster"); err != nil {
 		return nil, err
 	}
+	defer g.pin(who, who.position.Head, 0)()
 	return verify.Run(ctx, g.stores, g.node.Peers, who.roster.config, who.position.Head)
 }

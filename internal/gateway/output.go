@@ -15,8 +15,6 @@ import (
 const (
 	// Most runs that end sooner than this bring their output with them, and are never tailed.
 	tailDelay = 50 * time.Millisecond
-	// tailQuiet is how long a live run must be silent for its output so far to count as complete.
-	tailQuiet = 200 * time.Millisecond
 )
 
 // firstFrame is the position of a run's first frame. A restart loses the earlier ones, of which a client may have seen any number.
@@ -49,15 +47,25 @@ func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stre
 	}
 	if !e.wholeOutput && result.Receipt != nil {
 		end, _, err := g.findRun(ctx, e.caller, result.Id)
-		if err != nil {
-			return err
+		if err == nil {
+			result.Output, err = g.storedOutput(ctx, end)
 		}
-		if result.Output, err = g.storedOutput(ctx, end); err != nil {
-			return err
+		if result.OutputLost = outputLost(end); err != nil {
+			return afterAcceptance(err)
 		}
 	}
-	return output.finish(result)
+	return afterAcceptance(output.finish(result))
 }
+
+// afterAcceptance words a failure that came once a run was accepted. Any other code would say that it was not.
+func afterAcceptance(err error) error {
+	if err == nil {
+		return nil
+	}
+	return unavailable("the run was accepted, but its result cannot be sent: %s", public(err).Message())
+}
+
+func outputLost(end *pb.End) bool { return end.GetOutputLost() || end.GetCollected() }
 
 func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *connect.ServerStream[api.RunEvent]) error {
 	who := callerOf(ctx)
@@ -67,10 +75,7 @@ func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *co
 	case err != nil:
 		return err
 	case live != nil && !request.Follow:
-		quiet, cancel := context.WithTimeout(ctx, tailQuiet)
-		defer cancel()
-		output.tail(quiet, live)
-		return nil
+		return output.tail(ctx, live, true)
 	case live != nil:
 		output.followDuring(ctx, 0, func() { end, err = g.AwaitEnd(ctx, live) })
 		if err != nil {
@@ -81,7 +86,7 @@ func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *co
 	if err != nil {
 		return err
 	}
-	return output.finish(&api.RunResult{Id: request.Id, Receipt: end.Receipt, Output: frames})
+	return output.finish(&api.RunResult{Id: request.Id, Receipt: end.Receipt, Output: frames, OutputLost: outputLost(end)})
 }
 
 // followDuring streams live output until wait returns. Failures only delay frames, which finish then sends.
@@ -91,8 +96,8 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	go func() {
 		defer close(stopped)
 		for ; sleep.For(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
-			if live, _, _ := o.gateway.LiveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Tenant) {
-				o.tail(ctx, live)
+			if live, _, _ := o.gateway.LiveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Owner()) {
+				_ = o.tail(ctx, live, false)
 			}
 		}
 	}()
@@ -101,15 +106,21 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	<-stopped
 }
 
-func (o *outputStream) tail(ctx context.Context, live *api.LiveRun) {
+// tail sends a live run's output until the run ends, or only as far as it has got. Only a run on a worker has any.
+func (o *outputStream) tail(ctx context.Context, live *api.LiveRun, soFar bool) error {
 	first := firstFrame(live.LostWorker)
 	o.next = max(o.next, first)
 	for worker := o.gateway.reach(live.Worker); worker != nil; {
-		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next - first})
-		if err != nil || o.send(publicFrames(output.Frames)) != nil || output.Done || output.Unknown {
-			return
+		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next - first, AtOnce: soFar})
+		if err != nil {
+			return unavailable("%s has the run's output, and does not give it: %v", live.Worker, err)
+		} else if output.Unknown {
+			return unavailable("the run has just left %s", live.Worker)
+		} else if err := o.send(publicFrames(output.Frames)); err != nil || output.Done || len(output.Frames) == 0 {
+			return err
 		}
 	}
+	return nil
 }
 
 func (o *outputStream) send(frames []*api.OutputFrame) error {

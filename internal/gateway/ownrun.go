@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,6 +30,7 @@ type ownRun struct {
 	configEpoch uint64
 	message     string
 	merged      []string
+	permit      *pb.Permit
 	// lease ends when the gateway stops or is given up for lost, and the run with it.
 	lease context.Context
 }
@@ -45,12 +47,12 @@ func (conflicted) Error() string { return "the run lost to another commit" }
 
 // execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
 // Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
-func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, work func(*ownRun) error) (*api.Receipt, error) {
+func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, restore bool, work func(*ownRun) error) (*api.Receipt, error) {
 	if !g.ownRuns.TryRLock() {
 		return nil, unavailable("%s is stopping", g.node.Name)
 	}
 	defer g.ownRuns.RUnlock()
-	run, receipt, err := g.accept(who, tenant, id, summary)
+	run, receipt, err := g.accept(who, tenant, id, summary, restore)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
 		return g.receiptDespite(ctx, err, who, tenant, id)
 	}
@@ -89,7 +91,7 @@ func (g *gateway) receiptDespite(ctx context.Context, refusal error, who *caller
 // explain blames either the request, or else the circumstances, in which case a client may try again.
 func explain(verdict *api.Receipt, err error) {
 	answer := public(err)
-	verdict.Detail = answer.Message()
+	verdict.Detail = strings.ToValidUTF8(fmt.Sprintf("%.*s", limits.MessageText, answer.Message()), "\ufffd")
 	switch code := answer.Code(); {
 	case errors.Is(err, limits.ErrExceeded):
 		verdict.Reason = api.ReasonLimit
@@ -101,7 +103,7 @@ func explain(verdict *api.Receipt, err error) {
 }
 
 // accept returns a new run, or the receipt of an earlier one. It outlasts its client, so that no accepted run is left unattended.
-func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api.Receipt, error) {
+func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) (*ownRun, *api.Receipt, error) {
 	if who.refusal != nil {
 		return nil, nil, who.refusal
 	}
@@ -113,7 +115,7 @@ func (g *gateway) accept(who *caller, tenant, id, summary string) (*ownRun, *api
 		return g.StoredEnd(tenant, id, index)
 	}
 	verdict, err := accept.Run(lease, g.link, receipts, tenant, &pb.Accept{
-		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary,
+		Run: id, Node: g.node.Name, Incarnation: incarnation, Summary: summary, Operators: restore,
 		TimeoutMs: uint32(ownRunLimit / time.Millisecond), Nonce: node.NewIncarnation(),
 	})
 	if err != nil {
@@ -151,6 +153,8 @@ func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
 			sleep.For(r.lease, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
 		case pb.Response_INVALID:
 			return nil, invalid("%s", response.Error)
+		case pb.Response_FORBIDDEN:
+			return nil, denied("%s", response.Error)
 		case pb.Response_FENCED:
 			return nil, unavailable("%s has lost its lease", r.gateway.node.Name)
 		case pb.Response_ENDED:
@@ -172,6 +176,6 @@ func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
 func (r *ownRun) submit(commit *pb.Commit, proofs []*pb.StageProof) (*pb.Response, error) {
 	commit.Fork = r.fork
 	return r.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{
-		Commit: commit, Receipt: &api.Receipt{Message: r.message, Merged: r.merged}, Proofs: proofs,
+		Commit: commit, Receipt: &api.Receipt{Message: r.message, Merged: r.merged}, Proofs: proofs, Permit: r.permit,
 	}}})
 }

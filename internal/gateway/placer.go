@@ -58,6 +58,9 @@ func (p *placer) update(config *pb.Config) {
 	}
 	p.config, p.workers = config, nil
 	for _, n := range config.Nodes {
+		if n.Lost && known[n.Name] != nil {
+			p.peers.To(n.Address).Reset() // it may still answer pings, and its runs would wait there for ever
+		}
 		if n.Role != identity.Worker || n.Lost || n.Draining {
 			continue
 		}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -47,7 +48,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	list, later, inspected := &api.RunList{}, map[string]bool{}, &pb.Response{Head: who.position.Head}
+	list, later, inspected := &api.RunList{}, map[string]bool{}, &pb.Response{Head: who.position.Head, Index: who.position.Index}
 	if request.After == "" && request.Outcome == "" {
 		// A run only moves from queued to live to ended, so looking in that order misses none. Where it was seen last counts.
 		wanted := uint32(maxListedRuns)
@@ -60,7 +61,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		}
 	}
 	if !request.LiveOnly {
-		err = g.listEnded(ctx, who, inspected.Head, filter, list)
+		err = g.listEnded(ctx, who, inspected, filter, list)
 	}
 	for _, receipt := range list.Ended {
 		later[receipt.Id] = true
@@ -68,7 +69,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 	seenLater := func(run *api.LiveRun) bool {
 		seen := later[run.Id]
 		later[run.Id] = true
-		return seen
+		return seen || !who.owns(run.Owner())
 	}
 	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
 	list.Live = list.Live[:min(len(list.Live), filter.limit)]
@@ -90,6 +91,13 @@ func (g *gateway) ListReservations(ctx context.Context, _ *api.Empty) (*api.Rese
 	for _, reservation := range inspected.Reservations {
 		if !who.owns(reservation.Tenant) {
 			reservation.Holds, reservation.Wants = nil, nil
+		}
+		for _, names := range [][]string{reservation.Holds, reservation.Wants} {
+			for i, name := range names {
+				if !utf8.ValidString(name) {
+					names[i] = api.QuotePath(name)
+				}
+			}
 		}
 	}
 	return &api.ReservationList{Reservations: inspected.Reservations}, nil

@@ -58,6 +58,16 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	case slices.ContainsFunc(spec.Env, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 }):
 		return invalid("each environment variable must be NAME=VALUE")
 	}
+	for _, named := range []string{spec.Apply.GetRun(), spec.Revert.GetRun(), spec.Revert.GetTenant()} {
+		if err := checkRunID(named); named != "" && err != nil {
+			return err
+		}
+	}
+	for _, effect := range spec.Effects {
+		if key, _ := api.UnquotePath(effect.GetKey()); len(key) > limits.PathLength || len(effect.GetKey()) > 8*limits.PathLength {
+			return invalid("an effect's path or key has over %d bytes", limits.PathLength)
+		}
+	}
 	return cmp.Or(checkMessage(spec.Message),
 		limits.Check("the size of a run's command, environment and input", int64(spec.SizeVT()), limits.SpecSize))
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
@@ -42,6 +44,11 @@ type upload struct {
 	message *api.ImportRequest
 	rules   access.Rules
 	dir     string
+	restore bool
+	// hold takes the files that a message says the import has read.
+	hold func(quoted []string) error
+	// given has every path so far. The ledger would not see a repeat that changes nothing.
+	given map[keys.Key]bool
 }
 
 // part returns the next files, and whether they are the last. The caller must discard them, also after an error.
@@ -66,6 +73,10 @@ func (u *upload) part() (files []*uploaded, last bool, err error) {
 // piece returns nil at the end.
 func (u *upload) piece() (*api.ImportFile, error) {
 	for len(u.message.Files) == 0 {
+		if err := u.hold(u.message.FileReads); err != nil {
+			return nil, err
+		}
+		u.message.FileReads = nil
 		if u.message.Last {
 			return nil, nil
 		}
@@ -95,7 +106,13 @@ func (u *upload) check(piece *api.ImportFile) (*uploaded, error) {
 	if err := limits.CheckPath(path); err != nil {
 		return nil, err
 	}
+	repeated := u.given[keys.File(path)]
+	u.given[keys.File(path)] = true
 	switch kind := file.mode &^ 0o777; {
+	case repeated:
+		return nil, invalid("the import has %q twice", path)
+	case gitignore.InGitDir(path) && !file.delete && !u.restore:
+		return nil, invalid("%q is under .git, which a workspace does not hold", path)
 	case !u.rules.CanWrite(path) || !u.rules.CanRead(path):
 		return nil, denied("the tenant %q may not write %q", u.rules.Tenant.Name, path)
 	case file.size > limits.FileSize:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"strconv"
+	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -22,7 +23,10 @@ func (g *gateway) keyView(ctx context.Context, request *api.KeyRequest) (view, s
 		return view{}, "", invalid("%v", err)
 	}
 	v, err := g.viewAt(ctx, request.At)
-	return v, key, cmp.Or(err, limits.Check("a key's length", int64(len(key)), limits.KeyLength))
+	if err == nil && request.At != nil && v.caller.operator {
+		g.pin(v.caller, v.Version, pinLingers)() // a backup's next page
+	}
+	return v, key, cmp.Or(err, limits.Check("a key's length", int64(len(strings.TrimPrefix(key, api.FullMailbox))), limits.KeyLength))
 }
 
 func (g *gateway) GetCounter(ctx context.Context, request *api.KeyRequest) (*api.Counter, error) {
@@ -126,6 +130,10 @@ func (g *gateway) ListMessages(ctx context.Context, request *api.KeyRequest) (*a
 		return nil, notFound("there is no such tenant as the mailbox %q names", name)
 	} else if !readable {
 		return nil, denied("the mailbox %q is private to another tenant", mailbox)
+	}
+	if first, _, _ := strings.Cut(name, "/"); v.caller.operator && request.At != nil && request.After == "" && v.caller.roster.tenants[first] != nil && mailbox != name {
+		// A listing of mailboxes gives this name for the tenant's, so a backup would save the wrong messages.
+		return nil, invalid("%q may mean %q or %q: use one of those, and take backups with this version of the program", name, api.FullMailbox+name, api.FullMailbox+mailbox)
 	}
 	skip, err := strconv.ParseUint(cmp.Or(request.After, "0"), 10, 62)
 	if err != nil {

@@ -2,11 +2,16 @@
 package local
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
+	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/cluster/identity"
@@ -100,13 +105,34 @@ func (c *Cluster) Up(ctx context.Context) error {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, member := range c.Members {
-		group.Go(func() error { return c.Start(ctx, member.Name) })
+		if member.Role == identity.Sequencer && !c.Founded {
+			group.Go(func() error { return c.found(ctx, member.Name) })
+		} else {
+			group.Go(func() error { return c.Start(ctx, member.Name) })
+		}
 	}
 	if err := group.Wait(); err != nil || c.Founded {
 		return err
 	}
 	c.Founded = true
 	return c.Save()
+}
+
+// found starts a sequencer of a cluster that has not been seen to serve. It may have all the same, so only a
+// sequencer's first start may found it: an empty disk after that is a lost one.
+func (c *Cluster) found(ctx context.Context, name string) error {
+	mark := filepath.Join(c.Dir, name+".founded")
+	if _, err := os.Stat(mark); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, c.Start(ctx, name))
+	}
+	if err := renameio.WriteFile(mark, nil, 0o600); err != nil {
+		return err
+	}
+	err := c.Start(ctx, name, "--bootstrap")
+	if err != nil && ctx.Err() == nil { // it stopped as it started
+		return errors.Join(err, os.Remove(mark))
+	}
+	return err
 }
 
 // Down stops every node, workers first so that their runs can end.

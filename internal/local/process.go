@@ -46,9 +46,6 @@ func (c *Cluster) Launch(name string, flags ...string) (exited <-chan struct{}, 
 		return nil, err
 	}
 	defer log.Close()
-	if member.Role == identity.Sequencer && !c.Founded {
-		flags = append(flags, "--bootstrap")
-	}
 	words := slices.Concat(c.prefix(member), []string{c.Program, "serve", "--config", c.SettingsPath(name), "--data", c.DataDir(name)}, flags)
 	command := exec.Command(words[0], words[1:]...)
 	command.Dir, command.Stdout, command.Stderr = "/", log, log

@@ -98,7 +98,15 @@ func (p *process) serveGroup(_ context.Context, request *pb.GroupRequest) (*pb.G
 		case request.Remove != "":
 			a.err = group.Remove(request.Remove)
 		}
-		a.status = p.core.group.Status()
+		// The log has the addresses with which members joined, and the settings those that they have now.
+		a.status = p.core.group.Status().CloneVT()
+		for _, member := range a.status.Membership.GetMembers() {
+			for _, seed := range p.core.config.Seeds {
+				if seed.Name == member.Name {
+					member.Address = seed.Address
+				}
+			}
+		}
 		return a
 	})
 	if err != nil {

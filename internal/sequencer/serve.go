@@ -33,6 +33,9 @@ const (
 
 // process runs a core on one goroutine. Decoding, sending, replying, replaying and syncing all happen on others.
 type process struct {
+	largeSends    sync.Map // of appendID: those that have not arrived
+	lastHeartbeat atomic.Pointer[consensus.Envelope]
+
 	node    *node.Node
 	disk    *disk.Patient
 	core    *Core
@@ -276,7 +279,11 @@ func (p *process) report(beat *pb.Heartbeat) {
 		return health
 	})
 	beat.Ready, beat.Note = health.Ready, health.Note
-	switch level, _, _ := disk.Measure(p.disk, p.node.Dir); { // a disk that cannot be measured fails its writes
+	level, _, _ := disk.Measure(p.disk, p.node.Dir) // a disk that cannot be measured fails its writes
+	if level != disk.Fine {
+		p.post(p.core.group.TrimAll)
+	}
+	switch {
 	case p.disk.Waiting():
 		beat.Ready, beat.Note, beat.DiskLow = false, "its disk is full, and it waits for room", true
 	case level != disk.Fine:

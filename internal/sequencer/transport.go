@@ -33,13 +33,41 @@ const (
 type send struct {
 	address  string
 	envelope consensus.Envelope
+	large    appendID
+}
+
+// An appendID names the sending of some entries to a peer.
+type appendID struct {
+	address     string
+	term, index uint64
+}
+
+func isLarge(message *raftpb.Message) bool {
+	return slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool { return len(entry.Data) > partBytes })
+}
+
+// largeAppend names an envelope's only message that has a large entry. It is zero if there is none, or several, which no probe sends.
+func largeAppend(address string, envelope consensus.Envelope) appendID {
+	i := slices.IndexFunc(envelope.Messages, isLarge)
+	if i < 0 || slices.ContainsFunc(envelope.Messages[i+1:], isLarge) {
+		return appendID{}
+	}
+	return appendID{address, envelope.Messages[i].GetTerm(), envelope.Messages[i].GetIndex()}
 }
 
 // Send implements Host.
 func (p *process) Send(address string, envelope consensus.Envelope) {
+	large := largeAppend(address, envelope)
+	if large != (appendID{}) {
+		// Raft probes again at each heartbeat. One copy at a time is enough, and more would fill the link and the memory.
+		if _, underWay := p.largeSends.LoadOrStore(large, true); underWay {
+			envelope.Messages, large = slices.DeleteFunc(slices.Clone(envelope.Messages), isLarge), appendID{}
+		}
+	}
 	select {
-	case p.sends <- send{address, envelope}:
+	case p.sends <- send{address, envelope, large}:
 	default: // Raft sends again whatever matters
+		p.largeSends.Delete(large)
 	}
 }
 
@@ -52,7 +80,11 @@ func (p *process) sendLoop() {
 			if pulse.Note(time.Now(), s.address, s.envelope) {
 				silence.Reset(consensus.PulseInterval * 3 / 2)
 			}
-			p.transmit(s.address, s.envelope)
+			if s.large == (appendID{}) {
+				p.transmit(s.address, s.envelope)
+			} else {
+				p.transmitLarge(s)
+			}
 		case now := <-silence.C:
 			if since := p.busySince.Load(); since != nil {
 				pulse.Repeat(time.Now(), *since, p.transmit)
@@ -73,6 +105,16 @@ func (p *process) transmit(address string, envelope consensus.Envelope) {
 		return
 	}
 	_ = raftEnvelope.Send(p.node.Peers.To(address), encoded) // may be lost in any case
+}
+
+// transmitLarge is transmit for an envelope of which no copy may be sent until this one has arrived or been lost.
+func (p *process) transmitLarge(s send) {
+	encoded, err := encodeEnvelope(s.envelope)
+	if err != nil {
+		p.stop(err)
+		return
+	}
+	raftEnvelope.Go(p.node.Peers.To(s.address), encoded, func(*pb.RaftAck, error) { p.largeSends.Delete(s.large) })
 }
 
 // Transfer implements Host.
@@ -111,6 +153,12 @@ func (p *process) servePeers() {
 	raftEnvelope.HandleAsync(p.node.Server, func(encoded *pb.RaftEnvelope, reply func(*pb.RaftAck, error)) {
 		reply(&pb.RaftAck{}, p.receive(encoded))
 	})
+	// The leader's heartbeats wait behind a long message, so its last one is heard again meanwhile. Raft allows for copies.
+	raftEnvelope.WhileArriving(p.node.Server, func() {
+		if heartbeat := p.lastHeartbeat.Load(); heartbeat != nil {
+			p.post(func() { p.core.group.Receive(*heartbeat) })
+		}
+	})
 	var parts assembly
 	raftPart.Handle(p.node.Server, func(_ context.Context, part *pb.RaftPart) (*pb.RaftAck, error) {
 		encoded, err := parts.add(part)
@@ -128,7 +176,9 @@ func (p *process) receive(encoded *pb.RaftEnvelope) error {
 		if err := proto.Unmarshal(data, message); err != nil {
 			return err
 		}
-		envelope.Messages = append(envelope.Messages, message)
+		if envelope.Messages = append(envelope.Messages, message); message.GetType() == raftpb.MsgHeartbeat {
+			p.lastHeartbeat.Store(&consensus.Envelope{Stamp: encoded.Stamp, Messages: []*raftpb.Message{message}})
+		}
 	}
 	p.post(func() { p.core.group.Receive(envelope) })
 	return nil

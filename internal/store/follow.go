@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
 	"github.com/branchyard/branchyard/internal/store/replica"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -54,7 +55,11 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 			continue
 		}
 		sequencers := f.node.Sequencers(f.config())
+		heard := f.link.Load().Heard().Index
 		reply, err := f.pull(ctx, sequencers[f.turn%len(sequencers)], request, assigned)
+		if err == nil && reply != nil && reply.ThroughIndex < request.FromIndex && reply.CommitIndex < heard {
+			err = errStalled // it hears its leader, and cannot follow
+		}
 		if err != nil {
 			f.fail(ctx, r, request, err, len(sequencers))
 		} else if reply != nil {
@@ -106,8 +111,12 @@ func (f *follower) fail(ctx context.Context, r *replica.Replica, request *pb.Fee
 	}
 	for _, shard := range r.Progress() {
 		if f.trimmed && shard.AppliedIndex < request.FromIndex && slices.Contains(request.Shards, shard.Shard) {
+			f.ready.Store(false)
 			f.orderCopy(copyOrder{shard.Shard, shard.AppliedIndex + 1, copyRest})
 		}
+	}
+	if _, refused := errors.AsType[rpc.RemoteError](err); refused {
+		f.complain("following the log", err)
 	}
 	sleep.For(ctx, retryDelay)
 	f.failures, f.trimmed = 0, false

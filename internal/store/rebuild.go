@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -92,10 +93,15 @@ func (s *server) copyFarBehind(r *replica.Replica, request *pb.FeedRequest, comm
 	return ordered
 }
 
-// noteCurrent follows an applied stretch of the log. It marks the shards that have reached its commit index.
+// noteCurrent follows an applied stretch of the log. It marks the shards that have reached its commit index, and
+// the leader's. A sequencer may be far behind, and only the leader's word to this incarnation covers all that the last one had.
 func (s *server) noteCurrent(r *replica.Replica, shards []uint32, committed uint64) {
 	if !slices.ContainsFunc(shards, func(shard uint32) bool { return !s.shards[shard].current.Load() }) {
 		return
+	}
+	heard := s.link.Load().Heard()
+	if committed = max(committed, heard.Index); heard.Incarnation != r.Incarnation() {
+		committed = math.MaxUint64
 	}
 	for _, shard := range r.Progress() {
 		if !slices.Contains(shards, shard.Shard) {

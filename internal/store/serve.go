@@ -64,6 +64,7 @@ type server struct {
 	starved    atomic.Bool   // a read has waited long for its version
 	copiedAt   atomic.Int64  // when a peer last asked for a page of rows, in Unix nanoseconds
 	level      atomic.Int32  // a disk.Level
+	free       atomic.Int64  // bytes
 	overdrawn  atomic.Int64  // bytes applied since the disk was last seen to have room
 	attended   atomic.Uint64 // how many findings of damage came before the last attempt at repair
 	trouble    atomic.Pointer[trouble]

@@ -56,6 +56,7 @@ func (s *server) measureDisk() {
 		return
 	}
 	s.level.Store(int32(level))
+	s.free.Store(int64(free))
 	s.metrics.freeBytes.Set(float64(free))
 	if level != disk.Full {
 		s.overdrawn.Store(0)
@@ -70,7 +71,8 @@ func (s *server) persist(ctx context.Context, r *replica.Replica) {
 	for synced, replaced := time.Now(), false; onBeat(ctx, movingSyncInterval); {
 		moving := slices.ContainsFunc(s.config().Shards, func(shard *pb.Shard) bool { return len(shard.Joining)+len(shard.Leaving) > 0 })
 		whole := s.ready.Load() && len(r.Progress()) > 0
-		if time.Since(synced) < syncInterval && !moving || s.room() == disk.Full || s.complain("syncing", r.Sync()) {
+		// Only what has been synced can be collected, so a disk that lacks room is synced sooner.
+		if time.Since(synced) < syncInterval && !moving && s.room() == disk.Fine || s.complain("syncing", r.Sync()) {
 			continue
 		}
 		synced = time.Now()
@@ -152,9 +154,9 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 	var checked time.Time
 	// Nothing watched the disk while the store was down, so the first scrub of old data is brisk.
 	unwatched := slices.ContainsFunc(r.Progress(), func(shard *pb.ShardProgress) bool { return shard.DurableIndex > 0 })
-	for tidied := time.Now(); onBeat(ctx, beat); {
+	for tidied, more := time.Now(), false; onBeat(ctx, beat); {
 		suspect := r.Condition().Suspect
-		if !suspect && time.Since(tidied) < tidyInterval {
+		if !suspect && !more && time.Since(tidied) < tidyInterval {
 			continue
 		}
 		if !s.ready.Load() && s.room() == disk.Fine {
@@ -163,7 +165,10 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 			s.collect(ctx, r)
 		}
 		check := r.Condition().Suspect || time.Since(checked) > checkInterval
-		if s.complain("scrubbing", s.pace(ctx, r, unwatched, r.NewScrub(check).Step)) {
+		scrub := r.NewScrub(check)
+		scrub.Room = func() (int64, bool) { return s.free.Load(), s.room() != disk.Fine }
+		failed := s.complain("scrubbing", s.pace(ctx, r, unwatched, scrub.Step))
+		if more = !failed && scrub.More(); failed {
 			sleep.For(ctx, tidyInterval)
 		} else if check {
 			checked, unwatched = time.Now(), false

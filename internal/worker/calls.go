@@ -58,6 +58,7 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	}
 	queued := &queuedRun{request: request, offered: time.Now(), answer: func(result *pb.Executed) { end(result, false) }}
 	w.queue.add(queued)
+	lease := w.link.Leased()
 	w.admission.Offer(&admission.Offer{
 		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
@@ -70,6 +71,12 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 			w.crew.Go(func() {
 				if !w.queue.claim(queued) {
 					admission.Done()
+					return
+				}
+				if lease.Err() != nil { // the cluster has not asked this worker about its queue meanwhile
+					w.queue.remove(queued)
+					admission.Done()
+					end(&pb.Executed{Status: pb.Response_FENCED, Error: "the worker was given up for lost"}, false)
 					return
 				}
 				answered := false
@@ -103,6 +110,9 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		return failed
 	}
 	run.AddWait(waited)
+	if run.open != nil {
+		run.open.Abandon = run.Close
+	}
 
 	// The run is listed before it is accepted, since a Stop can overtake the sequencer's reply. Of two requests
 	// for one id, at most one is accepted, and that one takes the listing.
@@ -166,6 +176,9 @@ func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error)
 	w.mu.Unlock()
 	if run == nil {
 		return &pb.Output{Unknown: true}, nil
+	}
+	if request.AtOnce {
+		return run.Output.Frames(int(request.FromFrame), nil), nil
 	}
 	wake := func() {
 		w.mu.Lock()

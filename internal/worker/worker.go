@@ -121,8 +121,12 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
 	beat.Demands = w.admission.Report(beat.Use)
 	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
-	if w.diskFull.Store(level == disk.Full); level != disk.Fine {
+	unusable := disk.TakesFiles(w.node.Dir)
+	if w.diskFull.Store(level == disk.Full || unusable != nil); level != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
+	}
+	if unusable != nil {
+		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+unusable.Error()
 	}
 	select {
 	case <-serving:

@@ -70,7 +70,7 @@ class Branch:
         with socket.socket(socket.AF_UNIX) as connection:
             connection.connect(address)
             self._stream = connection.makefile("rwb")  # it keeps the connection open
-        self._lock = threading.Lock()
+        self._lock, self._interrupted = threading.Lock(), False
 
     def close(self) -> None:
         """Close the connection. The branch keeps its changes."""
@@ -230,11 +230,15 @@ class Branch:
         fields = [field if isinstance(field, bytes) else os.fspath(field).encode("utf-8", "surrogateescape")
                   for field in request]
         with self._lock:
+            if self._interrupted:
+                raise ConnectionResetError(errno.ECONNRESET, "an earlier call was interrupted, so connect again")
+            self._interrupted = True  # if this is left midway, the next reply would be to this call
             self._stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
             self._stream.flush()
             header = self._stream.readline()
             lengths = [int(length) for length in header.split()]
             reply = [self._stream.read(length) for length in lengths]
+            self._interrupted = False
         if not header.endswith(b"\n") or lengths != [len(field) for field in reply]:
             raise ConnectionResetError(errno.ECONNRESET, "the branch closed the connection")
         if reply[0] != b"ok":

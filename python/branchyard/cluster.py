@@ -150,13 +150,14 @@ class Cluster:
 
     def call(self, method: str, request: dict[str, Any]) -> Any:
         """Make any call of the API that does not stream, in protobuf's JSON. It may be sent more than once."""
-        return self._transport.call(method, request)
+        if method != "Run" or not isinstance(request.get("spec"), dict):
+            return self._transport.call(method, request)
+        # With an id chosen before the first try, asking again never starts a second run.
+        spec = request["spec"] | {"id": request["spec"].get("id") or secrets.token_hex(12)}
+        return self._transport.call(method, request | {"spec": spec}, subject=f"run {spec['id']}")
 
     def _start(self, spec: dict[str, Any]) -> Run:
-        # With an id chosen before the first try, asking again never starts a second run.
-        spec["id"] = spec["id"] or secrets.token_hex(12)
-        self._transport.call("Run", {"spec": spec, "detach": True}, subject=f"run {spec['id']}")
-        return Run(self, spec["id"])
+        return Run(self, self.call("Run", {"spec": spec, "detach": True})["id"])
 
 
 def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, timeout: float, max_attempts: int,

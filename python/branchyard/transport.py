@@ -22,6 +22,7 @@ from .errors import ClusterError, OutcomeUnknown, Refused
 
 CONNECT_SECONDS = 3
 # A call that has had no answer for this long is sent again, in case its connection is dead though its gateway lives.
+# The next try gets twice as long, so that a call which is only slow ends too.
 SILENCE_SECONDS = 15
 # A gateway that keeps a call waiting is probed this often. It has as long again to answer before the others are asked,
 # and once more after one of them has answered.
@@ -31,8 +32,9 @@ PROBE_SECONDS = 0.2
 class Exchange:
     """One request and its reply, on a thread of its own, so that its caller can leave at any time."""
 
-    def __init__(self, connect: Callable[[], socket.socket], token: str, method: str, body: str) -> None:
-        self.started, self.sent = time.monotonic(), False
+    def __init__(self, connect: Callable[[], socket.socket], token: str, method: str, body: str,
+                 silence: float) -> None:
+        self.started, self.sent, self._silence = time.monotonic(), False, silence
         self.reply: Future[Any] = Future()
         self._lock, self._left = threading.Lock(), False
         self._connection: socket.socket | None = None
@@ -60,7 +62,7 @@ class Exchange:
                     if self._left:
                         raise ConnectionAbortedError
                     self._connection, self.sent = session.sock, True
-                session.sock.settimeout(SILENCE_SECONDS)
+                session.sock.settimeout(self._silence)
                 session.request("POST", "/branchyard.v1.Branchyard/" + method, body,
                                 {"Authorization": "Bearer " + token, "Content-Type": "application/json"})
                 self.reply.set_result(_read(session.getresponse()))
@@ -87,12 +89,12 @@ class Transport:
 
     def call(self, method: str, request: dict[str, Any], subject: str = "") -> Any:
         """Return the reply. `subject` names what the call changes, if it changes anything."""
-        deadline, uncertain = time.monotonic() + self._patience, False
+        deadline, uncertain, silence = time.monotonic() + self._patience, False, SILENCE_SECONDS
         while True:
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]
             resent = {"resent": True} if uncertain and method == "Run" else {}
-            exchange = self._begin(current, method, request | resent)
+            exchange = self._begin(current, method, request | resent, silence)
             try:
                 return self._await(current, exchange)
             except ssl.SSLCertVerificationError as error:
@@ -107,7 +109,9 @@ class Transport:
                 uncertain = uncertain or exchange.sent
                 if self._current == current:
                     self._current = (current + 1) % len(self._gateways)
-                if request.get("wait") and self._served_at[current] > exchange.started:  # the run is just long
+                slow = isinstance(error, TimeoutError) and not request.get("wait")
+                if (slow or request.get("wait")) and self._served_at[current] > exchange.started:  # it is just long
+                    silence *= 2 if slow else 1
                     deadline = time.monotonic() + self._patience
                     continue
             if time.monotonic() + delay > deadline:
@@ -116,8 +120,9 @@ class Transport:
                 raise failure
             time.sleep(delay)
 
-    def _begin(self, gateway: int, method: str, request: dict[str, Any]) -> Exchange:
-        return Exchange(lambda: self._connect(*self._gateways[gateway]), self._token, method, json.dumps(request))
+    def _begin(self, gateway: int, method: str, request: dict[str, Any], silence: int = SILENCE_SECONDS) -> Exchange:
+        address = self._gateways[gateway]
+        return Exchange(lambda: self._connect(*address), self._token, method, json.dumps(request), silence)
 
     def _await(self, gateway: int, exchange: Exchange) -> Any:
         """Return the reply, unless another gateway, probed later, answers well before this one.

@@ -37,7 +37,7 @@ func machineMemory() uint64 {
 // MemoryBytes returns the most that the worker and its sandboxes may use together.
 func (t *Tree) MemoryBytes() int64 {
 	if t.memoryBytes == 0 {
-		return int64(machineMemory())
+		return MemoryLimit()
 	}
 	return int64(t.memoryBytes)
 }

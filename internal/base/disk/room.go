@@ -2,7 +2,12 @@
 // for more, and making sure of what a process that died had written.
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
 
 // A Level is how much room is left.
 type Level int32
@@ -28,4 +33,17 @@ func Measure(fs vfs.FS, dir string) (Level, uint64, error) {
 		return Low, usage.AvailBytes, nil
 	}
 	return Fine, usage.AvailBytes, nil
+}
+
+// TakesFiles says why no file can be made in dir, though its disk may have bytes to spare.
+func TakesFiles(dir string) error {
+	const fewestInodes = 64
+	var stat unix.Statfs_t
+	switch err := unix.Statfs(dir, &stat); {
+	case err != nil:
+		return err
+	case stat.Files > 0 && stat.Ffree < fewestInodes: // some file systems have no fixed number
+		return errors.New("it has no inodes left")
+	}
+	return unix.Access(dir, unix.W_OK)
 }

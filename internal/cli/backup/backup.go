@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"syscall"
 	"time"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 const (
@@ -86,6 +88,9 @@ func describe(ctx context.Context, cluster *client.Client) (*manifest, error) {
 	} else if !caller.Operator {
 		return nil, errors.New("a backup needs the operator's token, since a tenant sees only part of the workspace")
 	}
+	if caller.Cluster == "" {
+		return nil, errors.New("this gateway is of the first release, and would not give this program its messages: take the backup with the program that it runs")
+	}
 	origins, err := Origins(ctx, cluster)
 	if err != nil {
 		return nil, err
@@ -145,7 +150,9 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
 		return err
 	}
 	for _, entry := range entries {
-		w.putValue(contextName, entry.Key, entry.Value)
+		if entry.Key != access.Origins { // the manifest has them
+			w.putValue(contextName, entry.Key, entry.Value)
+		}
 	}
 	counters, err := cluster.Counters(ctx, "", &w.Version)
 	if err != nil {
@@ -163,6 +170,9 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
 		messages, err := cluster.Messages(ctx, api.FullMailbox+name, &w.Version)
 		if err != nil {
 			return err
+		}
+		if len(messages) == 0 {
+			return fmt.Errorf("the mailbox %q is listed, and a gateway gives none of its messages: finish upgrading the gateways first", name)
 		}
 		for _, message := range messages {
 			w.putValue(messageName, mailbox, message)

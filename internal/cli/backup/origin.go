@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // The lines of a restore's commit message: one for the backup, and one for each cluster that the workspace has been in, newest first.
@@ -29,20 +31,30 @@ func (b *Backup) message() string {
 	return strings.Join(lines, "\n")
 }
 
-// Origins reads a cluster's origins from its first commit. There are none if that was no restore, or is no longer kept.
-func Origins(ctx context.Context, cluster *client.Client) (origins []Origin, err error) {
+// restoreMessage returns the message of the restore that made the workspace, or another text if none did.
+// A restore that left no context key has only its commit, for as long as that is kept.
+func restoreMessage(ctx context.Context, cluster *client.Client) (string, error) {
+	if message, err := cluster.Context(ctx, access.Origins, nil); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
+		return string(message), err
+	}
 	if head, err := cluster.Head(ctx); err != nil || head == 0 {
-		return nil, err
+		return "", err
 	}
 	commits, err := cluster.Log(ctx, "", new(uint64(1)), 1)
 	if err != nil || len(commits) == 0 {
+		return "", err
+	}
+	return commits[0].Message, nil
+}
+
+// Origins returns a cluster's origins. There are none if it was not restored.
+func Origins(ctx context.Context, cluster *client.Client) (origins []Origin, err error) {
+	message, err := restoreMessage(ctx, cluster)
+	var restored Origin
+	if count, _ := fmt.Sscanf(message, restoreSubject, &restored.Version); count == 0 {
 		return nil, err
 	}
-	var restored Origin
-	if count, _ := fmt.Sscanf(commits[0].Message, restoreSubject, &restored.Version); count == 0 {
-		return nil, nil
-	}
-	for line := range strings.Lines(commits[0].Message) {
+	for line := range strings.Lines(message) {
 		var origin Origin
 		if count, _ := fmt.Sscanf(line, originTrailer, &origin.Version, &origin.Cluster); count > 0 {
 			origins = append(origins, origin)

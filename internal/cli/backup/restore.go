@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/big"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -32,13 +33,13 @@ type Backup struct {
 	Summary
 	path     string
 	manifest manifest
-	// submodules are the context keys that belong to the tree, and so are restored with the files.
+	// submodules are the context keys that belong to the tree, and so are restored with the files, as far as they fit.
 	submodules []*api.ContextEntry
 }
 
 // Open checks a backup from end to end, so that a damaged one is refused before anything is restored.
 func Open(path string) (*Backup, error) {
-	b := &Backup{path: path}
+	b, room := &Backup{path: path}, batchBytes
 	err := b.each(func(header *tar.Header, content io.Reader) error {
 		switch {
 		case header.Name == manifestName:
@@ -50,7 +51,7 @@ func Open(path string) (*Backup, error) {
 		default:
 			b.Values++
 		}
-		if isSubmodule(header) {
+		if room -= submoduleBytes(header); isSubmodule(header) && room >= 0 {
 			value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))
 			b.submodules = append(b.submodules, &api.ContextEntry{Key: header.PAXRecords[keyRecord], Value: value})
 			return err
@@ -72,6 +73,14 @@ func Open(path string) (*Backup, error) {
 
 func isSubmodule(header *tar.Header) bool {
 	return header.Name == contextName && header.Size > 0 && strings.HasPrefix(header.PAXRecords[keyRecord], access.GitSubmodules)
+}
+
+// submoduleBytes returns what an entry would add to the import, which is never so little that too many fit.
+func submoduleBytes(header *tar.Header) int {
+	if !isSubmodule(header) {
+		return 0
+	}
+	return max(batchBytes/batchEffects, len(header.PAXRecords[keyRecord])+int(header.Size))
 }
 
 func (b *Backup) each(visit func(*tar.Header, io.Reader) error) error {
@@ -135,7 +144,12 @@ func (b *Backup) Restore(ctx context.Context, cluster *client.Client) error {
 
 func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error {
 	stopped := errors.New("the import stopped")
-	result, err := cluster.Import(ctx, &api.ImportHeader{Message: b.message(), Context: b.submodules}, func(yield func(client.File, error) bool) {
+	// Of two restores at once, one finds that the other has written the origins.
+	header := &api.ImportHeader{
+		Message: b.message(), Restore: true, Base: new(uint64(0)), ContextReads: []string{access.Origins},
+		Context: append([]*api.ContextEntry{{Key: access.Origins, Value: []byte(b.message())}}, b.submodules...),
+	}
+	result, err := cluster.Import(ctx, header, func(yield func(client.File, error) bool) {
 		err := b.each(func(header *tar.Header, content io.Reader) error {
 			path, isFile := strings.CutPrefix(header.Name, filePrefix)
 			file := client.File{Path: path, Mode: syscall.S_IFLNK | uint32(header.Mode), Data: []byte(header.Linkname)}
@@ -157,18 +171,23 @@ func (b *Backup) restoreFiles(ctx context.Context, cluster *client.Client) error
 
 func (b *Backup) restoreValues(ctx context.Context, cluster *client.Client) error {
 	var batch []*api.Effect
-	var size int
+	size, imported := 0, len(b.submodules)
 	flush := func() error {
-		if len(batch) == 0 {
-			return nil
+		for effects := range slices.Chunk(batch, batchEffects) { // one counter may take any number
+			result, err := cluster.Run(ctx, &api.RunSpec{Message: b.message(), Effects: effects})
+			if err := committed(result.GetReceipt(), err); err != nil {
+				return err
+			}
 		}
-		result, err := cluster.Run(ctx, &api.RunSpec{Message: b.message(), Effects: batch})
 		batch, size = nil, 0
-		return committed(result.GetReceipt(), err)
+		return nil
 	}
 	if err := b.each(func(header *tar.Header, content io.Reader) error {
 		key, isValue := header.PAXRecords[keyRecord]
-		if !isValue || isSubmodule(header) {
+		if isSubmodule(header) && imported > 0 {
+			imported, isValue = imported-1, false
+		}
+		if !isValue {
 			return nil
 		}
 		value, err := io.ReadAll(io.LimitReader(content, limits.ValueSize+1))

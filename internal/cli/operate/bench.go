@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/bench"
 	"github.com/branchyard/branchyard/internal/bench/trace"
@@ -106,7 +107,7 @@ func scenarioHelp() string {
 
 func (f *benchFlags) run(command *cobra.Command, args []string) error {
 	goruntime.HugePages()
-	goruntime.FitMachine()
+	goruntime.FitMemory(cgroup.MemoryLimit() / 4 * 3)
 	b := &f.bench
 	b.Progress = command.ErrOrStderr()
 	if len(args) == 1 {

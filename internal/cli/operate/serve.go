@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
@@ -54,6 +55,8 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			}
 			if goruntime.HugePages(); settings.Role == identity.Sequencer {
 				goruntime.CollectLess()
+			} else if settings.Role == identity.Worker {
+				goruntime.FitMemory(cgroup.MemoryLimit() / 8 * 5) // the rest is its sandboxes'
 			}
 			switch {
 			case settings.Role != identity.Worker:

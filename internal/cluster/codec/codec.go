@@ -13,7 +13,10 @@ import (
 const MaxMessage = 64 << 20
 
 // Binary is the protobuf codec, using the generated VT methods where a message has them.
-type Binary struct{}
+type Binary struct {
+	// Requests says that what it decodes comes from callers, and so is held to MaxItems.
+	Requests bool
+}
 
 // Name replaces Connect's reflective codec.
 func (Binary) Name() string { return "proto" }
@@ -42,7 +45,10 @@ type generated interface {
 }
 
 // Unmarshal decodes a message.
-func (Binary) Unmarshal(data []byte, message any) error {
+func (b Binary) Unmarshal(data []byte, message any) error {
+	if m, ok := message.(proto.Message); ok && b.Requests && len(data) > MaxItems && roomAfter(MaxItems, data, m.ProtoReflect().Descriptor()) < 0 {
+		return errTooManyItems
+	}
 	if m, ok := message.(interface{ UnmarshalVT([]byte) error }); ok {
 		return m.UnmarshalVT(data)
 	}
@@ -60,5 +66,8 @@ func (JSON) Marshal(message any) ([]byte, error) { return protojson.Marshal(mess
 
 // Unmarshal decodes a message.
 func (JSON) Unmarshal(data []byte, message any) error {
+	if commasIn(data) > MaxItems {
+		return errTooManyItems
+	}
 	return protojson.Unmarshal(data, message.(proto.Message))
 }

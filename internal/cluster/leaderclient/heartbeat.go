@@ -1,6 +1,7 @@
 package leaderclient
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -135,6 +136,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		return false
 	}
 	l.use.Store(&response.Use)
+	l.heard.Store(&Heard{response.Index, beat.Node.Incarnation})
 	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {
 		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
@@ -190,3 +192,17 @@ func join(problem, note string) string {
 	}
 	return problem + ": " + note
 }
+
+// Heard is what the leader said to a heartbeat.
+type Heard struct {
+	// Index is at or after everything that was acknowledged before the heartbeat.
+	Index uint64
+	// Incarnation is the one that sent it.
+	Incarnation uint64
+}
+
+// Heard returns the answer to the last heartbeat that had one, or zeros.
+func (l *Link) Heard() Heard { return *cmp.Or(l.heard.Load(), &Heard{}) }
+
+// Leased returns a context that ends when the current incarnation is given up for lost. It does not wait for that one to register.
+func (l *Link) Leased() context.Context { return l.currentLease().ctx }

@@ -38,6 +38,7 @@ type Link struct {
 	report func(*pb.Heartbeat)
 	poke   chan struct{}
 
+	heard  atomic.Pointer[Heard]
 	target atomic.Pointer[route]
 	view   atomic.Pointer[view]
 	use    atomic.Pointer[[]*pb.TenantUse]

@@ -124,7 +124,7 @@ func (l *Link) candidates(searched time.Duration) []string {
 // tryOwnGateway moves a relayed worker to its own gateway, if it is elsewhere and that one reaches the leader.
 func (l *Link) tryOwnGateway() {
 	target, gateways := l.target.Load(), l.gateways()
-	if !l.relayed() || len(gateways) == 0 || target.Address() == gateways[0] {
+	if !l.relayed() || len(gateways) == 0 || target.Address() == gateways[0] || target.Sending() {
 		return
 	}
 	Sequence.Go(l.node.Peers.To(gateways[0]), getHead, func(response *pb.Response, err error) {
@@ -159,7 +159,7 @@ func (l *Link) watch(ctx context.Context) {
 	for unanswered := time.Duration(0); ; {
 		select {
 		case <-time.After(sleep.ToBeat(patience / 3)):
-			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() {
+			if unanswered += patience / 3; l.answered.Swap(false) || l.waiting.Load() == 0 || !l.relayed() || l.target.Load().Sending() {
 				unanswered = 0
 			}
 			if target := l.target.Load(); target.detour || target.Silence() >= patience || unanswered >= patience {

@@ -20,6 +20,8 @@ const (
 	silentTicks = 25
 	// After a failure, calls fail at once for this long before the next dial.
 	redialDelay = 50 * time.Millisecond
+	// sendingLasts gives the node time to act on a long request, once it has all of it.
+	sendingLasts = time.Second
 )
 
 // Pool holds one client for each address.
@@ -87,6 +89,8 @@ type Client struct {
 	address string
 	trust   atomic.Int32 // ticks after a sign of life in which the node is not probed
 
+	takenAt atomic.Int64 // when it last said that a long request is arriving, in Unix nanoseconds
+
 	mutex    sync.Mutex
 	session  *session
 	lastCall uint64
@@ -122,6 +126,9 @@ func (c *Client) Silence() time.Duration {
 	}
 	return time.Duration(max(0, s.silent.Load()-1)) * tick
 }
+
+// Sending reports whether the node has lately been taking in a long request, behind which the other calls wait.
+func (c *Client) Sending() bool { return time.Since(time.Unix(0, c.takenAt.Load())) < sendingLasts }
 
 // Connect starts a connection, unless there is one.
 func (c *Client) Connect() { _, _, _ = c.begin(nil) }
@@ -195,8 +202,11 @@ func (c *Client) connect(ctx context.Context, s *session) {
 	c.mutex.Unlock()
 	s.silent.Store(0)
 	go func() { c.fail(s, s.out.writeTo(conn)) }()
-	c.fail(s, readFrames(progressReader{conn, func(int) { c.heard(s) }}, func(h header, payload []byte) {
+	c.fail(s, readFrames(progressReader{conn, func(int) { c.heard(s) }}, nil, func(h header, payload []byte) {
 		if h.kind == kindPong {
+			if h.call != 0 {
+				c.takenAt.Store(time.Now().UnixNano())
+			}
 			return
 		}
 		switch done := c.take(s, h.call); {

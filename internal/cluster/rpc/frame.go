@@ -10,21 +10,23 @@ package rpc
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
+	"math"
 	"slices"
 )
 
 // Protocol is negotiated in the TLS handshake, so that nodes with different framing never talk.
 const Protocol = "branchyard/1"
 
-// MaxMessage bounds one request or reply, in bytes.
-const MaxMessage = 256 << 20
+// MaxMessage bounds one request or reply, in bytes. It is all that a header can say, so that any entry in a log can be sent.
+const MaxMessage = math.MaxUint32
 
 const (
 	headerSize = 4 + 1 + 2 + 8 // length, kind, method, call
 	// Larger buffers are dropped after use, so that one big message does not pin its size.
 	keptBuffer = 4 << 20
+	// arrivingStep is how much of a long frame is read between reports that it is arriving.
+	arrivingStep = 64 << 10
 )
 
 type kind byte
@@ -35,7 +37,7 @@ const (
 	kindError
 	kindCancel
 	kindPing
-	kindPong
+	kindPong // with a call other than 0, it says that a long request is arriving
 )
 
 // ErrUnreachable marks a call that failed because its connection did.
@@ -83,7 +85,8 @@ func appendFrame(to []byte, h header, payload Message, size int) ([]byte, error)
 }
 
 // readFrames hands each frame to handle, which must not keep the payload.
-func readFrames(in io.Reader, handle func(header, []byte)) error {
+// arriving, if set, hears again and again of a long frame, until that is whole.
+func readFrames(in io.Reader, arriving func(header), handle func(header, []byte)) error {
 	var raw [headerSize]byte
 	var buffer []byte
 	for {
@@ -91,14 +94,17 @@ func readFrames(in io.Reader, handle func(header, []byte)) error {
 			return err
 		}
 		size := int(binary.LittleEndian.Uint32(raw[:]))
-		if size > MaxMessage {
-			return fmt.Errorf("the peer announced a message of %d bytes", size)
-		}
+		h := header{kind(raw[4]), binary.LittleEndian.Uint16(raw[5:]), binary.LittleEndian.Uint64(raw[7:])}
 		payload := slices.Grow(buffer[:0], size)[:size]
-		if _, err := io.ReadFull(in, payload); err != nil {
-			return err
+		for rest := payload; len(rest) > 0; {
+			n, err := io.ReadFull(in, rest[:min(len(rest), arrivingStep)])
+			if err != nil {
+				return err
+			} else if rest = rest[n:]; len(rest) > 0 && arriving != nil {
+				arriving(h)
+			}
 		}
-		handle(header{kind(raw[4]), binary.LittleEndian.Uint16(raw[5:]), binary.LittleEndian.Uint64(raw[7:])}, payload)
+		handle(h, payload)
 		if cap(payload) <= keptBuffer {
 			buffer = payload
 		}

@@ -112,6 +112,14 @@ func (m Method[Request, Reply]) HandleAsync(s *Server, handle func(request *Requ
 	})
 }
 
+// WhileArriving has a function called, on the connection's reader, up to 20 times a second while a long request comes in.
+// The method must have its handler already.
+func (m Method[Request, Reply]) WhileArriving(s *Server, arriving func()) {
+	h := s.handlers[m.ID]
+	h.arriving = arriving
+	s.handlers[m.ID] = h
+}
+
 func (m Method[Request, Reply]) register(s *Server, serve func(*caller, uint64, *Request)) {
 	if other, taken := s.handlers[m.ID]; taken {
 		panic(fmt.Sprintf("wire: %s and %s share id %d", m.Name, other.name, m.ID))

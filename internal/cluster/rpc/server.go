@@ -29,6 +29,12 @@ type handler struct {
 	name  string
 	from  []string
 	serve func(c *caller, call uint64, payload []byte)
+	// arriving may be nil.
+	arriving func()
+}
+
+func (h handler) allows(roles []string) bool {
+	return len(h.from) == 0 || slices.ContainsFunc(roles, func(role string) bool { return slices.Contains(h.from, role) })
 }
 
 // NewServer returns a server for a TLS configuration that verifies its callers' certificates.
@@ -90,7 +96,18 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 			c.out.signal(kindPong, 0)
 		}
 	}}
-	_ = readFrames(in, func(h header, payload []byte) { // however it ends, the caller sees a failed connection
+	var told time.Time
+	arriving := func(h header) {
+		if time.Since(told) < tick/2 {
+			return
+		}
+		told = time.Now()
+		c.out.signal(kindPong, 1)
+		if method := s.handlers[h.method]; method.arriving != nil && method.allows(roles) {
+			method.arriving()
+		}
+	}
+	_ = readFrames(in, arriving, func(h header, payload []byte) { // however it ends, the caller sees a failed connection
 		switch h.kind {
 		case kindPing:
 			c.out.signal(kindPong, 0)
@@ -116,7 +133,7 @@ func (s *Server) dispatch(c *caller, roles []string, h header, payload []byte) {
 	switch {
 	case !known:
 		c.reply(h.call, nil, fmt.Errorf("this node does not serve method %d", h.method))
-	case len(method.from) > 0 && !slices.ContainsFunc(roles, func(role string) bool { return slices.Contains(method.from, role) }):
+	case !method.allows(roles):
 		c.reply(h.call, nil, fmt.Errorf("only %v may call %s", method.from, method.name))
 	default:
 		method.serve(c, h.call, payload)

@@ -3,17 +3,14 @@ package searchclient
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
-	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/memorypool"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
@@ -24,8 +21,6 @@ const (
 	pagesAtOnce = 12
 	// A scan keeps its place for this many pages, so that in a burst searches end one by one, and not all at the last.
 	pagesPerTurn = 16
-	// maxResult bounds the bytes of a scan, with about what each field takes in memory.
-	maxResult, fieldBytes = 512 << 20, 64
 )
 
 // A Client serves every search of one process.
@@ -59,11 +54,11 @@ func (s source) Scan(ctx context.Context, version uint64, spec *pb.Search) (page
 	var taken atomic.Int64
 	defer func() { s.share.Give(taken.Load()) }()
 	keep := func(page *pb.ScanReply) error {
-		size := int64(page.SizeVT() + fieldBytes*len(page.Hits))
+		size := int64(search.PageBytes(page))
 		if err := s.share.Take(size); err != nil {
 			return err
-		} else if err := limits.Check("the size of a search's result", taken.Add(size), maxResult); err != nil {
-			return fmt.Errorf("%w: %w", err, syscall.EFBIG)
+		} else if err := search.CheckResult(taken.Add(size)); err != nil {
+			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

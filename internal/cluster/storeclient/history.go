@@ -53,7 +53,15 @@ func (s Snapshot) Versions(ctx context.Context, path string, after uint64) iter.
 // With uncommitted set it also yields the runs that ended otherwise while the head was in that range, as far as
 // a replica knows yet. The sequence can be used once.
 func (s Snapshot) History(ctx context.Context, first uint64, uncommitted bool) iter.Seq2[*pb.End, error] {
-	request := &pb.HistoryRequest{Tenant: s.Tenant, First: first, Uncommitted: uncommitted}
+	return s.history(ctx, &pb.HistoryRequest{Tenant: s.Tenant, First: first, Uncommitted: uncommitted})
+}
+
+// Ends is History with every run that had ended, committed or not, at a log index.
+func (s Snapshot) Ends(ctx context.Context, first, index uint64) iter.Seq2[*pb.End, error] {
+	return s.history(ctx, &pb.HistoryRequest{Tenant: s.Tenant, First: first, Uncommitted: true, Index: index})
+}
+
+func (s Snapshot) history(ctx context.Context, request *pb.HistoryRequest) iter.Seq2[*pb.End, error] {
 	return paged(ctx, s.client, func(shards int) ([]*pb.End, bool, error) {
 		if request.First > s.Version {
 			return nil, false, nil

@@ -74,6 +74,19 @@ func plain(text string) string {
 	}, strings.ReplaceAll(escapes().ReplaceAllString(text, ""), "\r\n", "\n"))
 }
 
+// marked shows each character of a line under review that would hide or move others, and leaves none out.
+func marked(line string) string {
+	var shown strings.Builder
+	for _, r := range line {
+		if r != '\t' && r != '\n' && unicode.In(r, unicode.Cc, unicode.Cf, unicode.Zl, unicode.Zp) {
+			fmt.Fprintf(&shown, "<U+%04X>", r)
+		} else {
+			shown.WriteRune(r)
+		}
+	}
+	return shown.String()
+}
+
 const unfoldedLines, unfoldedBytes = 25, 4 << 10
 
 // A folded text shows its end, and the rest on request.

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -103,12 +104,12 @@ func (p *runPage) addEffects(ctx context.Context, cluster *client.Client) error 
 
 func (p *runPage) addFiles(ctx context.Context, cluster *client.Client) error {
 	room, classes := bytesShown, map[byte]string{'+': "added", '-': "removed", '@': "hunk"}
-	return cluster.Diff(ctx, &api.DiffRequest{Id: p.ID}, func(diff *api.FileDiff) error {
+	return cluster.Diff(ctx, &api.DiffRequest{Id: p.ID, Values: true}, func(diff *api.FileDiff) error {
 		var text strings.Builder
 		patch.Write(&text, diff)
-		file := fileDiff{Path: diff.Path}
+		file := fileDiff{Path: cmp.Or(diff.Path, diff.Value.GetKey())}
 		for line := range strings.Lines(strings.ToValidUTF8(text.String()[:min(text.Len(), room)], "\ufffd")) {
-			file.Lines = append(file.Lines, diffLine{classes[line[0]], line})
+			file.Lines = append(file.Lines, diffLine{classes[line[0]], marked(line)})
 		}
 		if p.Files, room = append(p.Files, file), room-text.Len(); room < 0 {
 			return errors.New("the rest is left out; `branchyard diff` shows all of it")

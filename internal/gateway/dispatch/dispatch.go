@@ -62,7 +62,7 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 		switch {
 		case err != nil:
 			return Answer{}, err
-		case end != nil && !r.Sender.Owns(end.Receipt.Tenant):
+		case end != nil && !r.Sender.Owns(end.Receipt.Owner()):
 			return Answer{}, TakenError(spec.Id)
 		case end != nil:
 			return Answer{End: end}, nil
@@ -88,7 +88,7 @@ func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 		}
 		live, position, err := r.LiveRun(ctx, spec.Tenant, spec.Id, false)
 		if err == nil && live != nil {
-			if !r.Sender.Owns(live.Tenant) {
+			if !r.Sender.Owns(live.Owner()) {
 				return Answer{}, TakenError(spec.Id)
 			}
 			if r.Request.Detach {

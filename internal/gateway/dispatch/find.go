@@ -48,7 +48,7 @@ func (f Finder) AnyRun(ctx context.Context, charged, id string) (end *pb.End, li
 	if err == nil && live == nil {
 		end, _, err = f.StoredEnd(charged, id, index)
 	}
-	return end, live, cmp.Or(live.GetTenant(), end.GetReceipt().GetTenant()), err
+	return end, live, cmp.Or(live.Owner(), end.GetReceipt().Owner()), err
 }
 
 // AwaitEnd waits for the end of a run that was seen live.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"slices"
 
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
@@ -113,12 +114,20 @@ func (m *model) loadBase(ctx context.Context) error {
 }
 
 func (m *model) baseRows(ctx context.Context, shard uint32) (rows []*pb.AuditRow, err error) {
-	err = fmt.Errorf("shard %d has no replica", shard)
+	var damaged []*pb.AuditRow
+	errDamaged, err := errors.New("damaged"), fmt.Errorf("shard %d has no replica", shard)
 	for _, h := range m.holders {
 		if h.shard == shard && err != nil && !errors.Is(err, storeapi.ErrCollected) {
 			rows = nil
 			err = m.audit(ctx, h, m.base, func(row *pb.AuditRow) { rows = append(rows, row) })
+			// Sound replicas must not be held against a damaged one. Comparing that one names its damage.
+			if i := slices.IndexFunc(rows, func(row *pb.AuditRow) bool { return row.Damage != "" }); err == nil && i >= 0 {
+				damaged, err = rows, errDamaged
+			}
 		}
+	}
+	if damaged != nil && err != nil && !errors.Is(err, storeapi.ErrCollected) {
+		return damaged, nil
 	}
 	return rows, err
 }

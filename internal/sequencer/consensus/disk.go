@@ -92,7 +92,7 @@ func (n *Node) save() {
 		d.unsaved -= size
 		if update.Base != nil {
 			n.applied = max(n.applied, update.Base.Index)
-			n.trim()
+			n.trim(n.Log.Trim)
 		}
 		n.release(responses)
 	})
@@ -134,10 +134,13 @@ func (n *Node) Compact(head *pb.SnapshotHead) bool {
 	return true
 }
 
-func (n *Node) trim() {
+// TrimAll deletes all of the log before the base, for a disk that has no room to keep some for those who are behind.
+func (n *Node) TrimAll() { n.trim(n.Log.TrimAll) }
+
+func (n *Node) trim(trim func() error) {
 	if !n.disk.trimming {
 		n.disk.trimming = true
-		n.Host.Go(n.Log.Trim, func() { n.disk.trimming = false })
+		n.Host.Go(trim, func() { n.disk.trimming = false })
 	}
 }
 

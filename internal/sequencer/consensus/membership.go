@@ -173,7 +173,7 @@ func (n *Node) Remove(name string) error {
 func (n *Node) promoteLearners() {
 	var ready *pb.Member
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match+maxInflight >= n.applied && n.inTouch(id) {
+		if progress.IsLearner && progress.State == tracker.StateReplicate && progress.Match+maxInflight >= n.applied && n.inTouch(id) && n.keepsUp(n.peer(id), progress.Match) {
 			ready = memberByID(n.Membership(), id)
 		}
 	})

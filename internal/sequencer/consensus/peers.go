@@ -28,6 +28,9 @@ type peer struct {
 	outbox       []*raftpb.Message
 	owed         bool // it should get a stamp and testimony even if the outbox is empty
 	transferring bool
+	// A change of membership that depends on the peer waits until it has the log up to wanted, as that was when first asked.
+	wanted   uint64
+	wantedAt int // when that was last asked, in ticks
 }
 
 func (n *Node) peer(id uint64) *peer {
@@ -37,6 +40,17 @@ func (n *Node) peer(id uint64) *peer {
 		}
 	}
 	return nil
+}
+
+// keepsUp reports whether a peer, which has the log up to match, has all that there was when the asking began.
+// One that answers heartbeats may yet be unable to write.
+func (n *Node) keepsUp(p *peer, match uint64) bool {
+	const askedAgainTicks = 200
+	if p.wanted == 0 || n.ticks-p.wantedAt > askedAgainTicks {
+		p.wanted = n.applied
+	}
+	p.wantedAt = n.ticks
+	return match >= p.wanted
 }
 
 // meet returns the peer for a member, or nil for the node itself. An address

@@ -44,17 +44,17 @@ func (n *Node) stepAcknowledgement(message *raftpb.Message) {
 		r.withheld = message
 	}
 	if r.withheld != nil {
-		index := min(r.withheld.GetIndex(), n.heldByMajorityWithout(r.id, func(*peer) bool { return true }))
+		index := min(r.withheld.GetIndex(), n.heldByMajorityWithout(r.id, func(*peer, uint64) bool { return true }))
 		_ = n.raft.Step(&raftpb.Message{Type: r.withheld.Type, From: r.withheld.From, To: r.withheld.To, Term: r.withheld.Term, Index: &index})
 	}
 }
 
 // heldByMajorityWithout returns how much of a leader's log is on a majority of the voters other than one.
 // It takes a peer that does not count to have none.
-func (n *Node) heldByMajorityWithout(leaver uint64, counts func(*peer) bool) uint64 {
+func (n *Node) heldByMajorityWithout(leaver uint64, counts func(p *peer, match uint64) bool) uint64 {
 	var held []uint64
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := n.peer(id); id != n.id && (p == nil || !counts(p)) {
+		if p := n.peer(id); id != n.id && (p == nil || !counts(p, progress.Match)) {
 			progress.Match = 0
 		}
 		if id != leaver && !progress.IsLearner {
@@ -67,6 +67,8 @@ func (n *Node) heldByMajorityWithout(leaver uint64, counts func(*peer) bool) uin
 
 // readyToRemove reports whether a majority of the voters that stay follows closely enough for commits to go on.
 func (n *Node) readyToRemove(member *pb.Member) bool {
-	held := n.heldByMajorityWithout(raftID(member.Name), func(p *peer) bool { return n.ticks-p.answeredAt < leaseTicks })
+	held := n.heldByMajorityWithout(raftID(member.Name), func(p *peer, match uint64) bool {
+		return n.keepsUp(p, match) && n.ticks-p.answeredAt < leaseTicks
+	})
 	return member.Learner || held > 0 && held+maxInflight >= n.applied
 }

@@ -65,7 +65,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 func newRun(accept *pb.Accept) *run {
 	return &run{Accepted: &pb.Accepted{
 		Run: accept.Run, Node: accept.Node, Incarnation: accept.Incarnation, Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
-		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts,
+		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts, Operators: accept.Operators,
 	}}
 }
 

@@ -81,9 +81,15 @@ func (l *Leader) drain(name string) error {
 	case node.Draining:
 		return nil
 	}
+	stays := func(other *pb.Node) bool { return other.Role == node.Role && other.Name != name && !other.Draining }
+	if (node.Role == roleWorker || node.Role == roleGateway) && !slices.ContainsFunc(l.state.config.Nodes, stays) {
+		return fmt.Errorf("%s is the only %s that is not leaving: add another first", name, node.Role)
+	}
 	usable := l.usableStores()
 	for i, shard := range l.state.config.Shards {
-		if slices.Contains(shard.Replicas, name) && !slices.ContainsFunc(usable, func(other string) bool { return !slices.Contains(shard.Replicas, other) }) {
+		free := slices.DeleteFunc(slices.Clone(usable), func(other string) bool { return slices.Contains(shard.Replicas, other) })
+		draining := slices.DeleteFunc(slices.Clone(shard.Replicas), func(other string) bool { return !l.state.nodes[other].Draining })
+		if slices.Contains(shard.Replicas, name) && len(free) <= len(draining) {
 			return fmt.Errorf("shard %d of %s has nowhere to go: add a store first", i, name)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -36,15 +37,24 @@ func (s *State) withDirs(mutations []*pb.Mutation, chunks []*pb.ChunkSummary) ([
 	if len(chunks) == 0 && !slices.ContainsFunc(mutations, func(m *pb.Mutation) bool { return childGain(m) != 0 }) {
 		return mutations, nil
 	}
-	gains := map[string]int64{}
+	gains, files, size := map[string]int64{}, 0, 0
+	for _, chunk := range chunks {
+		files += len(chunk.Puts) + len(chunk.Deletes)
+	}
 	for _, chunk := range chunks {
 		for i, dir := range chunk.Dirs {
-			s.propagate(gains, dir, chunk.Gains[i])
+			size += s.propagate(gains, dir, chunk.Gains[i])
+			if err := limits.CheckDirs(size, files); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, m := range mutations {
 		if gain := childGain(m); gain != 0 {
-			s.propagate(gains, keys.Parent(m.Key), gain)
+			size += s.propagate(gains, keys.Parent(m.Key), gain)
+			if err := limits.CheckDirs(size, files); err != nil {
+				return nil, err
+			}
 		}
 	}
 	var removed, added []*pb.Mutation
@@ -67,13 +77,22 @@ func (s *State) withDirs(mutations []*pb.Mutation, chunks []*pb.ChunkSummary) ([
 	return slices.Concat(removed, mutations, added), nil
 }
 
+// dirRecordBytes is what a directory's mutation takes besides its path.
+const dirRecordBytes = 8
+
 // propagate adds to a directory's gains, and to its parent's if it thereby appears or vanishes.
-func (s *State) propagate(gains map[string]int64, dir string, gain int64) {
+// It returns by how much that changes the size of the directories' mutations.
+func (s *State) propagate(gains map[string]int64, dir string, gain int64) (size int) {
 	for {
 		before := s.dirs[dir] + gains[dir]
 		gains[dir] += gain
 		if dir == "" || before > 0 == (before+gain > 0) {
-			return
+			return size
+		}
+		if before > 0 == (s.dirs[dir] > 0) {
+			size += len(dir) + dirRecordBytes
+		} else {
+			size -= len(dir) + dirRecordBytes
 		}
 		dir, gain = keys.Parent(dir), max(-1, min(gain, 1))
 	}

@@ -39,7 +39,7 @@ type prepared struct {
 
 func prepare(commit *pb.Commit) prepared {
 	p := prepared{effects: effectsOf(commit.Mutations, make([]keys.Key, 0, 8*len(commit.Mutations))), content: hashchain.ContentOf(commit), cost: cost.Of(commit)}
-	p.implied, p.loggedBytes = appendImplied(p.changed[len(p.changed):], commit.Mutations), searchBytes(commit)
+	p.implied, p.loggedBytes = appendImplied(p.changed[len(p.changed):], commit.Mutations), searchBytes(commit)+8*len(commit.Reads)+len(commit.GetPolicy())
 	if len(commit.Reads) <= keysAhead { // nearly all are listed
 		p.implied = slices.DeleteFunc(p.implied, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}

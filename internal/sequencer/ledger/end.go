@@ -15,7 +15,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	if receipt.Outcome != api.Aborted && receipt.Outcome != api.Killed {
 		return invalid(fmt.Errorf("a run that does not commit is aborted or killed, not %q", receipt.Outcome))
 	}
-	if err := errors.Join(checkBody(r.Serial, finish.Output), checkBody(r.Serial, finish.KeptChanges)); err != nil {
+	if err := errors.Join(checkReceipt(receipt), checkBody(r.Serial, finish.Output), checkBody(r.Serial, finish.KeptChanges)); err != nil {
 		return invalid(err)
 	}
 	if !l.state.staged(r, finish.Proofs, nil, finish.Output, finish.KeptChanges) {
@@ -44,11 +44,17 @@ func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.Id, receipt.Tenant, receipt.Worker, receipt.LostWorker, receipt.Summary = r.Run, r.Tenant, r.Node, r.LostWorker, r.Summary
 	receipt.Attempts, receipt.ConflictAborts, receipt.Conflicts = r.attempt(), r.aborts, r.conflicts
+	receipt.Operators = r.Operators
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
 }
 
 func (l *Leader) end(r *run, end *pb.End, e effects) {
-	end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize()
+	// An ordinary receipt is free.
+	const freeReceipt = 4 << 10
+	excess := max(0, end.Receipt.SizeVT()-freeReceipt)
+	if l.logged += excess; !r.Operators {
+		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
+	}
 	l.state.applyEnd(end, e)
 	kind := l.slabs.endKinds.next()
 	kind.End = end

@@ -77,7 +77,7 @@ func (l *Leader) releaseCommits(t *tenant) {
 		t.wanted, t.arrears = 0, 0
 	}
 	t.dropDeparted()
-	for len(t.stocked) > 0 && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
+	for len(t.stocked) > 0 && !l.full() && (!t.keeps(len(t.stocked)) || l.clock-t.stocked[0].wait.since >= longestHold) {
 		r := t.stocked[0]
 		t.stocked[0], t.stocked = nil, t.stocked[1:]
 		r.state, r.wait.held = queued, l.clock-r.wait.since

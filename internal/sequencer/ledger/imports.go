@@ -166,7 +166,7 @@ func (s *State) publish(r *run) {
 				delete(s.edited, path)
 			}
 		}
-		r.tenant.bytes += chunk.Bytes
+		r.charge(chunk.Bytes)
 	}
 }
 

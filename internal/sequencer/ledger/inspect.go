@@ -64,7 +64,7 @@ func (l *Leader) recentUse() *tenantUse {
 func describe(r *run) *api.LiveRun {
 	live := &api.LiveRun{
 		Id: r.Run, Tenant: r.Tenant, Summary: r.Summary, Worker: r.Node, AcceptedUnixNs: r.UnixNs,
-		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker,
+		Attempt: r.attempt(), State: "running", Conflicts: r.conflicts, LostWorker: r.LostWorker, Operators: r.Operators,
 	}
 	switch {
 	case r.orphaned:

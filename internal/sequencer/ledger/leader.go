@@ -20,7 +20,7 @@ const (
 	groupCalls, groupWork = 96, 1 << 12
 	// toldRecords is the fewest that are worth waking another thread for.
 	toldRecords = 128
-	// flushBytes ends a Flush early when its commits carry their bodies.
+	// flushBytes ends a Flush early when its records are large. Every record is bounded too, and so a batch is.
 	flushBytes = 4 << 20
 	// longestStep is the most by which the leader's clock moves at once, so that a pause of its own process
 	// or a jump of the wall clock runs out nobody's lease.
@@ -76,7 +76,8 @@ type Leader struct {
 	waiting []*run
 	records []*pb.Record
 	replies []Reply
-	logged  int // bytes of bodies and values in records
+	logged  int  // about the size of the records, beyond recordBytes for each
+	cutOff  bool // the last batch filled while runs were being resumed
 
 	lastContested *pb.Commit // see handover
 	lull          lull
@@ -152,7 +153,7 @@ func (l *Leader) Tick(now time.Time) {
 
 // Pending reports whether Flush has something to do.
 func (l *Leader) Pending() bool {
-	return l.intake.count > 0 || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
+	return l.intake.count > 0 || l.cutOff || len(l.replies) > 0 || l.clock >= l.timersDue || l.lullIsDue()
 }
 
 // Urgent reports whether there is work, or may soon be, that should not wait for the next round of the timers.
@@ -162,7 +163,8 @@ func (l *Leader) Urgent() bool { return l.Pending() || l.lull.owner != 0 || len(
 // replies that depend on it.
 func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	var room [groupCalls]*call
-	for done, told := uint64(0), 0; done < flushWork && l.logged < flushBytes; {
+	l.resumeReady()
+	for done, told := uint64(0), 0; done < flushWork && !l.full(); {
 		l.tendLull()
 		group, work := l.intake.popGroup(room[:0])
 		if len(group) == 0 {
@@ -199,6 +201,9 @@ func (l *Leader) Flush(index uint64) (*pb.Batch, []Reply) {
 	l.records, l.replies, l.logged = make([]*pb.Record, 0, len(l.records)), make([]Reply, 0, len(replies)), 0
 	return batch, replies
 }
+
+// full reports whether the batch should take no more commits.
+func (l *Leader) full() bool { return l.logged >= flushBytes }
 
 // Depose answers NOT_LEADER to every call that Flush has not returned.
 // The leader and its State must not be used again.
@@ -257,6 +262,7 @@ func (l *Leader) decide(c *call) {
 
 func (l *Leader) log(record *pb.Record) {
 	l.state.apply(record)
+	l.logged += max(0, record.SizeVT()-recordBytes)
 	l.records = append(l.records, record)
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/delta"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -52,9 +53,14 @@ func checkSubmit(serial uint64, submit *pb.Submit) error {
 	return errors.Join(
 		limits.Check("the number of keys read", int64(len(commit.Reads)), maxKeys),
 		limits.Check("the policy's size", int64(len(commit.GetPolicy())), limits.PolicySize),
+		checkReceipt(submit.Receipt),
 		checkBody(serial, submit.Output),
 		checkMutations(serial, commit.Mutations),
 	)
+}
+
+func checkReceipt(receipt *api.Receipt) error {
+	return limits.Check("the receipt's size", int64(receipt.SizeVT()), limits.ReceiptSize)
 }
 
 func checkMutations(serial uint64, mutations []*pb.Mutation) error {

@@ -96,7 +96,7 @@ func (l *Leader) lullIsDue() bool {
 
 // tendLull ends a lull that is over, and gives the next one to the oldest run of the tenant that has waited longest.
 func (l *Leader) tendLull() {
-	for u := &l.lull; l.lullIsDue(); {
+	for u := &l.lull; l.lullIsDue() && !l.full(); {
 		switch {
 		case u.owner != 0 && (u.returned || l.clock >= u.until):
 			l.endLull()

@@ -52,6 +52,9 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
 	case fresh && (!beat.First || known != nil && beat.Replaces != known.Incarnation):
 		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
+	case !fresh && known.Lost && known.Role == roleWorker && !beat.First:
+		// Kills have passed over its queue meanwhile, so it must begin again with an empty one.
+		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.Incarnation}
 	case known != nil && known.Role != node.Role:
 		return invalid(fmt.Errorf("%s is already the name of a %s", node.Name, known.Role))
 	case known == nil && len(s.nodes) >= maxNodes:
@@ -173,8 +176,7 @@ func (l *Leader) findLowDisks() string {
 		groups = append(groups, shard.Replicas)
 	}
 	for _, group := range groups {
-		low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.members[name].heartbeat.GetDiskLow() })
-		if len(low) > 0 && len(group)-len(low) <= len(group)/2 {
+		if low := l.lowMajority(group); len(low) > 0 {
 			return fmt.Sprintf("the disks of %v are nearly full: free space, or add stores", low)
 		}
 	}

@@ -36,7 +36,7 @@ type move struct {
 // usableStores returns the stores that may be given shards.
 func (l *Leader) usableStores() (names []string) {
 	for _, node := range l.state.config.Nodes {
-		if node.Role == roleStore && !node.Lost && !node.Draining && !l.members[node.Name].heartbeat.GetDiskLow() {
+		if node.Role == roleStore && !node.Lost && !node.Draining && !l.isLow(node.Name) {
 			names = append(names, node.Name)
 		}
 	}
@@ -96,13 +96,27 @@ func (l *Leader) progress(store string, shard int) *pb.ShardProgress {
 	return nil
 }
 
+func (l *Leader) isLow(name string) bool { return l.members[name].heartbeat.GetDiskLow() }
+
+// cramped reports whether a sequencer's disk is low.
+func (l *Leader) cramped() bool {
+	return slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool { return node.Role == roleSequencer && l.isLow(node.Name) })
+}
+
+// lowMajority returns the members of a group whose disks are low, unless a majority has room.
+func (l *Leader) lowMajority(group []string) []string {
+	low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.isLow(name) })
+	if len(group)-len(low) > len(group)/2 {
+		return nil
+	}
+	return low
+}
+
 // trimmable returns how far a majority of every shard's replicas has made the log durable, or less while
 // another replica has grace. One that is copying has it for as long as that takes, or it might never finish.
 func (l *Leader) trimmable() uint64 {
 	index, forLost, forLaggard := l.state.index, l.indexAgo(lostGrace), l.indexAgo(laggardGrace)
-	cramped := slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool {
-		return node.Role == roleSequencer && l.members[node.Name].heartbeat.GetDiskLow()
-	})
+	cramped := l.cramped()
 	for i, shard := range l.state.config.Shards {
 		var indexes []uint64
 		for _, name := range slices.Concat(shard.Replicas, shard.Joining) {
@@ -171,7 +185,7 @@ func (p placement) next(i int, shard *pb.Shard, replaced string) *pb.Shard {
 	switch {
 	case len(shard.Joining) > 0:
 		joiner := shard.Joining[0]
-		if p.dead(joiner) || p.state.nodes[joiner].Draining {
+		if p.mustGo(joiner) || p.isLow(joiner) {
 			return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
 		}
 		if behind(joiner) || p.state.nodes[joiner].Lost {
@@ -189,7 +203,8 @@ func (p placement) next(i int, shard *pb.Shard, replaced string) *pb.Shard {
 	worst, best := p.worst(shard), p.best(shard)
 	short := len(shard.Replicas) < replicaCount
 	uneven := len(shard.Leaving) == 0 && p.load[worst] > p.load[best]+1 && !p.anyLost(shard)
-	if best == "" || !short && !p.mustGo(worst) && !uneven {
+	crowded := len(shard.Leaving) == 0 && len(p.lowMajority(shard.Replicas)) > 0
+	if best == "" || !short && !p.mustGo(worst) && !uneven && !crowded {
 		return shard
 	}
 	p.load[best]++
@@ -211,7 +226,7 @@ func (p placement) anyLost(shard *pb.Shard) bool {
 	return slices.ContainsFunc(shard.Replicas, func(name string) bool { return p.state.nodes[name].Lost })
 }
 
-// worst returns the replica to replace first: a lost one, a draining one, or the most loaded.
+// worst returns the replica to replace first: a lost one, a draining one, one that lacks room, or the most loaded.
 func (p placement) worst(shard *pb.Shard) string {
 	badness := func(name string) int {
 		switch node := p.state.nodes[name]; {
@@ -221,6 +236,8 @@ func (p placement) worst(shard *pb.Shard) string {
 			return math.MaxInt - 1
 		case node.Draining:
 			return math.MaxInt - 2
+		case p.isLow(name):
+			return len(p.state.config.Shards) + p.load[name]
 		}
 		return p.load[name]
 	}

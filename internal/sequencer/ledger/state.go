@@ -163,6 +163,9 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 	} else {
 		s.feed.add(keys.Run(r.Serial))
 	}
+	if end.KeptChanges != nil {
+		s.keepFork(end.Receipt.GetFork())
+	}
 	s.withdraw(r)
 	s.runs.remove(r)
 	r.tenant.live--
@@ -183,7 +186,7 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 		s.publish(r)
 	}
 	s.markChanged(e.changed)
-	r.tenant.bytes += e.storedBytes
+	r.charge(e.storedBytes)
 	if !e.plain || slices.ContainsFunc(e.changed, s.editedFiles.mayHave) {
 		s.applyToDirsAndEdits(commit.Mutations)
 	}
@@ -192,6 +195,13 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 		config := s.nextConfig()
 		config.Policy, config.PolicyVersion = *commit.Policy, s.head
 		s.setConfig(config)
+	}
+}
+
+// charge counts bytes that a run adds to the history against its tenant.
+func (r *run) charge(bytes uint64) {
+	if !r.Operators {
+		r.tenant.bytes += bytes
 	}
 }
 

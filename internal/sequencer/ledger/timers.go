@@ -95,11 +95,10 @@ func (l *Leader) logMarks(oldest, oldestHolding uint64) {
 	marks := s.marks.CloneVT()
 	marks.OldestFork, marks.ForgottenVersion = oldest, max(marks.ForgottenVersion, oldest)
 	marks.ForgottenIndex = max(marks.ForgottenIndex, l.indexAgo(endedMemory))
-	if keep := s.config.KeepVersions; keep > 0 && keep < s.head {
-		marks.Horizon = max(marks.Horizon, min(s.head-keep, oldest))
-	}
+	l.advanceHorizon(marks, oldest)
 	// Marks make log entries too. They follow only those with data, or an idle log would never stop growing.
-	if marks.DurableIndex < s.dataIndex {
+	// But a snapshot may lie after the last of those, and a disk that is low lets no data in until that has replaced the log.
+	if marks.DurableIndex < s.dataIndex || l.cramped() {
 		marks.DurableIndex = max(marks.DurableIndex, l.trimmable())
 	}
 	if s.changed.remembered() > l.options.RememberedKeys {

@@ -148,7 +148,11 @@ func (l *Leader) slowCommits() (count int) {
 
 func (l *Leader) resumeReady() {
 	s := l.state
-	for owner := s.reservations.Ready(); owner != nil; owner = s.reservations.Ready() {
+	for l.cutOff = l.full(); !l.cutOff; l.cutOff = l.full() {
+		owner := s.reservations.Ready()
+		if owner == nil {
+			return
+		}
 		r := s.runs.logged(owner.Serial)
 		l.tryOrWait(r, r.wait.call)
 	}

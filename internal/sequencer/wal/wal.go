@@ -190,8 +190,13 @@ func (l *Log) find(index uint64) (int, bool) {
 
 // Trim deletes the snapshots before the base, and the segments before it beyond Options.KeepBytes.
 // Only one Trim may run at a time.
-func (l *Log) Trim() error {
-	base, names := l.forget()
+func (l *Log) Trim() error { return l.trim(l.options.KeepBytes) }
+
+// TrimAll is Trim with no KeepBytes.
+func (l *Log) TrimAll() error { return l.trim(0) }
+
+func (l *Log) trim(keepBytes int64) error {
+	base, names := l.forget(keepBytes)
 	for _, name := range names {
 		// One at a time, so that a crash leaves no gap between segments.
 		if err := errors.Join(l.fs.Remove(l.path(name)), l.syncDir()); err != nil {
@@ -202,7 +207,7 @@ func (l *Log) Trim() error {
 }
 
 // forget drops needless segments from memory, and returns the base's index and their names.
-func (l *Log) forget() (base uint64, names []string) {
+func (l *Log) forget(keepBytes int64) (base uint64, names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	base = l.base.GetIndex()
@@ -211,7 +216,7 @@ func (l *Log) forget() (base uint64, names []string) {
 	for ; needless < len(l.segments)-1 && l.segments[needless].highest <= base; needless++ {
 		bytes += l.segments[needless].size
 	}
-	for ; needless > 0 && bytes > l.options.KeepBytes; needless-- {
+	for ; needless > 0 && bytes > keepBytes; needless-- {
 		oldest := l.segments[0]
 		for len(l.slots) > 0 && l.slots[0].segment == oldest {
 			if l.uncached > 0 {

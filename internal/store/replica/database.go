@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -108,7 +109,23 @@ func (r *Replica) scan(lower, upper []byte, visit func(key, value []byte) (bool,
 			more, err = visit(rows.Key(), value)
 		}
 	}
-	return errors.Join(err, rows.Close())
+	unreadable := rows.Close()
+	if errors.Is(unreadable, syscall.EIO) && r.staysUnreadable(lower, upper) {
+		r.broken.Store(true)
+	}
+	return errors.Join(err, unreadable)
+}
+
+// staysUnreadable reports whether the disk fails again to read some rows. A bad sector is damage, as wrong bytes are.
+func (r *Replica) staysUnreadable(lower, upper []byte) bool {
+	rows, err := r.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err == nil {
+		for more := rows.First(); more; more = rows.Next() {
+			_, _ = rows.ValueAndErr() // Close has the error
+		}
+		err = rows.Close()
+	}
+	return errors.Is(err, syscall.EIO)
 }
 
 // scanPrefix visits the rows with a prefix, starting at page if that is later.

@@ -214,6 +214,9 @@ func (r *Replica) History(request *pb.HistoryRequest) (*pb.HistoryReply, error) 
 	}
 	reply, size := &pb.HistoryReply{}, 0
 	return reply, r.reading(keys.ShardOfVersion(request.First, len(r.shards)), request.First, request.Last, func(s *shard) error {
+		if s.at.Load().index < request.Index {
+			return BehindError{s.number}
+		}
 		lower := later(historyKey(s.number, request.First), request.Page)
 		return r.scan(lower, historyKey(s.number, request.Last+1), func(key, value []byte) (bool, error) {
 			if committed := key[tablePrefix+8] == 0; !committed && !request.Uncommitted {

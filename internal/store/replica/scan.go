@@ -77,7 +77,7 @@ func (s *scanner) page(request *pb.ScanRequest) (failure error) {
 }
 
 func (s *scanner) try(path string, entry *pb.Entry) error {
-	s.work += nameWork + len(path)*(len(s.search.Globs)+len(s.search.Where))
+	s.work += nameWork + len(path)*(len(s.search.Globs)+len(s.search.Where)) + s.search.GlobBytes
 	leave := s.search.ObeysFile(path)
 	if !leave {
 		largest := uint64(min(scannedFileSize, scannedFileSteps/max(1, s.search.Slowness())))

@@ -2,9 +2,11 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/cluster/storeapi"
@@ -16,10 +18,14 @@ import (
 //
 // It is a mark and sweep. The first walk checks each piece and adds up what is live in each segment. If
 // some segments are less than half live, a second walk moves their pieces to the end, and then they are
-// deleted. Only finished segments take part: those whose every wanted piece had a row before the pass.
+// deleted. It takes the emptiest, and only as many as the disk has room to move. Only finished segments take part: those whose every wanted piece had a row before the pass.
 // A new row can point into one only by taking over from a staged row, so the walks go over those first.
 // The segment in use is finished early if it is mostly garbage, or a quiet store would never give it back.
 type Scrub struct {
+	// Room, if set, returns the disk's free bytes, and whether those are so few that any garbage is worth a move.
+	Room func() (free int64, low bool)
+
+	more     bool
 	replica  *Replica
 	check    bool
 	findings uint64            // of damage, before the pass
@@ -72,13 +78,8 @@ func (s *Scrub) Step() (done bool, err error) {
 	if !s.finishLast() {
 		delete(s.live, s.indexed.segment)
 	}
-	for _, number := range slices.Sorted(maps.Keys(s.live)) {
-		size, err := s.replica.segments.size(number)
-		if err != nil {
-			return false, err
-		} else if s.live[number] > 0 && s.live[number]*2 >= size {
-			delete(s.live, number)
-		}
+	if err := s.choose(); err != nil {
+		return false, err
 	}
 	s.replica.segments.sharing.startEmptying(s.live, s.indexed)
 	if s.moving = len(s.live) > 0; s.moving {
@@ -87,11 +88,48 @@ func (s *Scrub) Step() (done bool, err error) {
 	return !s.moving, nil
 }
 
+// More reports whether the pass has freed some segments, and left others for lack of room.
+func (s *Scrub) More() bool { return s.more && len(s.live) > 0 }
+
+// worthEmptying reports whether enough of a segment is garbage.
+func (s *Scrub) worthEmptying(live, size int64) bool {
+	if _, low := s.room(); low {
+		return live == 0 || live*16 < size*15
+	}
+	return live == 0 || live*2 < size
+}
+
+func (s *Scrub) room() (free int64, low bool) {
+	if s.Room == nil {
+		return math.MaxInt64, false
+	}
+	return s.Room()
+}
+
+// choose leaves in live the segments to empty in this pass. The last of the free space is left to the rows and the log.
+func (s *Scrub) choose() error {
+	free, _ := s.room()
+	free -= free / 8
+	for _, number := range slices.SortedFunc(maps.Keys(s.live), func(a, b uint32) int { return cmp.Or(cmp.Compare(s.live[a], s.live[b]), cmp.Compare(a, b)) }) {
+		size, err := s.replica.segments.size(number)
+		if err != nil {
+			return err
+		}
+		if live := s.live[number]; !s.worthEmptying(live, size) {
+			delete(s.live, number)
+		} else if free -= live; free < 0 {
+			delete(s.live, number)
+			s.more = true
+		}
+	}
+	return nil
+}
+
 // finishLast closes the segment in which the indexed pieces end, if it is worth emptying, and reports whether it ends there too.
 func (s *Scrub) finishLast() bool {
 	const smallestPart = 16 // of a full segment
 	segments := s.replica.segments
-	if s.indexed.offset < segments.limit/smallestPart || s.live[s.indexed.segment]*2 >= int64(s.indexed.offset) {
+	if s.indexed.offset < segments.limit/smallestPart || !s.worthEmptying(s.live[s.indexed.segment], int64(s.indexed.offset)) {
 		return false
 	}
 	s.replica.appending.Lock()

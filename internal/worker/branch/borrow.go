@@ -10,13 +10,15 @@ import "time"
 const (
 	freeMemory = 1 << 20
 	borrowStep = 1 << 20
+	// Names cannot be let go, so they have an allowance of their own. Each takes entryBytes besides its path.
+	freeNames, entryBytes = 4 << 20, 320
 	// slowestParse bounds the CPU time that one byte is charged, since the clock also counts waiting for a CPU.
 	slowestParse = 50 * time.Nanosecond
 )
 
 // owing returns what the branch must have borrowed to hold more bytes besides what it holds.
 func (s *space) owing(more int64) int64 {
-	return (max(0, s.memory+s.drafts+s.retained+s.values+s.searches+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
+	return (max(0, s.memory+s.drafts+s.retained+s.values+s.searches+max(0, s.names-freeNames)+more-freeMemory) + borrowStep - 1) / borrowStep * borrowStep
 }
 
 // afford borrows what it takes to hold more bytes, until the current call ends.
@@ -44,4 +46,12 @@ func (b *Branch) parsing(bytes int64) (done func()) {
 			b.options.Charge(min(b.world.Now().Sub(start), time.Duration(bytes)*slowestParse))
 		}
 	}
+}
+
+// affordNames is afford for entries that are about to be added.
+func (s *space) affordNames(more int64) error {
+	if s.names+more <= freeNames {
+		return nil
+	}
+	return s.afford(more)
 }

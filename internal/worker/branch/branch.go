@@ -129,7 +129,12 @@ type Branch struct {
 	space space
 	guard guardState
 	pause pause
-	owed  map[string]bool // stale names that a repair has yet to read again
+
+	// What a repair has yet to read again, and the names whose writes it dropped.
+	owed, dropped map[string]bool
+	owedSearches  []*recordedSearch
+	// excused holds the files whose reads a rule excused before the branch last moved past them.
+	excused map[string]bool
 }
 
 var _ agent.Calls = (*Branch)(nil)
@@ -152,7 +157,8 @@ func (b *Branch) clear() {
 	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
 	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
-	b.space.retained, b.space.values = 0, 0
+	b.dropped, b.owedSearches, b.excused = nil, nil, nil
+	b.space.retained, b.space.values, b.space.names = 0, 0, 0
 	b.searches, b.space.searches = nil, 0
 	b.pause = pause{lastKey: b.world.Now()}
 }
@@ -187,6 +193,9 @@ var (
 func (b *Branch) enter(program func() string) error {
 	b.mu.Lock()
 	b.program = program
+	if tenant := b.world.Settings().Tenants[b.options.Tenant.GetName()]; tenant != nil {
+		b.rules.Tenant = tenant // its prefixes bind from when they are set
+	}
 	switch {
 	case b.failure != nil:
 		return b.failure

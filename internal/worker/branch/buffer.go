@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	blockSize    = 64 << 10  // the unit of the spill file
 	fileMemory   = 256 << 10 // a larger file is spilled
 	branchMemory = 8 << 20   // once a branch holds this much, every growing file is spilled
 	draftMemory  = 256 << 20 // what typed edits and diffs may hold, since they cannot spill
@@ -34,6 +33,7 @@ type space struct {
 	// Bytes in memory: of written files, of drafts, of fetched content, and of messages and context values.
 	memory, drafts, retained, values int64
 	searches                         int64 // of their results
+	names                            int64 // of its entries
 	borrowed                         int64 // from the share
 
 	spill  Spill
@@ -94,23 +94,8 @@ func (s *space) close() {
 type buffer struct {
 	size   int64
 	memory []byte
-	blocks []int64
+	blocks []block
 	lent   bool // a cache may hold the memory, so it is copied before a write
-}
-
-func blocksFor(size int64) int { return int((size + blockSize - 1) / blockSize) }
-
-// transfer reads or writes p at an offset that has its blocks.
-func (b *buffer) transfer(p []byte, offset int64, move func([]byte, int64) (int, error)) error {
-	for len(p) > 0 {
-		within := offset % blockSize
-		n, err := move(p[:min(int64(len(p)), blockSize-within)], b.blocks[offset/blockSize]+within)
-		if err != nil {
-			return fmt.Errorf("the worker's scratch space: %w", err)
-		}
-		p, offset = p[n:], offset+int64(n)
-	}
-	return nil
 }
 
 // read fills p, which must lie inside the buffer.
@@ -119,14 +104,24 @@ func (b *buffer) read(s *space, p []byte, offset int64) error {
 		copy(p, b.memory[offset:])
 		return nil
 	}
-	return b.transfer(p, offset, s.spill.ReadAt)
+	return s.readBlocks(b.blocks, p, offset)
 }
 
-// write writes p, after filling any gap before it with zeros.
+// write writes p, after filling any gap before it with zeros. If it fails, the buffer has its former size.
 func (b *buffer) write(s *space, p []byte, offset int64) error {
-	if err := b.resize(s, max(b.size, offset)); err != nil {
-		return err
+	before := b.size
+	err := b.resize(s, max(b.size, offset))
+	if err == nil {
+		err = b.put(s, p, offset)
 	}
+	if err != nil {
+		b.cut(s, before)
+	}
+	return err
+}
+
+// put writes p at or before the buffer's end.
+func (b *buffer) put(s *space, p []byte, offset int64) error {
 	if b.lent {
 		b.memory, b.lent = slices.Clone(b.memory), false
 	}
@@ -136,7 +131,7 @@ func (b *buffer) write(s *space, p []byte, offset int64) error {
 	}
 	if len(b.blocks) == 0 {
 		copy(b.memory[offset:], p)
-	} else if err := b.transfer(p, offset, s.spill.WriteAt); err != nil {
+	} else if err := s.writeBlocks(b.blocks, b.size, p, offset); err != nil {
 		return err
 	}
 	b.size = max(b.size, end)
@@ -157,27 +152,26 @@ func (b *buffer) reserve(s *space, size int64) error {
 		s.memory += more
 		return nil
 	}
-	var blocks []int64
-	for len(b.blocks)+len(blocks) < blocksFor(size) {
-		block, err := s.allocate()
+	blocks := b.blocks
+	for len(blocks) < blocksFor(size) {
+		offset, err := s.allocate()
 		if err != nil {
 			return err
 		}
-		blocks = append(blocks, block)
+		blocks = append(blocks, block{offset: offset})
 	}
-	spilled := buffer{size: b.size, blocks: append(b.blocks, blocks...)}
-	if err := spilled.transfer(b.memory, 0, s.spill.WriteAt); err != nil {
-		s.free = append(s.free, blocks...)
+	if err := s.writeBlocks(blocks, 0, b.memory, 0); err != nil {
+		s.giveBack(blocks)
 		return err
 	}
 	s.memory -= int64(len(b.memory))
-	*b = spilled
+	*b = buffer{size: b.size, blocks: blocks}
 	return nil
 }
 
-var zeros [blockSize]byte
+var zeros [runSize]byte
 
-// resize cuts the buffer, or extends it with zeros.
+// resize cuts the buffer, or extends it with zeros. If it fails, the buffer is as it was.
 func (b *buffer) resize(s *space, size int64) error {
 	if size < b.size {
 		b.cut(s, size)
@@ -186,8 +180,9 @@ func (b *buffer) resize(s *space, size int64) error {
 			return err
 		}
 	}
-	for b.size < size {
-		if err := b.write(s, zeros[:min(blockSize, size-b.size)], b.size); err != nil {
+	for before := b.size; b.size < size; {
+		if err := b.put(s, zeros[:min(runSize, size-b.size)], b.size); err != nil {
+			b.cut(s, before)
 			return err
 		}
 	}
@@ -200,7 +195,7 @@ func (b *buffer) cut(s *space, size int64) {
 		s.memory -= b.size - size
 		b.memory = append([]byte(nil), b.memory[:size]...)
 	} else {
-		s.free = append(s.free, b.blocks[blocksFor(size):]...)
+		s.giveBack(b.blocks[blocksFor(size):])
 		b.blocks = b.blocks[:blocksFor(size)]
 	}
 	b.size = size

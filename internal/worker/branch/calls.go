@@ -55,6 +55,7 @@ func (b *Branch) removeHollow(path string) error {
 	dirs, err := b.walk(top)
 	for _, e := range dirs {
 		b.set(e, nil, false)
+		b.notice(e.path)
 	}
 	return err
 }

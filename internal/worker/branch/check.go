@@ -47,6 +47,10 @@ func (b *Branch) inherit(from *Branch) error {
 	b.moveTo(from.version)
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
+	b.excused = map[string]bool{}
+	for _, path := range from.sealed.Excused {
+		b.excused[path] = true
+	}
 	if err := b.inheritSearches(from); err != nil {
 		return err
 	}
@@ -54,7 +58,7 @@ func (b *Branch) inherit(from *Branch) error {
 	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
 	for _, old := range from.entries {
 		e := b.entryAt(old.path)
-		e.base, e.reliance, e.dirRead = old.base, old.reliance, old.dirRead
+		e.base, e.reliance, e.dirRead, e.mergedAt = old.base, old.reliance, old.dirRead, old.mergedAt
 		e.namesRead, e.listing, e.listedAt = old.namesRead, old.listing, old.listedAt
 		b.space.retained += int64(len(e.base.GetContent()))
 		if from.sealed.spared[old] {
@@ -85,6 +89,7 @@ func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
 	e, old := b.paths[m.Key], from.paths[m.Key].file
 	f := &file{mode: old.mode, mtimeNs: old.mtimeNs, byEntry: old.byEntry}
 	b.set(e, f, false)
+	f.writtenNs = old.writtenNs
 	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
 	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {
 		f.origin = origin{lent{sealedFile: sealedFile{from, old}}, m.Key, &pb.Entry{Kind: pb.Entry_FILE, Size: uint64(old.size())}}
@@ -115,7 +120,7 @@ func (b *Branch) catchUp() error {
 	switch err := r.run(b.guard.Guard); {
 	case errors.Is(err, ErrCannotRepair):
 		return &Conflict{r.changed}
-	case err != nil || len(r.stale) == 0:
+	case err != nil || len(r.stale) == 0 && !r.hidden:
 		return err
 	}
 	// What merged is served again, and did not cause the conflict.

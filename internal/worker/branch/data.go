@@ -28,6 +28,7 @@ var errEmptyKey = withErrno(errors.New("the name is empty"), syscall.EINVAL)
 type data struct {
 	// In the order made. One whose key has been cleared is cancelled.
 	mutations []*pb.Mutation
+	cancelled int
 	// The live mutations of each context key, counter and mailbox, by its name with its kind.
 	byName map[string][]*pb.Mutation
 	space  *space
@@ -39,14 +40,17 @@ type data struct {
 }
 
 func (d *data) add(kind string, m *pb.Mutation) error {
-	size := int64(len(m.Key) + len(m.Value))
+	if d.cancelled > len(d.mutations)/2 {
+		d.mutations, d.cancelled = slices.DeleteFunc(d.mutations, func(m *pb.Mutation) bool { return m.Key == "" }), 0
+	}
+	size, count := int64(len(m.Key)+len(m.Value)), int64(len(d.mutations)-d.cancelled+1)
 	err := limits.Check("a value's size", int64(len(m.Value)), limits.ValueSize)
 	if !d.oversize {
 		err = cmp.Or(err,
 			limits.Check("the size of one attempt's messages and context values", d.space.values+size, limits.LoggedBytes),
-			limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), limits.CommitPaths))
+			limits.Check("the number of one attempt's changes", count, limits.CommitPaths))
 	} else if err == nil {
-		err = limits.Check("the number of one attempt's changes", int64(len(d.mutations)+1), maxEntries)
+		err = limits.Check("the number of one attempt's changes", count, maxEntries)
 	}
 	if err != nil {
 		return withErrno(err, syscall.EFBIG)
@@ -58,7 +62,11 @@ func (d *data) add(kind string, m *pb.Mutation) error {
 		d.byName = map[string][]*pb.Mutation{}
 	}
 	d.mutations, d.space.values = append(d.mutations, m), d.space.values+size
-	d.byName[kind+m.Key] = append(d.byName[kind+m.Key], m)
+	at := len(d.byName[kind+m.Key])
+	if m.Op == pb.Mutation_RECEIVE { // see pending
+		at = 0
+	}
+	d.byName[kind+m.Key] = slices.Insert(d.byName[kind+m.Key], at, m)
 	return nil
 }
 
@@ -79,6 +87,7 @@ func (d *data) cancel(name string, drop func(*pb.Mutation) bool) {
 func (d *data) void(m *pb.Mutation) {
 	d.space.values -= int64(len(m.Key) + len(m.Value))
 	m.Key, m.Value = "", nil
+	d.cancelled++
 }
 
 // read records the read of a key that belongs to no path. The caller then asks b.snapshot, which may have moved.
@@ -235,6 +244,7 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 		if err := b.read(keys.ContextRange(prefix), contextKind+keys.Parent(prefix)+"*"); err != nil {
 			return nil, err
 		}
+		b.payContext(prefix)
 		committed, err := b.contextValues(prefix)
 		if err != nil {
 			return nil, err

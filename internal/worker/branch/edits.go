@@ -7,6 +7,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
+	"github.com/branchyard/branchyard/internal/workspace/merge/format"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
 
@@ -40,6 +41,14 @@ func (b *Branch) match(path string) (policy.Match, error) {
 	return b.guess(path), nil
 }
 
+// formatOf returns the format in which typed calls read a file's entries, whether or not a change to it can merge.
+func (b *Branch) formatOf(path string) string {
+	if rule := b.guess(path).Rule; rule.Kind == merge.Keys {
+		return rule.Format
+	}
+	return format.OfFile(baseName(path))
+}
+
 // draftOf returns the draft that holds a regular file's content, making one if need be.
 func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 	if f.isLink() {
@@ -59,6 +68,7 @@ func (b *Branch) draftOf(f *file) (*merge.Draft, error) {
 		}
 		base = b.originOf(e)
 	}
+	match.Rule.Format = b.formatOf(e.path)
 	start := int64(0)
 	if base.stored != nil && f.origin.stored == base.stored && (f.own.size == 0 || match.Rule.Kind == merge.Append) {
 		start = base.size()
@@ -95,7 +105,7 @@ func (b *Branch) findDraft(path string) (*entry, *merge.Draft, error) {
 	case e.isDir():
 		return nil, nil, syscall.EISDIR
 	case !e.isFile():
-		return e, merge.NewDraft(merge.Rule{}, rope.Rope{}), nil
+		return e, merge.NewDraft(merge.Rule{Format: b.formatOf(path)}, rope.Rope{}), nil
 	}
 	draft, err := b.draftOf(b.fileOf(e))
 	if err != nil {
@@ -135,6 +145,13 @@ func (b *Branch) charge(f *file, more int) error {
 func (b *Branch) edited(f *file) {
 	b.touch(f)
 	b.notice(f.entry.path)
+}
+
+// setByEntry notes that a typed call has set some entries. They are recorded, since a later write may drop the draft.
+func (b *Branch) setByEntry(e *entry, names []string) {
+	b.dependOn(e, names)
+	e.file.byEntry = true
+	b.edited(e.file)
 }
 
 // findToEdit returns the regular file at a path, creating it if need be.
@@ -208,8 +225,8 @@ func (b *Branch) SetLine(path string, number int, text string) error {
 			b.dependOn(e, nil)
 			return withErrno(errNoSuchLine, syscall.EINVAL)
 		}
-		e.file.byEntry = true
-		b.edited(e.file)
+		_, _, names := draft.Line(int64(number))
+		b.setByEntry(e, names)
 		return nil
 	})
 }
@@ -249,8 +266,8 @@ func (b *Branch) SetEntry(path, key, value string) error {
 			return withErrno(err, syscall.EINVAL)
 		}
 		if e.isFile() {
-			e.file.byEntry = true
-			b.edited(e.file)
+			_, _, names, _ := draft.Entry(key) // an error leaves no names
+			b.setByEntry(e, names)
 			return nil
 		}
 		return b.editFile(path, draft.Content().Bytes())

@@ -27,6 +27,9 @@ type Effects struct {
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64
 
+	// WritePrefixes are the tenant's, as they were when the changes were held against them.
+	WritePrefixes []string
+
 	// The files for which Base stands in for File, unless something reads them strictly after all.
 	spared map[*entry]bool
 }
@@ -78,6 +81,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	}
 	s.gatherReads()
 	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
+	effects.WritePrefixes = b.rules.Tenant.GetWritePrefixes()
 	effects.LoggedBytes += b.space.values
 	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
 		return nil, err
@@ -156,7 +160,7 @@ func (s *sealer) settleRewrite(e *entry) error {
 	case change != nil:
 		s.spare(e)
 		s.effects.Merged = append(s.effects.Merged, e.path)
-		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change})
+		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change, MtimeNs: e.file.commitTime()})
 		return s.account(e.path, change.SizeVT())
 	case e.file.mode == e.base.Mode && e.file.byEntry:
 		if same, err := s.sameContent(e.file, s.originOf(e)); same || err != nil {
@@ -186,7 +190,10 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 		}
 		if match.Rule.Kind == merge.Append {
 			text := make([]byte, f.own.size)
-			return edit.Append(e.base.Version, e.base.Size, text), f.own.read(&s.space, text, 0)
+			if change := edit.Append(e.base.Version, e.base.Size, text); edit.Validate(change) == nil {
+				return change, f.own.read(&s.space, text, 0)
+			}
+			return nil, nil
 		}
 	}
 	if (f.draft == nil || f.draftFor != e) && !s.space.fitsDraft(f.size()+int64(e.base.Size)) {
@@ -226,11 +233,10 @@ func (s *sealer) gatherReads() {
 		if s.effects.spared[e] {
 			reads = append(reads, keys.Base(e.path))
 		}
-		if s.effects.spared[e] && e.reliance < strict {
-			if e.reliance == excusable {
-				s.effects.Excused = append(s.effects.Excused, e.path)
-			}
-		} else if e.reliance != unread {
+		if s.effects.spared[e] && e.reliance == excusable || s.excused[e.path] {
+			s.effects.Excused = append(s.effects.Excused, e.path)
+		}
+		if e.reliance == strict || e.reliance != unread && !s.effects.spared[e] {
 			reads = append(reads, keys.File(e.path))
 		}
 		if e.dirRead {

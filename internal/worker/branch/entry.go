@@ -51,8 +51,14 @@ type entry struct {
 	file    *file
 	// A typed call replaced the file, so the change never merges.
 	replaced bool
-	// A file from the workspace has been put here, so whatever file ends up here is not scratch.
+	// A file from the workspace has been put here, so it is not scratch, nor is one that is renamed over it.
+	// If it came by a rename from origin, it is only a backup while that path has a file again.
 	tracked bool
+	origin  *entry
+	// The other ends of the renames of such files to and from here. A repair drops all of them or none.
+	renames []*entry
+	// The branch's change has been merged here with another run's, at this version.
+	mergedAt uint64
 	// The entries directly under it whose names the branch added or removed, or that lead to such entries.
 	children map[string]*entry
 	mtimeNs  int64 // when the branch last changed a directory's names
@@ -88,6 +94,7 @@ func (b *Branch) entryAt(path string) *entry {
 		}
 		e, b.spare = &b.spare[0], b.spare[1:]
 		e.path = path
+		b.space.names += int64(len(path) + entryBytes)
 		if path == "" {
 			e.base = rootDir
 		}
@@ -96,8 +103,14 @@ func (b *Branch) entryAt(path string) *entry {
 	return e
 }
 
-func (b *Branch) checkRoom() error {
-	return withErrno(limits.Check("the number of paths that one attempt uses", int64(len(b.entries)), maxEntries), syscall.ENOSPC)
+func (b *Branch) checkRoom() error { return b.checkRoomFor(0, 0) }
+
+// checkRoomFor accepts so many more entries, whose paths have so many bytes.
+func (b *Branch) checkRoomFor(entries, bytes int) error {
+	if err := limits.Check("the number of paths that one attempt uses", int64(len(b.entries)+entries), maxEntries); err != nil {
+		return withErrno(err, syscall.ENOSPC)
+	}
+	return b.space.affordNames(int64(entries*entryBytes + bytes))
 }
 
 // rely records a read of File(path).

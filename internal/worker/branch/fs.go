@@ -61,15 +61,28 @@ func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
 func (f FS) Restat(path string) (agent.Info, error) {
 	b := f.Branch
 	return call(b, nil, "stat", path, func() (agent.Info, error) {
-		if b.owed[path] {
-			defer func() { b.owed[path] = true }()
-		}
+		defer b.stillOwing(path)()
 		found, err := b.findFile(path, excusable)
 		if err != nil {
 			return agent.Info{}, err
 		}
 		return found.info(), nil
 	})
+}
+
+// StillDir reports whether a directory is one yet, when no program has asked. It records the read, and leaves it owed if not.
+func (f FS) StillDir(path string) bool {
+	b := f.Branch
+	stays, _ := call(b, nil, "stat", path, func() (bool, error) {
+		restore := b.stillOwing(path)
+		e, err := b.find(path, excusable)
+		if err != nil || !e.isDir() {
+			restore()
+			return false, err
+		}
+		return true, nil
+	})
+	return stays
 }
 
 // Fail ends the branch, for an error that its program cannot be told of.

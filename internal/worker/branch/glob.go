@@ -1,12 +1,15 @@
 package branch
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -22,8 +25,14 @@ type Match struct {
 func (b *Branch) Glob(pattern string) ([]Match, error) {
 	return call(b, nil, "match", pattern, func() (matches []Match, err error) {
 		pattern = strings.Trim(strings.TrimPrefix(pattern, "./"), "/")
-		if !doublestar.ValidatePattern(pattern) {
+		if err := limits.Check("a pattern's length", int64(len(pattern)), limits.PathLength); err != nil {
+			return nil, err
+		} else if !doublestar.ValidatePattern(pattern) {
 			return nil, doublestar.ErrBadPattern
+		}
+		alternatives, err := expandBraces(pattern)
+		if err != nil {
+			return nil, err
 		}
 		top := pattern
 		if !IsLiteral(pattern) {
@@ -34,7 +43,11 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 		}
 		var visit func(path string, isDir, inside bool) error
 		visit = func(path string, isDir, inside bool) error {
-			inside = inside || path == pattern || (path != "" && doublestar.MatchUnvalidated(pattern, path))
+			if b.ctx.Err() != nil {
+				return errOver
+			}
+			inside = inside || path == pattern ||
+				path != "" && slices.ContainsFunc(alternatives, func(plain string) bool { return doublestar.MatchUnvalidated(plain, path) })
 			if !isDir {
 				if inside {
 					e, err := b.find(path, strict)
@@ -64,3 +77,48 @@ func (b *Branch) Glob(pattern string) ([]Match, error) {
 
 // IsLiteral reports whether a pattern names just one path.
 func IsLiteral(pattern string) bool { return !strings.ContainsAny(pattern, `*?[{\`) }
+
+// maxAlternatives bounds the patterns that one with braces stands for.
+const maxAlternatives = 1024
+
+// expandBraces returns the patterns that a valid one stands for. Matching one that has braces can take exponential time.
+func expandBraces(pattern string) (plain []string, err error) {
+	for todo := []string{pattern}; len(todo) > 0; {
+		pattern, todo = todo[len(todo)-1], todo[:len(todo)-1]
+		cuts := firstBraces(pattern)
+		if cuts == nil {
+			plain = append(plain, pattern)
+		}
+		for i := 1; i < len(cuts); i++ {
+			todo = append(todo, pattern[:cuts[0]]+pattern[cuts[i-1]+1:cuts[i]]+pattern[cuts[len(cuts)-1]+1:])
+		}
+		if len(plain)+len(todo) > maxAlternatives {
+			return nil, fmt.Errorf("%w: a pattern's braces may stand for %d patterns at most", limits.ErrExceeded, maxAlternatives)
+		}
+	}
+	return plain, nil
+}
+
+// firstBraces returns where a pattern's first group opens, where its commas are, and where it closes.
+func firstBraces(pattern string) (cuts []int) {
+	depth, inClass := 0, false
+	for i := 0; i < len(pattern); i++ {
+		switch c := pattern[i]; {
+		case c == '\\':
+			i++
+		case inClass || c == '[':
+			inClass = c != ']'
+		case c == '{':
+			if depth++; depth == 1 {
+				cuts = append(cuts, i)
+			}
+		case c == ',' && depth == 1:
+			cuts = append(cuts, i)
+		case c == '}':
+			if depth--; depth == 0 {
+				return append(cuts, i)
+			}
+		}
+	}
+	return nil
+}

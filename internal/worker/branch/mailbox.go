@@ -101,14 +101,7 @@ func (d *data) takeCommitted(mailbox string) error {
 		receive.Amount++
 		return nil
 	}
-	receive := &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: mailbox, Amount: 1}
-	if err := d.add(mailboxKind, receive); err != nil {
-		return err
-	}
-	all := d.byName[mailboxKind+mailbox]
-	copy(all[1:], all)
-	all[0] = receive
-	return nil
+	return d.add(mailboxKind, &pb.Mutation{Op: pb.Mutation_RECEIVE, Key: mailbox, Amount: 1})
 }
 
 // takeOwn cancels the branch's oldest send to a mailbox, and returns its message.

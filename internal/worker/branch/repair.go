@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
@@ -71,6 +70,7 @@ func (r *repair) run(guard Guard) error {
 		return lostWriteError{}
 	}
 	spared := r.sealed.spared
+	r.written = writtenNames(r.sealed.Mutations)
 	r.dependOnEntriesSet()
 	r.guard, r.sealed = guardState{Guard: guard, checked: r.world.Now()}, nil
 	head, changed, err := r.recheck()
@@ -82,7 +82,7 @@ func (r *repair) run(guard Guard) error {
 	}
 	r.changed, r.changedAt = changed, make(map[keys.Key]uint64, len(changed))
 	for _, s := range changed {
-		r.changedAt[s.Key] = max(1, s.Version)
+		r.changedAt[s.Key] = 1 + s.Version
 	}
 	if r.changedAt[keys.Policy()] != 0 {
 		return ErrCannotRepair
@@ -95,14 +95,17 @@ func (r *repair) run(guard Guard) error {
 	}
 	r.before = r.snapshot
 	r.moveTo(max(head, r.version)) // a deposed leader may answer as of an older version
-	r.owed = map[string]bool{}
+	r.owed, r.dropped, r.owedSearches = map[string]bool{}, map[string]bool{}, nil
 	for _, e := range r.entries {
 		if err := r.refresh(e, spared[e]); err != nil {
 			return err
 		}
 	}
-	r.refreshData()
+	if err := cmp.Or(r.dropRenames(), r.dropListedWrites()); err != nil {
+		return err
+	}
 	r.forgetStaleSearches()
+	r.refreshData()
 	return nil
 }
 
@@ -132,29 +135,36 @@ func (b *Branch) recheck() (head uint64, stale []*pb.Stale, err error) {
 	return g.Judge.Reserve(b.ctx, wanted, b.version, served)
 }
 
-// Owed returns the stale names that the agent has not read again since the repair began.
-func (b *Branch) Owed() []string {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return slices.Sorted(maps.Keys(b.owed))
-}
-
 type repair struct {
 	*Branch
-	before    Snapshot
-	changed   []*pb.Stale
+	before  Snapshot
+	changed []*pb.Stale
+	// changedAt is one more than the version that changed each stale key, which is 0 if nobody knows it.
 	changedAt map[keys.Key]uint64
+	written   map[string]bool // by the sealed branch
+	halves    []half
 	stale     []agent.Stale
+	hidden    bool // something is stale that the tenant may not see
 	diffBytes int
 }
 
-func (r *repair) owe(name string, version uint64, diff string) {
+// A half is the other end of a rename whose one end was dropped.
+type half struct {
+	*entry
+	changedAt uint64
+}
+
+// owe tells the agent of a name that is stale, and whose writes are dropped.
+func (r *repair) owe(name string, changedAt uint64, diff string) {
 	if r.diffBytes += len(diff); r.diffBytes > diffBytes {
 		diff = ""
 	}
+	if r.written[name] {
+		r.dropped[name] = true
+	}
 	if !r.owed[name] {
 		r.owed[name] = true
-		r.stale = append(r.stale, agent.Stale{Path: name, Version: version, Diff: diff})
+		r.stale = append(r.stale, agent.Stale{Path: name, Version: changedAt - 1, Diff: diff})
 	}
 }
 
@@ -182,10 +192,39 @@ func (r *repair) refresh(e *entry, spared bool) error {
 	if version == 0 {
 		return nil
 	}
-	if e.dir || len(e.children) > 0 || r.removedAround(keys.Parent(e.path)) {
+	if r.inChangedDirs(e) {
 		return ErrCannotRepair
 	}
 	return r.refreshFile(e, version, spared)
+}
+
+func (r *repair) inChangedDirs(e *entry) bool {
+	return e.dir || len(e.children) > 0 || r.removedAround(keys.Parent(e.path))
+}
+
+func (r *repair) noteHalves(dropped *entry, changedAt uint64) {
+	for _, other := range dropped.renames {
+		r.halves = append(r.halves, half{other, changedAt})
+	}
+}
+
+// dropRenames drops the other ends of the renames that have lost one. The file would otherwise be at both, or at neither.
+func (r *repair) dropRenames() error {
+	for i := 0; i < len(r.halves); i++ {
+		h := r.halves[i]
+		if !h.changed {
+			continue
+		} else if r.inChangedDirs(h.entry) {
+			return ErrCannotRepair
+		}
+		old := *h.entry
+		r.forget(h.entry)
+		r.unlink(&old)
+		if r.noteHalves(&old, h.changedAt); r.written[h.path] {
+			r.owe(h.path, h.changedAt, "")
+		}
+	}
+	return nil
 }
 
 func (r *repair) refreshFile(e *entry, version uint64, spared bool) error {
@@ -201,13 +240,25 @@ func (r *repair) refreshFile(e *entry, version uint64, spared bool) error {
 	// The edit merges again only if the file has seen nothing but merged edits, as at a commit.
 	if spared && level < strict && now.stored.Kind == pb.Entry_FILE && now.stored.BaseVersion == before.stored.BaseVersion {
 		r.learn(e.path, now.stored, level)
-		if !old.changed {
+		if r.excused == nil {
+			r.excused = map[string]bool{}
+		}
+		if r.excused[e.path] = r.excused[e.path] || level == excusable; !old.changed {
 			return nil
 		}
-		if merged, err := r.carry(e, old.file, before); merged || err != nil {
+		if merged, err := r.carry(e, old.file, before); err != nil {
 			return err
+		} else if merged {
+			e.mergedAt, e.renames = now.stored.Version, old.renames
+			return nil
 		}
 		r.forget(e)
+	}
+	delete(r.excused, e.path)
+	r.noteHalves(&old, version)
+	if !r.rules.CanSee(e.path) { // only the runtime has read it, and does so again at the next seal
+		r.hidden = true
+		return nil
 	}
 	diff, err := r.diff(before, now)
 	r.owe(e.path, version, diff)
@@ -262,11 +313,15 @@ func (b *Branch) mergeInto(e *entry, rule merge.Rule, base, ours []byte) (bool, 
 		return false, err
 	}
 	defer b.parsing(int64(len(base) + len(ours) + len(theirs)))()
-	if merged, err := merge.Files(rule, base, ours, theirs); err == nil {
+	merged, conflict := merge.Files(rule, base, ours, theirs)
+	if conflict == nil {
+		// What the other side has done too is no longer in the edit, which must not land if that is undone.
+		if shared := merge.Absorbed(rule, base, ours, theirs, merged); len(shared) > 0 {
+			b.dependOn(e, shared)
+		}
 		_, err = b.rewrite(e, merged)
-		return true, err
 	}
-	return false, nil
+	return conflict == nil, err
 }
 
 func (r *repair) diff(before, after origin) (string, error) {
@@ -291,6 +346,46 @@ func (r *repair) diff(before, after origin) (string, error) {
 	return merge.Unified(names[0], names[1], texts[0], texts[1]), nil
 }
 
+// dropListedWrites drops the writes to context keys that the agent saw in a listing, and that another run has changed.
+func (r *repair) dropListedWrites() error {
+	for _, m := range r.data.mutations {
+		var changedAt uint64
+		if m.Key != "" && kindOf(m) == contextKind {
+			keys.Changed(m, func(key keys.Key, _ bool) { changedAt = max(changedAt, r.changedAt[key]) })
+		}
+		if changedAt == 0 || r.changedAt[keys.Context(m.Key)] != 0 {
+			continue
+		}
+		var versions [2]uint64
+		for i, at := range []Snapshot{r.before, r.snapshot} {
+			listed, err := at.ContextList(r.ctx, m.Key, false)
+			if err != nil {
+				return r.fail(err)
+			} else if len(listed) > 0 && listed[0].Name == m.Key {
+				versions[i] = listed[0].Version
+			}
+		}
+		if name := contextKind + m.Key; versions[0] != versions[1] {
+			r.data.cancel(name, func(*pb.Mutation) bool { return true })
+			r.owe(name, 1+versions[1], "")
+		}
+	}
+	return nil
+}
+
+// forgetStaleSearches drops the searches whose results have changed, and owes them.
+func (r *repair) forgetStaleSearches() {
+	r.searches = slices.DeleteFunc(r.searches, func(s *recordedSearch) bool {
+		changedAt := r.changedAt[s.key]
+		if changedAt != 0 {
+			r.space.searches -= s.memory
+			r.owedSearches = append(r.owedSearches, s)
+			r.stale = append(r.stale, agent.Stale{Path: s.Name(), Version: changedAt - 1})
+		}
+		return changedAt != 0
+	})
+}
+
 // refreshData forgets the stale keys that belong to no entry, and the changes that rested on them.
 func (r *repair) refreshData() {
 	r.otherReads = slices.DeleteFunc(r.otherReads, func(key keys.Key) bool {
@@ -300,8 +395,10 @@ func (r *repair) refreshData() {
 		}
 		delete(r.otherNames, key)
 		r.readCount--
-		r.data.cancel(name, func(m *pb.Mutation) bool { return m.Op != pb.Mutation_ADD_COUNTER && m.Op != pb.Mutation_SEND })
-		r.owe(name, version, "")
+		if !slices.ContainsFunc(r.owedSearches, func(s *recordedSearch) bool { return s.key == key }) {
+			r.data.cancel(name, func(*pb.Mutation) bool { return true })
+			r.owe(name, version, "")
+		}
 		return true
 	})
 }

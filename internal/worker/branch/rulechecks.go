@@ -40,16 +40,16 @@ func (b *Branch) RuleOf(path string) policy.Match {
 	return b.guess(path)
 }
 
-// MergedUnder returns the rewritten files that have this check, and that others have changed since the agent began.
-func (b *Branch) MergedUnder(check string) (stale []*pb.Stale) {
+// MergedUnder returns the rewritten files that have this check, and whose changes have been merged with another run's.
+func (b *Branch) MergedUnder(check string) (stale []*pb.Stale, paths []string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range b.entries {
-		if b.hasRuleCheck(e) && b.guess(e.path).Check == check && e.base.Version > b.Origin() {
-			stale = append(stale, &pb.Stale{Key: keys.Base(e.path), Version: e.base.Version})
+		if b.hasRuleCheck(e) && b.guess(e.path).Check == check && e.mergedAt != 0 {
+			stale, paths = append(stale, &pb.Stale{Key: keys.Base(e.path), Version: e.mergedAt}), append(paths, e.path)
 		}
 	}
-	return stale
+	return stale, paths
 }
 
 // limitMerges keeps edits from merging where no name of an entry would show the harm: under a rule whose check

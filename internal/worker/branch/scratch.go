@@ -17,7 +17,9 @@ type Ignored struct {
 }
 
 // isTracked reports whether the file at an entry counts as one that was in the workspace, and so is never scratch.
-func (e *entry) isTracked() bool { return e.tracked || e.wasFile() }
+func (e *entry) isTracked() bool {
+	return e.wasFile() || e.tracked && (e.origin == nil || e.origin.file == nil)
+}
 
 // checkTrackable refuses to move a file from the workspace into .git, where it could neither land nor be dropped.
 func checkTrackable(source, target *entry) error {
@@ -36,6 +38,9 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 		if e.file == nil || e.isTracked() {
 			continue
 		}
+		if b.ctx.Err() != nil {
+			return nil, Ignored{}, errOver
+		}
 		if matcher == nil {
 			matcher, scratch = gitignore.New(b.readIgnoreFile), map[*entry]bool{}
 		}
@@ -53,6 +58,7 @@ func (b *Branch) findScratch() (scratch map[*entry]bool, ignored Ignored, err er
 }
 
 func (b *Branch) readIgnoreFile(path string) ([]byte, error) {
+	defer b.stillOwing(path)()
 	// Its read is excused if the rule says so, like that of any file which git would open in the mount.
 	e, err := b.resolve(path, excusable)
 	if err != nil || !e.isFile() || b.fileOf(e).isLink() {

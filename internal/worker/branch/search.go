@@ -3,6 +3,7 @@ package branch
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -30,6 +31,24 @@ type recordedSearch struct {
 	key    keys.Key
 	scope  []keys.Key
 	memory int64
+	// own says of each changed path that the search came to whether the ignore files let it through.
+	own map[ownPath]bool
+}
+
+type ownPath struct {
+	path string
+	kind agent.HitKind
+}
+
+// differs returns a path at which the result, with the branch's changes, is no longer what was given, or "".
+func (s *recordedSearch) differs() string {
+	first := s.Differs()
+	for p, kept := range s.own {
+		if (first == "" || p.path < first) && s.Keeps(p.path, p.kind) != kept {
+			first = p.path
+		}
+	}
+	return first
 }
 
 var _ agent.Searcher = (*Branch)(nil)
@@ -65,10 +84,10 @@ func (b *Branch) Search(query agent.Query) ([]agent.Hit, error) {
 // describe adds to a query whatever else decides its result.
 func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error) {
 	spec := &pb.Search{Query: query.Fields()}
-	if tenant := b.options.Tenant; !b.rules.CanRead("") {
+	if tenant := b.rules.Tenant; !b.rules.CanRead("") {
 		spec.Readable = slices.Concat(tenant.ReadPrefixes, tenant.WritePrefixes)
 	}
-	compiled, err := search.Compile(spec)
+	compiled, err := search.CompileNew(spec, query)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -111,12 +130,12 @@ func (b *Branch) relyOnOwn(e *entry) {
 }
 
 // searchSnapshot answers a search without the branch's changes, and records it.
-func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*search.Result, []agent.Hit, error) {
+func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*recordedSearch, []agent.Hit, error) {
 	description, err := spec.MarshalVT()
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &recordedSearch{key: keys.Search(string(description)), scope: compiled.Scope()}
+	s := &recordedSearch{key: keys.Search(string(description)), scope: compiled.Scope(), own: map[ownPath]bool{}}
 	// Holding the scope stops every commit in it, so only the attempt that must not lose does.
 	if b.guard.Token {
 		err = b.reserve(slices.Clone(s.scope), compiled.Name())
@@ -132,15 +151,17 @@ func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*sear
 	} else if err != nil {
 		return nil, nil, b.fail(err)
 	}
-	if _, repeated := b.otherNames[s.key]; !repeated {
+	if i := slices.IndexFunc(b.searches, func(earlier *recordedSearch) bool { return earlier.key == s.key }); i >= 0 {
+		s.own = b.searches[i].own
+	} else {
 		if err := b.space.afford(s.Memory()); err != nil {
 			return nil, nil, err
 		}
 		b.record(s.key, compiled.Name())
 		b.keep(s)
 	}
-	delete(b.owed, compiled.Name())
-	return s.Result, hits, nil
+	b.paySearch(spec)
+	return s, hits, nil
 }
 
 func (b *Branch) keep(s *recordedSearch) {
@@ -149,7 +170,7 @@ func (b *Branch) keep(s *recordedSearch) {
 }
 
 // withOwnHits puts the branch's changes over the hits of its snapshot.
-func (b *Branch) withOwnHits(result *search.Result, hits []agent.Hit) (_ []agent.Hit, err error) {
+func (b *Branch) withOwnHits(result *recordedSearch, hits []agent.Hit) (_ []agent.Hit, err error) {
 	own := slices.DeleteFunc(slices.Clone(b.entries), func(e *entry) bool {
 		return !e.changed || e.path == result.Path || !access.Within(e.path, result.Path)
 	})
@@ -187,7 +208,7 @@ func (b *Branch) withOwnHits(result *search.Result, hits []agent.Hit) (_ []agent
 	return hits, nil
 }
 
-func (b *Branch) tryOwn(result *search.Result, e *entry) (agent.Hit, error) {
+func (b *Branch) tryOwn(result *recordedSearch, e *entry) (agent.Hit, error) {
 	if b.ctx.Err() != nil {
 		return agent.Hit{}, errOver
 	}
@@ -196,7 +217,8 @@ func (b *Branch) tryOwn(result *search.Result, e *entry) (agent.Hit, error) {
 		info := e.file.info()
 		stored = &pb.Entry{Kind: pb.Entry_FILE, Mode: info.Mode, Size: uint64(info.Size), MtimeNs: info.MtimeNs}
 	}
-	if !result.Keeps(e.path, search.KindOf(stored)) {
+	p := ownPath{e.path, search.KindOf(stored)}
+	if result.own[p] = result.Keeps(p.path, p.kind); !result.own[p] {
 		return agent.Hit{}, nil
 	}
 	bytes, steps := 0, result.Steps()
@@ -244,7 +266,7 @@ func (b *Branch) followSearches(version uint64) (stale []*pb.Stale, err error) {
 		if err := s.Follow(b.ctx, b.options.Searches, version); err != nil {
 			return nil, b.fail(fmt.Errorf("following %s: %w", s.Name(), err))
 		}
-		if path := s.Differs(); path != "" {
+		if path := s.differs(); path != "" {
 			found, err := b.options.Searches.Lookup(b.ctx, version, []string{path})
 			if err != nil {
 				return nil, b.fail(err)
@@ -259,17 +281,6 @@ func (b *Branch) followSearches(version uint64) (stale []*pb.Stale, err error) {
 	return stale, nil
 }
 
-// forgetStaleSearches drops those whose keys a repair has forgotten.
-func (b *Branch) forgetStaleSearches() {
-	b.searches = slices.DeleteFunc(b.searches, func(s *recordedSearch) bool {
-		_, kept := b.otherNames[s.key]
-		if !kept {
-			b.space.searches -= s.memory
-		}
-		return !kept
-	})
-}
-
 // inheritSearches copies another branch's, since each follows them to versions of its own.
 func (b *Branch) inheritSearches(from *Branch) error {
 	for _, s := range from.searches {
@@ -277,7 +288,7 @@ func (b *Branch) inheritSearches(from *Branch) error {
 		if err != nil {
 			return err
 		}
-		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope})
+		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, own: maps.Clone(s.own)})
 	}
 	return nil
 }

@@ -36,7 +36,12 @@ func Bytes(mode uint32, data []byte) Blob {
 // or else something with which the change merges under the path's rule. What it leaves there is never scratch.
 // It uses up no read quota, since the change was bounded where it was made.
 func (b *Branch) Transplant(path string, before, after Blob) error {
-	return b.change("change", []string{path}, func() error { return b.transplant(path, &before.file, &after.file) })
+	return b.change("change", []string{path}, func() error { return b.transplant(path, &before.file, &after.file, false) })
+}
+
+// Undo is Transplant for taking back a commit, which left committed in place of former.
+func (b *Branch) Undo(path string, committed, former Blob) error {
+	return b.change("change", []string{path}, func() error { return b.transplant(path, &committed.file, &former.file, true) })
 }
 
 // TransplantEdit is Transplant for a change that is known as an edit.
@@ -54,7 +59,7 @@ func (b *Branch) TransplantEdit(path string, before Blob, change *pb.Edit) error
 			return err
 		}
 		after := Bytes(before.mode, edited.Bytes())
-		return b.transplant(path, &before.file, &after.file)
+		return b.transplant(path, &before.file, &after.file, false)
 	})
 }
 
@@ -67,7 +72,7 @@ func (b *Branch) Replace(path string, blob Blob) error {
 	})
 }
 
-func (b *Branch) transplant(path string, before, after *file) error {
+func (b *Branch) transplant(path string, before, after *file, undoes bool) error {
 	defer b.liftQuota()()
 	e, err := b.findTyped(path, excusable)
 	if err != nil {
@@ -91,31 +96,38 @@ func (b *Branch) transplant(path string, before, after *file) error {
 		return ErrDiverged
 	}
 	match, err := b.match(path)
+	e.mergedAt = e.base.GetVersion()
 	switch {
 	case err != nil:
 		return err
 	case match.Rule.Kind == merge.None, match.Check != "" && !match.Rule.Checked:
 		return ErrDiverged
 	case match.Rule.Kind == merge.Append:
-		return b.transplantUnderAppend(e, before, after)
+		return b.transplantUnderAppend(e, before, after, undoes)
 	}
 	return b.transplantByMerging(e, match.Rule, before, after)
 }
 
 // transplantUnderAppend holds no whole file in memory, since a log may be long.
-func (b *Branch) transplantUnderAppend(e *entry, before, after *file) error {
+func (b *Branch) transplantUnderAppend(e *entry, before, after *file, undoes bool) error {
 	now := e.file
 	if grown, err := b.hasPrefix(now, before); err != nil {
 		return err
 	} else if !grown {
 		return ErrDiverged
 	}
-	if appends, err := b.hasPrefix(after, before); err != nil {
+	longer, shorter := after, before
+	if undoes && after.size() < before.size() {
+		longer, shorter = before, after
+	}
+	if extends, err := b.hasPrefix(longer, shorter); err != nil {
 		return err
-	} else if appends {
+	} else if !extends {
+		return ErrDiverged
+	} else if !undoes {
 		return b.appendFrom(now, after, before.size())
 	}
-	// The rule cannot express taking text out, but what was appended since does not depend on it.
+	// The rule cannot express taking an end off or putting one back, but what was appended since belongs after either.
 	f, err := b.fileFrom(after)
 	if err == nil {
 		err = b.appendFrom(f, now, before.size())
@@ -208,7 +220,8 @@ func (b *Branch) place(path string, blob *file) error {
 			return err
 		}
 	}
-	b.set(e, f, false).tracked = true
+	e = b.set(e, f, false)
+	e.tracked, e.origin = f != nil, nil
 	b.notice(path)
 	return nil
 }

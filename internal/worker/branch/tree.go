@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"slices"
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
@@ -21,6 +22,8 @@ func (b *Branch) set(found *entry, f *file, dir bool) *entry {
 	if f != nil {
 		f.entry = e
 		b.markChanged(f)
+	} else {
+		e.tracked, e.origin = false, nil
 	}
 
 	b.entryAt(keys.Parent(e.path)).mtimeNs = b.world.Now().UnixNano()
@@ -180,6 +183,13 @@ func (b *Branch) rename(source, target *entry) error {
 	if err != nil {
 		return err
 	}
+	bytes := 0
+	for _, e := range sources {
+		bytes += len(target.path) + len(e.path) - len(source.path)
+	}
+	if err := b.checkRoomFor(len(sources), bytes); err != nil {
+		return err
+	}
 	targets := make([]*entry, len(sources))
 	for i, e := range sources {
 		path := target.path + e.path[len(source.path):]
@@ -209,8 +219,19 @@ func (b *Branch) rename(source, target *entry) error {
 func (b *Branch) move(source, target *entry) {
 	f := b.fileOf(source)
 	f.mtimeNs = f.info().MtimeNs
+	written := f.writtenNs
 	target = b.set(target, f, false)
-	target.tracked = target.tracked || source.isTracked()
+	if written != 0 { // a rename does not change the order in which files were written
+		f.writtenNs = written
+	}
+	if source.wasFile() || source.tracked {
+		if target.tracked, target.origin = true, source.origin; !source.tracked {
+			target.origin = source
+		}
+		if !slices.Contains(target.renames, source) {
+			source.renames, target.renames = append(source.renames, target), append(target.renames, source)
+		}
+	}
 	b.set(source, nil, false)
 }
 

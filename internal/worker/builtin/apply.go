@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -51,6 +52,8 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	}
 	fork := j.History.At(j.Tenant.Name, kept.Fork)
 	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
+	// They are written in the order of their times, on which build tools rely. Removals have none, and stay first.
+	slices.SortStableFunc(files, func(a, b *pb.Mutation) int { return cmp.Compare(a.MtimeNs, b.MtimeNs) })
 	projects := j.newProjects(ctx, fork)
 	for _, m := range files {
 		projects.add(m, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
@@ -64,7 +67,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		}
 	}
 	for _, m := range kept.Mutations {
-		if err := diverged.note("context:"+m.Key, j.redoValue(m)); err != nil {
+		if err := diverged.note("context:"+m.Key, j.redoValue(ctx, fork, m)); err != nil {
 			return err
 		}
 	}
@@ -132,15 +135,20 @@ func changedMatches(then, now *branch.Branch, pattern string) (changed []string,
 	return changed, nil
 }
 
-func (j *Job) redoValue(m *pb.Mutation) error {
+func (j *Job) redoValue(ctx context.Context, fork branch.Snapshot, m *pb.Mutation) error {
 	if isMarker(m) {
 		return j.redoMarker(m)
 	}
 	switch m.Op {
-	case pb.Mutation_PUT_CONTEXT:
-		return j.Branch.ContextPut(m.Key, m.Value)
-	case pb.Mutation_DELETE_CONTEXT:
-		return j.Branch.ContextDelete(m.Key)
+	case pb.Mutation_PUT_CONTEXT, pb.Mutation_DELETE_CONTEXT:
+		before, existed, err := fork.ContextGet(ctx, m.Key)
+		if err == nil {
+			err = j.expectContext(m.Key, before, existed)
+		}
+		if err != nil {
+			return err
+		}
+		return j.setContext(m.Key, m.Value, m.Op == pb.Mutation_PUT_CONTEXT)
 	case pb.Mutation_ADD_COUNTER:
 		return j.Branch.CounterAdd(m.Key, m.Amount)
 	case pb.Mutation_SEND:

@@ -170,7 +170,7 @@ func (u *undoer) undoFiles(version uint64, group int, paths []string) error {
 		if taken[i] {
 			continue
 		}
-		err := u.Branch.Transplant(path, branch.Stored(u.after, path, committed[i]), branch.Stored(u.before, path, old[i]))
+		err := u.Branch.Undo(path, branch.Stored(u.after, path, committed[i]), branch.Stored(u.before, path, old[i]))
 		if err := u.diverged.note(path, err); err != nil {
 			return err
 		}
@@ -207,20 +207,27 @@ func (u *undoer) undoContext(m *pb.Mutation) error {
 		}
 		return u.Branch.SetMarker(m.Key, string(old))
 	}
-	u.Branch.RaiseQuota(1)
-	if now, found, err := u.Branch.ContextGet(m.Key); err != nil {
+	if err := u.expectContext(m.Key, committed, left); err != nil {
 		return err
-	} else if found != left || !bytes.Equal(now, committed) {
-		return branch.ErrDiverged
 	}
-	return u.putBack(m.Key, old, existed)
+	return u.setContext(m.Key, old, existed)
 }
 
-func (u *undoer) putBack(key string, old []byte, existed bool) error {
-	if existed {
-		return u.Branch.ContextPut(key, old)
+// expectContext returns ErrDiverged unless a context key has this value, or none if it is not to exist.
+func (j *Job) expectContext(key string, value []byte, exists bool) error {
+	j.Branch.RaiseQuota(1)
+	now, found, err := j.Branch.ContextGet(key)
+	if err == nil && (found != exists || !bytes.Equal(now, value)) {
+		return branch.ErrDiverged
 	}
-	return u.Branch.ContextDelete(key)
+	return err
+}
+
+func (j *Job) setContext(key string, value []byte, exists bool) error {
+	if exists {
+		return j.Branch.ContextPut(key, value)
+	}
+	return j.Branch.ContextDelete(key)
 }
 
 func (j *Job) subtract(key string, amount int64) error {

@@ -47,7 +47,7 @@ func (u *undoer) rewindNote(key string, version uint64) error {
 	}
 	old, existed, err := u.before.ContextGet(u.ctx, key)
 	if err == nil {
-		err = u.putBack(key, old, existed)
+		err = u.setContext(key, old, existed)
 	}
 	if err != nil {
 		return err

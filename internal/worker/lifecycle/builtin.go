@@ -22,6 +22,7 @@ func (s *session) runBuiltin() error {
 		defer func() { s.inheritedMessage = job.Message }()
 		return job.Apply(s.ctx, s.spec.Apply)
 	case s.spec.Revert != nil:
+		job.Stdout = &masking{secrets: s.Output.secrets, to: &s.result} // it writes whole lines
 		defer func() { s.logBulk = job.LogBulk }()
 		return job.Revert(s.ctx, s.spec.Revert)
 	}

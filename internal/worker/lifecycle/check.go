@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -46,10 +47,7 @@ func (s *session) checksToRun() ([]check, error) {
 // land takes the agent's finished work through the checks to a commit. Its result is as submit's, and a conflict is the agent's.
 func (s *session) land(staged func()) error {
 	for {
-		if owed := s.branch.Owed(); len(owed) > 0 {
-			return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
-		}
-		if err := s.seal(); err != nil {
+		if err := s.sealWork(); err != nil {
 			return err
 		}
 		checks, err := s.checksToRun()
@@ -117,12 +115,14 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 }
 
 // blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,
-// unless one has been counted since the agent began.
-func (s *session) blameMerge(merged []*pb.Stale) error {
-	switch {
+// unless one has been counted since the agent began. An apply or a revert would only make the same merge again.
+func (s *session) blameMerge(merged []*pb.Stale, paths []string) error {
+	switch attempt := s.attempt.Load(); {
 	case len(merged) == 0:
 		return nil
-	case s.attempt.Load().Attempt == s.began:
+	case s.spec.Apply != nil || s.spec.Revert != nil:
+		return s.diverged(&builtin.Diverged{Names: paths})
+	case attempt.Attempt == s.began && !attempt.Token:
 		return &branch.Conflict{Stale: merged}
 	default:
 		return s.rerun("a merge rule's check failed on the merged files")

@@ -21,6 +21,8 @@ const (
 	keptBytes = 256 << 20
 	// summaryLength bounds a receipt's summary, in characters.
 	summaryLength = 200
+	// detailLength bounds its detail, which may quote the caller's input.
+	detailLength = 32 << 10
 )
 
 // An ending is the error that says how a run ends without a commit.
@@ -110,6 +112,14 @@ func (s *session) salvage(err error) error {
 	return e
 }
 
+// keepingIfAble is keeping for an ending that stands even if the changes cannot be kept.
+func (s *session) keepingIfAble(e *ending) error {
+	if s.effects != nil && errors.Is(s.keeping(e), e) {
+		e.detail += " " + s.applyHint()
+	}
+	return e
+}
+
 // keeping adds the sealed branch's changes to an ending.
 func (s *session) keeping(e *ending) error {
 	if s.chunks.Load() > 0 || s.logBulk != nil {
@@ -160,7 +170,12 @@ func Summary(spec *api.RunSpec, tenant *api.Tenant) string {
 		kind := strings.TrimPrefix(spec.Effects[0].Kind.String(), "KIND_")
 		text = strings.ToLower(strings.ReplaceAll(kind, "_", " ")) + " " + hidden.mask(spec.Effects[0].Key)
 	}
-	short := fmt.Sprintf("%.*s", summaryLength, text)
+	return shorten(text, summaryLength)
+}
+
+// shorten returns valid text of about so many characters at most.
+func shorten(text string, length int) string {
+	short := fmt.Sprintf("%.*s", length, text)
 	if len(short) < len(text) {
 		short += "…"
 	}

@@ -41,7 +41,7 @@ func (r *Run) fetchReceipt() error {
 func (r *Run) sendFinish(e *ending) error {
 	receipt := r.newReceipt()
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
-	receipt.Detail, receipt.Conflicts = r.Output.secrets.mask(e.detail), e.conflicts
+	receipt.Detail, receipt.Conflicts = shorten(r.Output.secrets.mask(e.detail), detailLength), e.conflicts
 	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
 	finish := &pb.Finish{Receipt: receipt}
 	var uploads []storeclient.Upload

@@ -29,6 +29,9 @@ func (closedError) Unwrap() error {
 	return &ending{outcome: api.Aborted, reason: api.ReasonClosed, detail: "It was closed, so nothing was committed."}
 }
 
+// Close ends an open branch that is still waiting for its first supervisor.
+func (r *Run) Close() { r.kill(ErrClosed) }
+
 // Open is an open branch, for as long as one supervisor runs. Machine.Run must wait for its calls to return.
 type Open struct{ session *session }
 
@@ -56,6 +59,7 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	}
 	if !slices.Equal(s.spec.RepairCommand, s.spec.Command) {
 		s.submitting.Store(true)
+		s.verdict = s.sealWork()
 		s.stopAgent()
 		return nil
 	}

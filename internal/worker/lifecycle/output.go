@@ -60,7 +60,7 @@ func (s stream) Write(p []byte) (int, error) {
 	o := s.output
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
-	if len(o.secrets) == 0 {
+	if len(o.secrets) == 0 || o.size >= limits.OutputSize {
 		o.add(s.stderr, p)
 		return len(p), nil
 	}
@@ -81,6 +81,15 @@ func (o *Output) flush() {
 	for i, held := range o.held {
 		o.add(i == 1, []byte(o.secrets.mask(string(held))))
 		o.held[i] = nil
+	}
+}
+
+// deliver adds what a built-in agent has for its caller, such as a message, which is neither masked nor cut short.
+func (o *Output) deliver(result []byte) {
+	o.mu.Lock()
+	defer o.wakeAndUnlock()
+	for part := range slices.Chunk(result, tailBytes) {
+		o.append(false, part)
 	}
 }
 
@@ -124,12 +133,12 @@ func (o *Output) close() {
 }
 
 // Frames returns the output from a frame onwards. If there is none yet, it returns nil, and
-// calls wake once there may be. wake replaces any earlier one, and must not block.
+// calls wake once there may be. wake replaces any earlier one, and must not block. With no wake, it returns no frames instead.
 func (o *Output) Frames(from int, wake func()) *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	from = min(from, len(o.frames))
-	if from == len(o.frames) && !o.closed {
+	if from == len(o.frames) && !o.closed && wake != nil {
 		o.shown, o.wake = from, wake
 		return nil
 	}
@@ -141,9 +150,9 @@ func (o *Output) Frames(from int, wake func()) *pb.Output {
 	return &pb.Output{Frames: o.frames[from:end:end], Done: o.closed && end == len(o.frames)}
 }
 
-// encode returns the stored form of the output so far, followed by more standard output.
+// encode returns the stored form of the output so far, followed by a result that is yet to be delivered.
 // A program that submits is still running, so some of what it wrote may be in its pipes, or held back.
-func (o *Output) encode(more []byte) []byte {
+func (o *Output) encode(result []byte) []byte {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if catchUp := o.catchUp; catchUp != nil {
@@ -152,9 +161,9 @@ func (o *Output) encode(more []byte) []byte {
 		o.mu.Lock()
 	}
 	frames := o.frames
-	for i, rest := range [...][]byte{o.held[0], o.held[1], more} {
+	for i, rest := range [...][]byte{[]byte(o.secrets.mask(string(o.held[0]))), []byte(o.secrets.mask(string(o.held[1]))), result} {
 		if len(rest) > 0 {
-			frames = append(slices.Clip(frames), &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: []byte(o.secrets.mask(string(rest)))})
+			frames = append(slices.Clip(frames), &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: rest})
 		}
 	}
 	if len(frames) == 0 {

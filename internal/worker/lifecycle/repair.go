@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -29,6 +30,24 @@ func (s *session) rerun(why string) error {
 	return errAgain
 }
 
+// sealWork seals what the agent has finished, unless a repair has left part of that undone.
+func (s *session) sealWork() error {
+	if s.effects != nil {
+		return nil
+	}
+	if owed := s.branch.Owed(); len(owed) > 0 {
+		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
+	}
+	if err := s.seal(); err != nil || !s.repairedByCommand {
+		return err
+	}
+	// An agent knows which of its writes still matter. A command that stands in for it does not.
+	if unwritten := s.branch.Unwritten(); len(unwritten) > 0 {
+		return s.rerun(fmt.Sprintf("the repair command did not change %q, as the agent had", unwritten[0]))
+	}
+	return nil
+}
+
 // moveOn takes the branch to the head, for the attempt that repairs it.
 func (s *session) moveOn() ([]agent.Stale, error) {
 	stale, err := s.refresh()
@@ -43,6 +62,7 @@ func (s *session) refresh() ([]agent.Stale, error) {
 	defer s.watch.pause()()
 	guard := s.guard()
 	guard.Judge = judge{s}
+	s.repairedByCommand = false
 	stale, err := s.branch.Repair(guard)
 	if errors.Is(err, branch.ErrCannotRepair) {
 		return nil, s.rerun(err.Error())
@@ -50,7 +70,7 @@ func (s *session) refresh() ([]agent.Stale, error) {
 	if err != nil {
 		return nil, err
 	}
-	winners := map[uint64]string{}
+	winners := map[uint64]string{0: ""}
 	for i := range stale {
 		if stale[i].Run = winners[stale[i].Version]; len(winners) < namedWinners {
 			if stale[i].Run, err = s.winnerOf(stale[i].Version, winners); err != nil {
@@ -96,6 +116,7 @@ func (s *session) repairWithCommand(stale []agent.Stale) error {
 		fmt.Fprintf(&report, "# %s was changed at version %d by run %s\n%s", path, item.Version, item.Run, item.Diff)
 	}
 	env := append([]string{staleVariable + "=" + strings.TrimSuffix(paths.String(), "\n")}, s.spec.Env...)
+	s.repairedByCommand = !slices.Equal(s.spec.RepairCommand, s.spec.Command)
 	code, err := s.runCommand(s.spec.RepairCommand, env, []byte(report.String()), true)
 	if err != nil || code == 0 {
 		return err
@@ -152,13 +173,14 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	if !s.submitting.CompareAndSwap(false, true) {
 		return false, errSubmitting
 	}
+	unsealed := s.sealWork() // stopping the agent takes a while, and what it does meanwhile must not land
 	if checks, err := s.checksToRun(); len(checks) > 0 || err != nil {
-		// An agent that was still running could change the branch behind the check's back.
+		s.verdict = unsealed
 		s.stopAgent()
 		return false, err
 	}
 	s.willRepair.Store(true)
-	s.verdict = s.landOrRepair(nil, func() {}, func(conflict *branch.Conflict) (handOver bool, err error) {
+	s.verdict = s.landOrRepair(unsealed, func() {}, func(conflict *branch.Conflict) (handOver bool, err error) {
 		if s.ctx.Err() != nil {
 			return true, conflict
 		}

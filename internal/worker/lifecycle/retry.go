@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -94,12 +93,7 @@ func (r *Run) sendRetry(retry *pb.Retry) error {
 func (s *session) outOfAttempts(conflicts []*api.Conflict) error {
 	e := &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
 		detail: fmt.Sprintf("Its last attempt lost %q to %s.", conflicts[0].Path, winner(conflicts[0]))}
-	if s.effects != nil {
-		if err := s.keeping(e); errors.Is(err, e) {
-			e.detail += " " + s.applyHint()
-		}
-	}
-	return e
+	return s.keepingIfAble(e)
 }
 
 func winner(conflict *api.Conflict) string {

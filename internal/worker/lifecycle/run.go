@@ -38,9 +38,11 @@ type Run struct {
 	serial  uint64
 	tenant  *api.Tenant
 	tenants map[string]*api.Tenant // as of its acceptance
-	attempt atomic.Pointer[attempt]
-	tally   tally
-	chunks  atomic.Uint32 // logged so far
+	// requiredCheck is the tenant's, as it was when the checks were last listed.
+	requiredCheck []string
+	attempt       atomic.Pointer[attempt]
+	tally         tally
+	chunks        atomic.Uint32 // logged so far
 
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint
@@ -119,8 +121,8 @@ func (r *Run) Execute(nonce uint64, accepted func()) *pb.Executed {
 		return fenced(err)
 	}
 	if r.end.receipt.Outcome == api.Committed {
-		_, _ = r.result.WriteTo(r.Output.stream(false)) // it takes everything
 		r.Output.flush()
+		r.Output.deliver(r.result.Bytes())
 	}
 	return &pb.Executed{Status: pb.Response_ENDED, Receipt: r.end.receipt, CommitUs: r.commitUs, Output: r.Output.ifShort()}
 }
@@ -138,19 +140,23 @@ func fenced(err error) *pb.Executed {
 
 // accept returns nil once the run is live and this worker's. A kill does not interrupt it: nobody would end that run.
 func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
-	r.tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
+	settings, err := r.host.Sequencer.Settings(r.lease, r.request.ConfigEpoch)
+	if err != nil {
+		return fenced(err)
+	}
+	r.tenant = settings.Tenants[r.spec.Tenant]
 	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
 		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
+		Operators: r.request.Operator && len(r.spec.Effects) > 0,
 	})
 	if err != nil {
 		return fenced(err)
 	} else if verdict.Status != pb.Response_OK {
 		return &pb.Executed{Status: verdict.Status, Receipt: verdict.Receipt, Refusal: verdict.Refusal, Error: verdict.Error}
 	}
-	settings, err := r.host.Sequencer.Settings(r.lease, verdict.ConfigEpoch)
-	if err != nil {
+	if settings, err = r.host.Sequencer.Settings(r.lease, verdict.ConfigEpoch); err != nil {
 		return fenced(err)
 	}
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
@@ -217,6 +223,8 @@ func (r *Run) call(ctx context.Context, request *pb.Request) (*pb.Response, erro
 			return response, err
 		case pb.Response_ENDED:
 			return nil, &over{response.Receipt, response.Index}
+		case pb.Response_FORBIDDEN:
+			return nil, &ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: response.Error}
 		case pb.Response_FENCED:
 			return nil, errFenced
 		default:
@@ -260,8 +268,7 @@ func (w world) Settings() *branch.Settings {
 }
 
 func (r *Run) branchOptions(version uint64) branch.Options {
-	// The operator's check may well run an agent's code, so no program gets a branch that has the operator's rights.
-	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.request.Operator && !r.NeedsSandbox()}
+	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.unbound()}
 	options.RunsChecks = r.NeedsSandbox() && !r.spec.DryRun
 	if len(r.spec.Command) > 0 { // other runs are too short to need it
 		options.UsesMailbox = r.announceMailbox
@@ -274,6 +281,10 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	}
 	return options
 }
+
+// unbound reports whether the run has the operator's rights. The operator's check may well run an agent's code,
+// so no program gets them. Nor do applied changes, which are their tenant's.
+func (r *Run) unbound() bool { return r.request.Operator && r.spec.Apply == nil && !r.NeedsSandbox() }
 
 // look returns a branch that is only looked at, and never submitted.
 func (r *Run) look(ctx context.Context, version uint64) *branch.Branch {

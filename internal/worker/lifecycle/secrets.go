@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
@@ -21,6 +22,9 @@ func secretsOf(tenant *api.Tenant) (values secrets) {
 	for _, pair := range tenant.GetSecrets() {
 		if _, value, _ := strings.Cut(pair, "="); value != "" {
 			values = append(values, []byte(value))
+			if quoted := strconv.Quote(value); quoted[1:len(quoted)-1] != value { // as errors show it
+				values = append(values, []byte(quoted[1:len(quoted)-1]))
+			}
 		}
 	}
 	slices.SortStableFunc(values, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -39,6 +40,8 @@ type session struct {
 	stale      atomic.Pointer[[]agent.Stale]
 	willRepair atomic.Bool // the agent has said that it will repair
 	began      uint32      // the attempt in which the agent started
+
+	repairedByCommand bool // another program than the agent has been given the last conflict
 
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
 }
@@ -168,8 +171,15 @@ func (r *Run) rules() access.Rules {
 	return access.Rules{Tenant: r.tenant, Operator: r.request.Operator}
 }
 
-// checks returns the commands that must pass in the branch before it lands.
-func (r *Run) checks() (own, required []string) { return r.rules().Checks(r.spec) }
+// checks returns the commands that must pass in the branch before it lands. A run that has a sandbox takes on a check that is set while it runs.
+func (r *Run) checks() (own, required []string) {
+	rules := r.rules()
+	if r.NeedsSandbox() {
+		rules.Tenant = cmp.Or(world{Run: r}.Settings().Tenants[r.spec.Tenant], r.tenant)
+	}
+	own, r.requiredCheck = rules.Checks(r.spec)
+	return own, r.requiredCheck
+}
 
 // NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
 func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) }

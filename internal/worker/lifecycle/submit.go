@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"time"
 
@@ -20,8 +21,8 @@ const (
 	inlineOutput = 256
 	// So do the files of a reserving attempt, up to this size in all: others wait for it, and staging costs a sync.
 	inlineReserved = 32 << 10
-	// namedPaths bounds each list of paths in a receipt.
-	namedPaths = 1000
+	// These bound each list of paths in a receipt.
+	namedPaths, namedBytes = 1000, 1 << 20
 	// hashStep is how much of a large file is read at a time to hash it.
 	hashStep = 1 << 20
 	// byteCost is about the CPU time that it takes to hash a byte and send it to three replicas.
@@ -48,9 +49,6 @@ func (s *session) submit(staged func()) error {
 	if s.spec.DryRun {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}
-	if s.limitedSinceStart() {
-		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonForbidden, detail: "Its tenant may now only make dry runs. " + s.applyHint()})
-	}
 
 	rest, err := s.logChunks(effects)
 	if err != nil {
@@ -67,13 +65,18 @@ func (s *session) submit(staged func()) error {
 	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
-	submit.OwnMailboxes = effects.OwnMailboxes
+	if submit.OwnMailboxes = effects.OwnMailboxes; !s.request.Operator || s.spec.Apply != nil {
+		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
+	}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
 		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	})
-	if err != nil {
+	if barred, ok := errors.AsType[*ending](err); ok && barred.reason == api.ReasonForbidden {
+		barred.detail = s.Output.secrets.mask(barred.detail)
+		return s.keepingIfAble(barred)
+	} else if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
 		return s.concluded(err)
 	}
@@ -106,14 +109,6 @@ func (s *session) placeContents(effects *branch.Effects, deltas bool) (uploads [
 		}
 	}
 	return uploads, nil
-}
-
-// limitedSinceStart reports whether the tenant was limited to dry runs after the gateway let this run in.
-// An apply that began under the limit is the operator's. Of one that restarts, that is not known.
-func (r *Run) limitedSinceStart() bool {
-	rules := r.rules()
-	rules.Tenant = world{Run: r}.Settings().Tenants[r.spec.Tenant]
-	return rules.MustDryRun() && (r.spec.Apply == nil || !r.tenant.DryRunsOnly || r.request.Restart)
 }
 
 // place hashes a body, and either puts its bytes in it or names it and adds it to the uploads.
@@ -170,8 +165,9 @@ func (r *Run) newReceipt() *api.Receipt {
 
 // shown returns paths as a receipt gives them.
 func (r *Run) shown(paths []string) (texts []string) {
-	for _, path := range paths[:min(len(paths), namedPaths)] {
-		texts = append(texts, api.QuotePath(r.Output.secrets.mask(path)))
+	for i, size := 0, 0; i < min(len(paths), namedPaths) && size < namedBytes; i++ {
+		texts = append(texts, api.QuotePath(r.Output.secrets.mask(paths[i])))
+		size += len(texts[i])
 	}
 	return texts
 }

@@ -30,6 +30,9 @@ var ErrEnded = errors.New("the run has ended")
 
 // Branch is one open branch. It is safe for concurrent use.
 type Branch struct {
+	// Abandon ends the run as closed, while it has no supervisor to do that. It is set before the first call.
+	Abandon func()
+
 	mu      sync.Mutex
 	changed chan struct{} // closed, and replaced, whenever a field changes
 	link    *link         // nil while no supervisor runs
@@ -45,7 +48,7 @@ type Branch struct {
 	unrepaired bool
 
 	worked        bool // a command has started since the branch was last fresh
-	untold        bool // the branch has restarted, and no commit has said so yet
+	untold        bool // no reply has carried the latest conflict
 	closed, ended bool
 }
 
@@ -81,7 +84,9 @@ func (b *Branch) Drive(ctx context.Context, request *pb.Drive) (reply *api.Branc
 	case request.GetCommit() != nil:
 		err = b.commit(ctx, request.GetCommit(), reply)
 	case request.GetClose() != nil:
-		b.closed = true
+		if b.closed = true; b.link == nil && b.pending == nil && !b.worked {
+			b.Abandon()
+		}
 		b.notify()
 		b.await(ctx, func() bool { return false })
 	}
@@ -102,8 +107,8 @@ func (b *Branch) commit(ctx context.Context, request *api.CommitRequest, reply *
 		}
 		b.commits[request.Call] = b.pending
 	}
-	if asked := b.commits[request.Call]; b.await(ctx, func() bool { return asked != nil && asked.lost }) {
-		reply.Conflict = b.conflict
+	if asked := b.commits[request.Call]; b.await(ctx, func() bool { return asked != nil && asked.lost }) && ctx.Err() == nil {
+		reply.Conflict, b.untold = b.conflict, false
 	}
 	return nil
 }
@@ -111,7 +116,7 @@ func (b *Branch) commit(ctx context.Context, request *api.CommitRequest, reply *
 // lose records a conflict, and answers the pending commit with it.
 func (b *Branch) lose(conflict *api.BranchConflict) {
 	b.conflict, b.unrepaired, b.worked = conflict, true, b.worked && !conflict.Restarted
-	if b.untold = b.pending == nil; !b.untold {
+	if b.untold = true; b.pending != nil {
 		*b.pending, b.pending = commit{lost: true}, nil
 	}
 	b.notify()

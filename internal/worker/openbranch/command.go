@@ -18,16 +18,20 @@ import (
 const (
 	// maxPiped bounds the commands that run at once, with those that left a process which holds their output open.
 	maxPiped = 64
-	// killedCode is the exit code of a command that was killed, or that ended with its sandbox.
+	// killedCode is the exit code of a command that its caller killed.
 	killedCode = 128 + int32(syscall.SIGKILL)
 )
 
-var errRestarted = errors.New("the branch has lost its work to a conflict, and is a fresh one: ask it to commit to learn more, then start again")
+var (
+	errUntold = errors.New("the branch has lost work to a conflict: ask it to commit to learn more, then do that work again")
+	errCutOff = errors.New("the branch's sandbox ended before the command did")
+)
 
 // A command is what its caller sees of one program. Its fields are guarded by Branch.mu.
 type command struct {
 	process  *process // nil once it has exited
 	exitCode int32
+	cutOff   bool // it ended with its sandbox, and has no exit code
 	output   backlog
 }
 
@@ -62,8 +66,12 @@ func (b *Branch) exec(ctx context.Context, request *api.ExecRequest, reply *api.
 	if !c.output.holds(request.Received) {
 		return fmt.Errorf("the branch has the command's output from byte %d to %d, not from %d", c.output.start, c.output.end, request.Received)
 	}
-	if reply.Output = c.output.from(request.Received); c.process == nil {
+	switch reply.Output = c.output.from(request.Received); {
+	case c.process != nil:
+	case !c.cutOff:
 		reply.ExitCode = new(c.exitCode)
+	case len(reply.Output) == 0 && b.await(ctx, func() bool { return b.link != nil && b.link.ctx.Err() == nil }): // or else the run ends
+		return errCutOff
 	}
 	return nil
 }
@@ -73,7 +81,7 @@ func (b *Branch) start(request *api.ExecRequest) error {
 	case len(request.Command) == 0:
 		return errors.New("there is no command to start")
 	case b.untold:
-		return errRestarted
+		return errUntold
 	case len(b.commands) >= maxCalls:
 		return fmt.Errorf("a branch runs %d commands at most", maxCalls)
 	case b.link.piped == maxPiped:
@@ -128,7 +136,7 @@ func (b *Branch) exit(c *command) {
 	if c.exitCode = killedCode; c.process.code != nil {
 		c.exitCode = *c.process.code
 	}
-	c.process = nil
+	c.cutOff, c.process = c.process.code == nil && !c.process.killed, nil
 	b.exited, b.unread = append(b.exited, c), b.unread+c.output.size()
 	for b.unread > maxPiped*window {
 		oldest := &b.exited[0].output

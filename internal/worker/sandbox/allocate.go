@@ -80,7 +80,7 @@ func paceAllocations(listener int, pace *allocationPace) (*os.File, error) {
 }
 
 func (h heldCalls) next() (call heldCall, ok bool) {
-	err := h.raw.Read(func(fd uintptr) bool {
+	receive := func(fd uintptr) (done bool) {
 		for {
 			// The kernel would block in the request below if nothing were held.
 			state := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
@@ -90,8 +90,18 @@ func (h heldCalls) next() (call heldCall, ok bool) {
 				return true
 			}
 		}
-	})
-	return call, ok && err == nil
+	}
+	// A signal that interrupts the kernel's poll of a listener makes that report an error, and Go then waits
+	// on it no more until another event has come. Only a closed file fails Control too.
+	for done := false; !done && h.raw.Read(receive) != nil; {
+		if h.raw.Control(func(fd uintptr) {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 100) // receive looks again
+			done = receive(fd)
+		}) != nil {
+			return call, false
+		}
+	}
+	return call, ok
 }
 
 // answer fails if the call was interrupted, or its thread is gone.

@@ -45,14 +45,17 @@ func (r Rules) CanSee(path string) bool {
 // MarkerPrefix begins the context keys that are the runtime's own. No tenant can have this name.
 const MarkerPrefix = "private/(branchyard)/"
 
+// Origins is the context key in which a restore says which clusters the workspace has been in.
+const Origins = "private/(restore)/origins"
+
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
 // A git note is for those who can see the path that it is about.
 func (r Rules) CanUseContext(key string) bool {
 	if path, isNote := GitNotePath(key); isNote {
 		return r.CanSee(path)
 	}
-	if strings.HasPrefix(key, MarkerPrefix) {
-		return false
+	if strings.HasPrefix(key, MarkerPrefix) || key == Origins {
+		return key == Origins
 	}
 	rest, private := strings.CutPrefix(key, "private/")
 	owner, _, owned := strings.Cut(rest, "/")

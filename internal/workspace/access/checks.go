@@ -7,7 +7,7 @@ func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 	if spec.GetDryRun() {
 		return nil, nil
 	}
-	if !r.Operator {
+	if !r.Operator || spec.GetApply() != nil { // applied changes are the tenant's, whoever applies them
 		required = r.Tenant.GetRequiredCheck()
 	}
 	return spec.GetApply().GetCheck(), required

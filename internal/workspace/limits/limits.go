@@ -22,6 +22,7 @@ const (
 	PolicySize  = 1 << 20  // the merge policy, of which every node has a copy
 	MessageText = 64 << 10 // a commit message, which is kept in the log
 	OutputSize  = 8 << 20  // the output kept for one run
+	ReceiptSize = 8 << 20  // what a worker may put in a receipt
 )
 
 // Counts.
@@ -44,6 +45,13 @@ const (
 	DefaultTimeout = 10 * time.Minute
 	MaxTimeout     = 24 * time.Hour
 )
+
+// CheckDirs accepts the size of the paths of the directories that a commit adds and removes, which the log lists one by one.
+// An import has more room for each of the files in its chunks.
+func CheckDirs(size, chunkedFiles int) error {
+	const perFile, most = 256, 128 << 20
+	return Check("the size of the paths of the directories added and removed", int64(size), min(LoggedBytes+perFile*int64(chunkedFiles), most))
+}
 
 // ErrExceeded marks every error about a limit.
 var ErrExceeded = errors.New("over a limit")

@@ -118,6 +118,24 @@ func Files(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	return merged, conflict
 }
 
+// Absorbed returns the names that the edit from base to ours reads or writes, and that from theirs to merged does not.
+func Absorbed(rule Rule, base, ours, theirs, merged []byte) (names []string) {
+	before, _ := Diff(rule, 0, base, ours) // an edit that cannot be made replaces the file, and has no names
+	after, _ := Diff(rule, 0, theirs, merged)
+	left := map[string]bool{}
+	for _, s := range after.GetSplices() {
+		for _, name := range slices.Concat(s.Reads, s.Writes) {
+			left[name] = true
+		}
+	}
+	for _, s := range before.GetSplices() {
+		if s.Fact {
+			names = append(names, slices.DeleteFunc(slices.Concat(s.Reads, s.Writes), func(name string) bool { return left[name] })...)
+		}
+	}
+	return names
+}
+
 func rebase(rule Rule, base, ours, theirs []byte) ([]byte, error) {
 	var history edit.History
 	merged := rope.New(base)

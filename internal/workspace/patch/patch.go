@@ -24,7 +24,22 @@ func Kind(diff *api.FileDiff) string {
 }
 
 // Write writes one file's change in the form that `git apply` reads.
+// A change to a value is a comment, which git passes over.
 func Write(out io.Writer, diff *api.FileDiff) {
+	if value := diff.Value; value != nil {
+		if value.Kind == "counter_add" || value.Kind == "receive" {
+			fmt.Fprintf(out, "# %s %q %+d\n", value.Kind, value.Key, value.Amount)
+		} else {
+			fmt.Fprintf(out, "# %s %q %q\n", value.Kind, value.Key, value.Value)
+		}
+		return
+	}
+	if diff.Before != nil && diff.After != nil && (gitMode(diff.Before) == syscall.S_IFLNK) != (gitMode(diff.After) == syscall.S_IFLNK) {
+		// To git, a link and a file are never versions of one thing.
+		Write(out, &api.FileDiff{Path: diff.Path, Before: diff.Before, DataOmitted: diff.DataOmitted})
+		Write(out, &api.FileDiff{Path: diff.Path, After: diff.After, DataOmitted: diff.DataOmitted})
+		return
+	}
 	path, _ := api.UnquotePath(diff.Path) // the gateway quoted it
 	before, after := quote("a/"+path), quote("b/"+path)
 	fmt.Fprintf(out, "diff --git %s %s\n", before, after)

@@ -359,6 +359,7 @@ type Accepted struct {
 	// Set once the run has been restarted.
 	LostAttempt   uint32 `protobuf:"varint,52,opt,name=lost_attempt,json=lostAttempt,proto3" json:"lost_attempt,omitempty"`
 	LostWorker    string `protobuf:"bytes,53,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	Operators     bool   `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *Accepted) GetLostWorker() string {
 		return x.LostWorker
 	}
 	return ""
+}
+
+func (x *Accepted) GetOperators() bool {
+	if x != nil {
+		return x.Operators
+	}
+	return false
 }
 
 // Orphaned says that a run's worker is lost. Its attempt is over and holds nothing, and it waits for another worker.
@@ -894,7 +902,9 @@ type Marks struct {
 	DurableIndex uint64 `protobuf:"varint,3,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	Horizon      uint64 `protobuf:"varint,4,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// No live attempt was served anything older. Only a full table makes forgotten_version pass it.
-	OldestFork    uint64 `protobuf:"varint,5,opt,name=oldest_fork,json=oldestFork,proto3" json:"oldest_fork,omitempty"`
+	OldestFork uint64 `protobuf:"varint,5,opt,name=oldest_fork,json=oldestFork,proto3" json:"oldest_fork,omitempty"`
+	// Kept changes are read against their fork, so that stays until they are collected. Both fields rise along the list.
+	KeptForks     []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +974,66 @@ func (x *Marks) GetOldestFork() uint64 {
 	return 0
 }
 
+func (x *Marks) GetKeptForks() []*KeptFork {
+	if x != nil {
+		return x.KeptForks
+	}
+	return nil
+}
+
+// A KeptFork is the oldest fork of the runs that kept changes and ended up to a head.
+type KeptFork struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          uint64                 `protobuf:"varint,1,opt,name=head,proto3" json:"head,omitempty"`
+	Fork          uint64                 `protobuf:"varint,2,opt,name=fork,proto3" json:"fork,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptFork) Reset() {
+	*x = KeptFork{}
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptFork) ProtoMessage() {}
+
+func (x *KeptFork) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptFork.ProtoReflect.Descriptor instead.
+func (*KeptFork) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeptFork) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
+func (x *KeptFork) GetFork() uint64 {
+	if x != nil {
+		return x.Fork
+	}
+	return 0
+}
+
 // Reconfigured makes the next Config.
 type Reconfigured struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -979,7 +1049,7 @@ type Reconfigured struct {
 
 func (x *Reconfigured) Reset() {
 	*x = Reconfigured{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1061,7 @@ func (x *Reconfigured) String() string {
 func (*Reconfigured) ProtoMessage() {}
 
 func (x *Reconfigured) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[10]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1074,7 @@ func (x *Reconfigured) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconfigured.ProtoReflect.Descriptor instead.
 func (*Reconfigured) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{10}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reconfigured) GetSetNode() *Node {
@@ -1056,7 +1126,7 @@ type Fenced struct {
 
 func (x *Fenced) Reset() {
 	*x = Fenced{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1138,7 @@ func (x *Fenced) String() string {
 func (*Fenced) ProtoMessage() {}
 
 func (x *Fenced) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[11]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1151,7 @@ func (x *Fenced) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fenced.ProtoReflect.Descriptor instead.
 func (*Fenced) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{11}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fenced) GetSubject() uint64 {
@@ -1125,7 +1195,7 @@ type LedgerSnapshot struct {
 
 func (x *LedgerSnapshot) Reset() {
 	*x = LedgerSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1207,7 @@ func (x *LedgerSnapshot) String() string {
 func (*LedgerSnapshot) ProtoMessage() {}
 
 func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1220,7 @@ func (x *LedgerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LedgerSnapshot) GetIndex() uint64 {
@@ -1241,7 +1311,7 @@ type RunSnapshot struct {
 
 func (x *RunSnapshot) Reset() {
 	*x = RunSnapshot{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1323,7 @@ func (x *RunSnapshot) String() string {
 func (*RunSnapshot) ProtoMessage() {}
 
 func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1336,7 @@ func (x *RunSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunSnapshot.ProtoReflect.Descriptor instead.
 func (*RunSnapshot) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunSnapshot) GetAccepted() *Accepted {
@@ -1353,7 +1423,7 @@ type ChunkSummary struct {
 
 func (x *ChunkSummary) Reset() {
 	*x = ChunkSummary{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1435,7 @@ func (x *ChunkSummary) String() string {
 func (*ChunkSummary) ProtoMessage() {}
 
 func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1448,7 @@ func (x *ChunkSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkSummary.ProtoReflect.Descriptor instead.
 func (*ChunkSummary) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ChunkSummary) GetHead() uint64 {
@@ -1457,7 +1527,7 @@ type LedgerSnapshot_TenantTotals struct {
 
 func (x *LedgerSnapshot_TenantTotals) Reset() {
 	*x = LedgerSnapshot_TenantTotals{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1539,7 @@ func (x *LedgerSnapshot_TenantTotals) String() string {
 func (*LedgerSnapshot_TenantTotals) ProtoMessage() {}
 
 func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1552,7 @@ func (x *LedgerSnapshot_TenantTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_TenantTotals.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_TenantTotals) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12, 0}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *LedgerSnapshot_TenantTotals) GetTenant() string {
@@ -1531,7 +1601,7 @@ type LedgerSnapshot_Charge struct {
 
 func (x *LedgerSnapshot_Charge) Reset() {
 	*x = LedgerSnapshot_Charge{}
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1613,7 @@ func (x *LedgerSnapshot_Charge) String() string {
 func (*LedgerSnapshot_Charge) ProtoMessage() {}
 
 func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_log_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1626,7 @@ func (x *LedgerSnapshot_Charge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerSnapshot_Charge.ProtoReflect.Descriptor instead.
 func (*LedgerSnapshot_Charge) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{12, 1}
+	return file_branchyard_cluster_log_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *LedgerSnapshot_Charge) GetHead() uint64 {
@@ -1596,7 +1666,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xa3\x03\n" +
+	"\x04kind\"\xc1\x03\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1616,7 +1686,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\fmax_attempts\x183 \x01(\rR\vmaxAttempts\x12!\n" +
 	"\flost_attempt\x184 \x01(\rR\vlostAttempt\x12\x1f\n" +
 	"\vlost_worker\x185 \x01(\tR\n" +
-	"lostWorker\"\"\n" +
+	"lostWorker\x12\x1c\n" +
+	"\toperators\x18< \x01(\bR\toperators\"\"\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
 	"\tRestarted\x12\x16\n" +
@@ -1642,14 +1713,19 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xbd\x01\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xfa\x01\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
 	"\rdurable_index\x18\x03 \x01(\x04R\fdurableIndex\x12\x18\n" +
 	"\ahorizon\x18\x04 \x01(\x04R\ahorizon\x12\x1f\n" +
 	"\voldest_fork\x18\x05 \x01(\x04R\n" +
-	"oldestFork\"\x89\x02\n" +
+	"oldestFork\x12;\n" +
+	"\n" +
+	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\"2\n" +
+	"\bKeptFork\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x89\x02\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1721,7 +1797,7 @@ func file_branchyard_cluster_log_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_log_proto_rawDescData
 }
 
-var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_branchyard_cluster_log_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Batch)(nil),                       // 0: branchyard.cluster.Batch
 	(*Record)(nil),                      // 1: branchyard.cluster.Record
@@ -1733,56 +1809,58 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Held)(nil),                        // 7: branchyard.cluster.Held
 	(*Breached)(nil),                    // 8: branchyard.cluster.Breached
 	(*Marks)(nil),                       // 9: branchyard.cluster.Marks
-	(*Reconfigured)(nil),                // 10: branchyard.cluster.Reconfigured
-	(*Fenced)(nil),                      // 11: branchyard.cluster.Fenced
-	(*LedgerSnapshot)(nil),              // 12: branchyard.cluster.LedgerSnapshot
-	(*RunSnapshot)(nil),                 // 13: branchyard.cluster.RunSnapshot
-	(*ChunkSummary)(nil),                // 14: branchyard.cluster.ChunkSummary
-	(*LedgerSnapshot_TenantTotals)(nil), // 15: branchyard.cluster.LedgerSnapshot.TenantTotals
-	(*LedgerSnapshot_Charge)(nil),       // 16: branchyard.cluster.LedgerSnapshot.Charge
-	(*End)(nil),                         // 17: branchyard.cluster.End
-	(*Chunk)(nil),                       // 18: branchyard.cluster.Chunk
-	(*api.Conflict)(nil),                // 19: branchyard.v1.Conflict
-	(*Node)(nil),                        // 20: branchyard.cluster.Node
-	(*Shard)(nil),                       // 21: branchyard.cluster.Shard
-	(*api.Tenant)(nil),                  // 22: branchyard.v1.Tenant
-	(*Config)(nil),                      // 23: branchyard.cluster.Config
+	(*KeptFork)(nil),                    // 10: branchyard.cluster.KeptFork
+	(*Reconfigured)(nil),                // 11: branchyard.cluster.Reconfigured
+	(*Fenced)(nil),                      // 12: branchyard.cluster.Fenced
+	(*LedgerSnapshot)(nil),              // 13: branchyard.cluster.LedgerSnapshot
+	(*RunSnapshot)(nil),                 // 14: branchyard.cluster.RunSnapshot
+	(*ChunkSummary)(nil),                // 15: branchyard.cluster.ChunkSummary
+	(*LedgerSnapshot_TenantTotals)(nil), // 16: branchyard.cluster.LedgerSnapshot.TenantTotals
+	(*LedgerSnapshot_Charge)(nil),       // 17: branchyard.cluster.LedgerSnapshot.Charge
+	(*End)(nil),                         // 18: branchyard.cluster.End
+	(*Chunk)(nil),                       // 19: branchyard.cluster.Chunk
+	(*api.Conflict)(nil),                // 20: branchyard.v1.Conflict
+	(*Node)(nil),                        // 21: branchyard.cluster.Node
+	(*Shard)(nil),                       // 22: branchyard.cluster.Shard
+	(*api.Tenant)(nil),                  // 23: branchyard.v1.Tenant
+	(*Config)(nil),                      // 24: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
-	17, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
-	18, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
+	18, // 1: branchyard.cluster.Record.end:type_name -> branchyard.cluster.End
+	19, // 2: branchyard.cluster.Record.chunk:type_name -> branchyard.cluster.Chunk
 	2,  // 3: branchyard.cluster.Record.accepted:type_name -> branchyard.cluster.Accepted
 	5,  // 4: branchyard.cluster.Record.aborted:type_name -> branchyard.cluster.Aborted
 	6,  // 5: branchyard.cluster.Record.began:type_name -> branchyard.cluster.Began
 	7,  // 6: branchyard.cluster.Record.held:type_name -> branchyard.cluster.Held
 	8,  // 7: branchyard.cluster.Record.breached:type_name -> branchyard.cluster.Breached
 	9,  // 8: branchyard.cluster.Record.marks:type_name -> branchyard.cluster.Marks
-	10, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
-	11, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
+	11, // 9: branchyard.cluster.Record.reconfigured:type_name -> branchyard.cluster.Reconfigured
+	12, // 10: branchyard.cluster.Record.fenced:type_name -> branchyard.cluster.Fenced
 	3,  // 11: branchyard.cluster.Record.orphaned:type_name -> branchyard.cluster.Orphaned
 	4,  // 12: branchyard.cluster.Record.restarted:type_name -> branchyard.cluster.Restarted
 	2,  // 13: branchyard.cluster.Restarted.accepted:type_name -> branchyard.cluster.Accepted
-	19, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
-	20, // 15: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
-	21, // 16: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
-	22, // 17: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	9,  // 18: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	23, // 19: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	15, // 20: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	11, // 21: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 22: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 23: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	19, // 24: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 25: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 26: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	14, // 27: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	16, // 28: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 14: branchyard.cluster.Aborted.conflicts:type_name -> branchyard.v1.Conflict
+	10, // 15: branchyard.cluster.Marks.kept_forks:type_name -> branchyard.cluster.KeptFork
+	21, // 16: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
+	22, // 17: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
+	23, // 18: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
+	9,  // 19: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	24, // 20: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	16, // 21: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	12, // 22: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 23: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 24: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	20, // 25: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 26: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 27: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	15, // 28: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	17, // 29: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }
@@ -1806,14 +1884,14 @@ func file_branchyard_cluster_log_proto_init() {
 		(*Record_Orphaned)(nil),
 		(*Record_Restarted)(nil),
 	}
-	file_branchyard_cluster_log_proto_msgTypes[10].OneofWrappers = []any{}
+	file_branchyard_cluster_log_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_log_proto_rawDesc), len(file_branchyard_cluster_log_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

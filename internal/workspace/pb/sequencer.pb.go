@@ -76,6 +76,8 @@ const (
 	Response_SUPERSEDED Response_Status = 11
 	// Submit: the scope of a search has changed. Follow the searches up to head, and submit again.
 	Response_SEARCH_AGAIN Response_Status = 20
+	// Submit: the tenant's limits no longer allow it. See error.
+	Response_FORBIDDEN Response_Status = 60
 )
 
 // Enum value maps for Response_Status.
@@ -94,6 +96,7 @@ var (
 		10: "INVALID",
 		11: "SUPERSEDED",
 		20: "SEARCH_AGAIN",
+		60: "FORBIDDEN",
 	}
 	Response_Status_value = map[string]int32{
 		"OK":           0,
@@ -109,6 +112,7 @@ var (
 		"INVALID":      10,
 		"SUPERSEDED":   11,
 		"SEARCH_AGAIN": 20,
+		"FORBIDDEN":    60,
 	}
 )
 
@@ -1108,7 +1112,9 @@ type Accept struct {
 	// The caller's limit, if it is below the usual one. An attempt that is lost counts towards it.
 	MaxAttempts uint32 `protobuf:"varint,51,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	// Take over the run with this id and digest, which has lost its worker. Nothing else is accepted.
-	Restart       bool `protobuf:"varint,52,opt,name=restart,proto3" json:"restart,omitempty"`
+	Restart bool `protobuf:"varint,52,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The run is the operator's own: its tenant neither sees it nor is charged for it.
+	Operators     bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1243,13 @@ func (x *Accept) GetMaxAttempts() uint32 {
 func (x *Accept) GetRestart() bool {
 	if x != nil {
 		return x.Restart
+	}
+	return false
+}
+
+func (x *Accept) GetOperators() bool {
+	if x != nil {
+		return x.Operators
 	}
 	return false
 }
@@ -1516,7 +1529,9 @@ type Submit struct {
 	// The first part of each short name that was used for one of the tenant's own mailboxes.
 	OwnMailboxes []string `protobuf:"bytes,5,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
 	// Set if the commit has searches.
-	Searched      *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
+	Searched *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
+	// Unset if the run has the operator's rights.
+	Permit        *Permit `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1608,75 @@ func (x *Submit) GetSearched() *Searched {
 	return nil
 }
 
+func (x *Submit) GetPermit() *Permit {
+	if x != nil {
+		return x.Permit
+	}
+	return nil
+}
+
+// A Permit says which of its tenant's limits a commit has been held to. The leader compares them with those in force.
+type Permit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See Execute.
+	Reviewed      bool     `protobuf:"varint,1,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
+	PassedCheck   []string `protobuf:"bytes,2,rep,name=passed_check,json=passedCheck,proto3" json:"passed_check,omitempty"`
+	WritePrefixes []string `protobuf:"bytes,3,rep,name=write_prefixes,json=writePrefixes,proto3" json:"write_prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Permit) Reset() {
+	*x = Permit{}
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Permit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Permit) ProtoMessage() {}
+
+func (x *Permit) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Permit.ProtoReflect.Descriptor instead.
+func (*Permit) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Permit) GetReviewed() bool {
+	if x != nil {
+		return x.Reviewed
+	}
+	return false
+}
+
+func (x *Permit) GetPassedCheck() []string {
+	if x != nil {
+		return x.PassedCheck
+	}
+	return nil
+}
+
+func (x *Permit) GetWritePrefixes() []string {
+	if x != nil {
+		return x.WritePrefixes
+	}
+	return nil
+}
+
 // Retry logs a conflict abort, releases what the attempt held, and waits until the next may start.
 // With no conflicts it is not an abort: it reserves the footprint for an attempt that has not begun.
 // Request.attempt names the attempt that lost, until the reply's start names the next.
@@ -1609,7 +1693,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1705,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[13]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1718,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{13}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Retry) GetConflicts() []*api.Conflict {
@@ -1673,7 +1757,7 @@ type Finish struct {
 
 func (x *Finish) Reset() {
 	*x = Finish{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1769,7 @@ func (x *Finish) String() string {
 func (*Finish) ProtoMessage() {}
 
 func (x *Finish) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[14]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1782,7 @@ func (x *Finish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finish.ProtoReflect.Descriptor instead.
 func (*Finish) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{14}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Finish) GetReceipt() *api.Receipt {
@@ -1750,7 +1834,7 @@ type AddChunk struct {
 
 func (x *AddChunk) Reset() {
 	*x = AddChunk{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1846,7 @@ func (x *AddChunk) String() string {
 func (*AddChunk) ProtoMessage() {}
 
 func (x *AddChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[15]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1859,7 @@ func (x *AddChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddChunk.ProtoReflect.Descriptor instead.
 func (*AddChunk) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{15}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AddChunk) GetNumber() uint32 {
@@ -1832,14 +1916,16 @@ type Heartbeat struct {
 	// A store had taken on and dropped the shards of this configuration before it looked at their progress.
 	ShardsEpoch uint64 `protobuf:"varint,31,opt,name=shards_epoch,json=shardsEpoch,proto3" json:"shards_epoch,omitempty"`
 	// A worker's tenants that have had work or have some waiting.
-	Demands       []*Demand `protobuf:"bytes,25,rep,name=demands,proto3" json:"demands,omitempty"`
+	Demands []*Demand `protobuf:"bytes,25,rep,name=demands,proto3" json:"demands,omitempty"`
+	// The oldest version that a gateway is exporting or verifying, which is kept meanwhile. Zero means none.
+	PinnedVersion uint64 `protobuf:"varint,60,opt,name=pinned_version,json=pinnedVersion,proto3" json:"pinned_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1937,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[16]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1950,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{16}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Heartbeat) GetNode() *Node {
@@ -1958,6 +2044,13 @@ func (x *Heartbeat) GetDemands() []*Demand {
 	return nil
 }
 
+func (x *Heartbeat) GetPinnedVersion() uint64 {
+	if x != nil {
+		return x.PinnedVersion
+	}
+	return 0
+}
+
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
 type Demand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1972,7 +2065,7 @@ type Demand struct {
 
 func (x *Demand) Reset() {
 	*x = Demand{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2077,7 @@ func (x *Demand) String() string {
 func (*Demand) ProtoMessage() {}
 
 func (x *Demand) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[17]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2090,7 @@ func (x *Demand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Demand.ProtoReflect.Descriptor instead.
 func (*Demand) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{17}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Demand) GetTenant() string {
@@ -2043,7 +2136,7 @@ type ShardProgress struct {
 
 func (x *ShardProgress) Reset() {
 	*x = ShardProgress{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2148,7 @@ func (x *ShardProgress) String() string {
 func (*ShardProgress) ProtoMessage() {}
 
 func (x *ShardProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[18]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2161,7 @@ func (x *ShardProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardProgress.ProtoReflect.Descriptor instead.
 func (*ShardProgress) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{18}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardProgress) GetShard() uint32 {
@@ -2125,7 +2218,7 @@ type TenantUse struct {
 
 func (x *TenantUse) Reset() {
 	*x = TenantUse{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2230,7 @@ func (x *TenantUse) String() string {
 func (*TenantUse) ProtoMessage() {}
 
 func (x *TenantUse) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[19]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2243,7 @@ func (x *TenantUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUse.ProtoReflect.Descriptor instead.
 func (*TenantUse) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{19}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TenantUse) GetTenant() string {
@@ -2224,7 +2317,7 @@ type GetHead struct {
 
 func (x *GetHead) Reset() {
 	*x = GetHead{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2329,7 @@ func (x *GetHead) String() string {
 func (*GetHead) ProtoMessage() {}
 
 func (x *GetHead) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[20]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2342,7 @@ func (x *GetHead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHead.ProtoReflect.Descriptor instead.
 func (*GetHead) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{20}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
 }
 
 // GetRun answers OK with the live run, or ENDED if the id is not live.
@@ -2264,7 +2357,7 @@ type GetRun struct {
 
 func (x *GetRun) Reset() {
 	*x = GetRun{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2369,7 @@ func (x *GetRun) String() string {
 func (*GetRun) ProtoMessage() {}
 
 func (x *GetRun) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[21]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2382,7 @@ func (x *GetRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRun.ProtoReflect.Descriptor instead.
 func (*GetRun) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{21}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRun) GetRun() string {
@@ -2318,7 +2411,7 @@ type AwaitLoss struct {
 
 func (x *AwaitLoss) Reset() {
 	*x = AwaitLoss{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2423,7 @@ func (x *AwaitLoss) String() string {
 func (*AwaitLoss) ProtoMessage() {}
 
 func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[22]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2436,7 @@ func (x *AwaitLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitLoss.ProtoReflect.Descriptor instead.
 func (*AwaitLoss) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{22}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AwaitLoss) GetRun() string {
@@ -2371,7 +2464,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2476,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[23]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2489,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Recall) GetRuns() []string {
@@ -2424,7 +2517,7 @@ type Kill struct {
 
 func (x *Kill) Reset() {
 	*x = Kill{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2529,7 @@ func (x *Kill) String() string {
 func (*Kill) ProtoMessage() {}
 
 func (x *Kill) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[24]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2542,7 @@ func (x *Kill) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kill.ProtoReflect.Descriptor instead.
 func (*Kill) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Kill) GetRun() string {
@@ -2481,7 +2574,7 @@ type Inspect struct {
 
 func (x *Inspect) Reset() {
 	*x = Inspect{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2586,7 @@ func (x *Inspect) String() string {
 func (*Inspect) ProtoMessage() {}
 
 func (x *Inspect) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[25]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2599,7 @@ func (x *Inspect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inspect.ProtoReflect.Descriptor instead.
 func (*Inspect) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Inspect) GetNodes() bool {
@@ -2561,7 +2654,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2666,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[26]
+	mi := &file_branchyard_cluster_sequencer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2679,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_cluster_sequencer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Configure) GetPreviousTenant() *api.Tenant {
@@ -2668,7 +2761,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xab\b\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\xba\b\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2693,7 +2786,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x12\n" +
 	"\x04lull\x182 \x01(\bR\x04lull\x12 \n" +
-	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xbe\x01\n" +
+	"\vincarnation\x18\x1e \x01(\x06R\vincarnation\"\xcd\x01\n" +
 	"\x06Status\x12\x06\n" +
 	"\x02OK\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2712,7 +2805,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
-	"\fSEARCH_AGAIN\x10\x14\"\xeb\x02\n" +
+	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
+	"\tFORBIDDEN\x10<\"\xeb\x02\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2735,7 +2829,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\x8c\x03\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xaa\x03\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2753,7 +2847,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\tchallenge\x18\f \x01(\x06R\tchallenge\x12\x16\n" +
 	"\x06digest\x182 \x01(\x06R\x06digest\x12!\n" +
 	"\fmax_attempts\x183 \x01(\rR\vmaxAttempts\x12\x18\n" +
-	"\arestart\x184 \x01(\bR\arestart\"}\n" +
+	"\arestart\x184 \x01(\bR\arestart\x12\x1c\n" +
+	"\toperators\x18< \x01(\bR\toperators\"}\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
@@ -2771,14 +2866,19 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xb7\x02\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xeb\x02\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x03 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x126\n" +
 	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12#\n" +
 	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\x128\n" +
-	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\"\x93\x01\n" +
+	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\x122\n" +
+	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permit\"n\n" +
+	"\x06Permit\x12\x1a\n" +
+	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
+	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
+	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\x93\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
@@ -2795,7 +2895,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xcc\x03\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xf3\x03\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2810,7 +2910,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	" \x01(\bR\bwholeUse\x12\x1a\n" +
 	"\breplaces\x18\x1e \x01(\x06R\breplaces\x12!\n" +
 	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\x124\n" +
-	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\"{\n" +
+	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12%\n" +
+	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
@@ -2880,7 +2981,7 @@ func file_branchyard_cluster_sequencer_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_cluster_sequencer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_branchyard_cluster_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(Response_Status)(0),    // 0: branchyard.cluster.Response.Status
 	(*Request)(nil),         // 1: branchyard.cluster.Request
@@ -2896,34 +2997,35 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Reserve)(nil),         // 11: branchyard.cluster.Reserve
 	(*StageProof)(nil),      // 12: branchyard.cluster.StageProof
 	(*Submit)(nil),          // 13: branchyard.cluster.Submit
-	(*Retry)(nil),           // 14: branchyard.cluster.Retry
-	(*Finish)(nil),          // 15: branchyard.cluster.Finish
-	(*AddChunk)(nil),        // 16: branchyard.cluster.AddChunk
-	(*Heartbeat)(nil),       // 17: branchyard.cluster.Heartbeat
-	(*Demand)(nil),          // 18: branchyard.cluster.Demand
-	(*ShardProgress)(nil),   // 19: branchyard.cluster.ShardProgress
-	(*TenantUse)(nil),       // 20: branchyard.cluster.TenantUse
-	(*GetHead)(nil),         // 21: branchyard.cluster.GetHead
-	(*GetRun)(nil),          // 22: branchyard.cluster.GetRun
-	(*AwaitLoss)(nil),       // 23: branchyard.cluster.AwaitLoss
-	(*Recall)(nil),          // 24: branchyard.cluster.Recall
-	(*Kill)(nil),            // 25: branchyard.cluster.Kill
-	(*Inspect)(nil),         // 26: branchyard.cluster.Inspect
-	(*Configure)(nil),       // 27: branchyard.cluster.Configure
-	(*GetChanges)(nil),      // 28: branchyard.cluster.GetChanges
-	(*api.Receipt)(nil),     // 29: branchyard.v1.Receipt
-	(*Config)(nil),          // 30: branchyard.cluster.Config
-	(*api.LiveRun)(nil),     // 31: branchyard.v1.LiveRun
-	(*api.Reservation)(nil), // 32: branchyard.v1.Reservation
-	(*Changes)(nil),         // 33: branchyard.cluster.Changes
-	(*Entry)(nil),           // 34: branchyard.cluster.Entry
-	(*Commit)(nil),          // 35: branchyard.cluster.Commit
-	(*Body)(nil),            // 36: branchyard.cluster.Body
-	(*Searched)(nil),        // 37: branchyard.cluster.Searched
-	(*api.Conflict)(nil),    // 38: branchyard.v1.Conflict
-	(*Mutation)(nil),        // 39: branchyard.cluster.Mutation
-	(*Node)(nil),            // 40: branchyard.cluster.Node
-	(*api.Tenant)(nil),      // 41: branchyard.v1.Tenant
+	(*Permit)(nil),          // 14: branchyard.cluster.Permit
+	(*Retry)(nil),           // 15: branchyard.cluster.Retry
+	(*Finish)(nil),          // 16: branchyard.cluster.Finish
+	(*AddChunk)(nil),        // 17: branchyard.cluster.AddChunk
+	(*Heartbeat)(nil),       // 18: branchyard.cluster.Heartbeat
+	(*Demand)(nil),          // 19: branchyard.cluster.Demand
+	(*ShardProgress)(nil),   // 20: branchyard.cluster.ShardProgress
+	(*TenantUse)(nil),       // 21: branchyard.cluster.TenantUse
+	(*GetHead)(nil),         // 22: branchyard.cluster.GetHead
+	(*GetRun)(nil),          // 23: branchyard.cluster.GetRun
+	(*AwaitLoss)(nil),       // 24: branchyard.cluster.AwaitLoss
+	(*Recall)(nil),          // 25: branchyard.cluster.Recall
+	(*Kill)(nil),            // 26: branchyard.cluster.Kill
+	(*Inspect)(nil),         // 27: branchyard.cluster.Inspect
+	(*Configure)(nil),       // 28: branchyard.cluster.Configure
+	(*GetChanges)(nil),      // 29: branchyard.cluster.GetChanges
+	(*api.Receipt)(nil),     // 30: branchyard.v1.Receipt
+	(*Config)(nil),          // 31: branchyard.cluster.Config
+	(*api.LiveRun)(nil),     // 32: branchyard.v1.LiveRun
+	(*api.Reservation)(nil), // 33: branchyard.v1.Reservation
+	(*Changes)(nil),         // 34: branchyard.cluster.Changes
+	(*Entry)(nil),           // 35: branchyard.cluster.Entry
+	(*Commit)(nil),          // 36: branchyard.cluster.Commit
+	(*Body)(nil),            // 37: branchyard.cluster.Body
+	(*Searched)(nil),        // 38: branchyard.cluster.Searched
+	(*api.Conflict)(nil),    // 39: branchyard.v1.Conflict
+	(*Mutation)(nil),        // 40: branchyard.cluster.Mutation
+	(*Node)(nil),            // 41: branchyard.cluster.Node
+	(*api.Tenant)(nil),      // 42: branchyard.v1.Tenant
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -2932,55 +3034,56 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	10, // 3: branchyard.cluster.Request.check:type_name -> branchyard.cluster.Check
 	11, // 4: branchyard.cluster.Request.reserve:type_name -> branchyard.cluster.Reserve
 	13, // 5: branchyard.cluster.Request.submit:type_name -> branchyard.cluster.Submit
-	14, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
-	15, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
-	16, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
-	17, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
-	21, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
-	22, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
-	25, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
-	26, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
-	27, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
-	24, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
-	23, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
-	28, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
+	15, // 6: branchyard.cluster.Request.retry:type_name -> branchyard.cluster.Retry
+	16, // 7: branchyard.cluster.Request.finish:type_name -> branchyard.cluster.Finish
+	17, // 8: branchyard.cluster.Request.add_chunk:type_name -> branchyard.cluster.AddChunk
+	18, // 9: branchyard.cluster.Request.heartbeat:type_name -> branchyard.cluster.Heartbeat
+	22, // 10: branchyard.cluster.Request.get_head:type_name -> branchyard.cluster.GetHead
+	23, // 11: branchyard.cluster.Request.get_run:type_name -> branchyard.cluster.GetRun
+	26, // 12: branchyard.cluster.Request.kill:type_name -> branchyard.cluster.Kill
+	27, // 13: branchyard.cluster.Request.inspect:type_name -> branchyard.cluster.Inspect
+	28, // 14: branchyard.cluster.Request.configure:type_name -> branchyard.cluster.Configure
+	25, // 15: branchyard.cluster.Request.recall:type_name -> branchyard.cluster.Recall
+	24, // 16: branchyard.cluster.Request.await_loss:type_name -> branchyard.cluster.AwaitLoss
+	29, // 17: branchyard.cluster.Request.get_changes:type_name -> branchyard.cluster.GetChanges
 	0,  // 18: branchyard.cluster.Response.status:type_name -> branchyard.cluster.Response.Status
 	5,  // 19: branchyard.cluster.Response.start:type_name -> branchyard.cluster.Start
 	6,  // 20: branchyard.cluster.Response.stale:type_name -> branchyard.cluster.Stale
-	29, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
+	30, // 21: branchyard.cluster.Response.receipt:type_name -> branchyard.v1.Receipt
 	7,  // 22: branchyard.cluster.Response.refusal:type_name -> branchyard.cluster.Refusal
-	30, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
-	31, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
-	32, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
-	17, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
-	20, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
-	33, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
-	34, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
+	31, // 23: branchyard.cluster.Response.config:type_name -> branchyard.cluster.Config
+	32, // 24: branchyard.cluster.Response.runs:type_name -> branchyard.v1.LiveRun
+	33, // 25: branchyard.cluster.Response.reservations:type_name -> branchyard.v1.Reservation
+	18, // 26: branchyard.cluster.Response.heartbeats:type_name -> branchyard.cluster.Heartbeat
+	21, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
+	34, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
+	35, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
 	9,  // 30: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	35, // 31: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	29, // 32: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	36, // 33: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	36, // 31: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	30, // 32: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	37, // 33: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
 	12, // 34: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	37, // 35: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	38, // 36: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 37: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	29, // 38: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	36, // 39: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	36, // 40: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 41: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	39, // 42: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 43: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	40, // 44: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	19, // 45: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	20, // 46: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	18, // 47: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	41, // 48: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	41, // 49: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	38, // 35: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	14, // 36: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	39, // 37: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 38: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	30, // 39: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	37, // 40: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	37, // 41: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 42: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	40, // 43: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 44: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	41, // 45: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	20, // 46: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	21, // 47: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	19, // 48: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	42, // 49: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	42, // 50: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }
@@ -3011,14 +3114,14 @@ func file_branchyard_cluster_sequencer_proto_init() {
 		(*Request_AwaitLoss)(nil),
 		(*Request_GetChanges)(nil),
 	}
-	file_branchyard_cluster_sequencer_proto_msgTypes[26].OneofWrappers = []any{}
+	file_branchyard_cluster_sequencer_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_sequencer_proto_rawDesc), len(file_branchyard_cluster_sequencer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1818,7 +1818,9 @@ type HistoryRequest struct {
 	Last   uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
 	Page   []byte                 `protobuf:"bytes,4,opt,name=page,proto3" json:"page,omitempty"`
 	// Include runs that did not commit.
-	Uncommitted   bool `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`
+	Uncommitted bool `protobuf:"varint,5,opt,name=uncommitted,proto3" json:"uncommitted,omitempty"`
+	// Wait for the log up to here.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1886,6 +1888,13 @@ func (x *HistoryRequest) GetUncommitted() bool {
 		return x.Uncommitted
 	}
 	return false
+}
+
+func (x *HistoryRequest) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type HistoryReply struct {
@@ -2984,13 +2993,14 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\n" +
 	"EndedReply\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\tR\x04runs\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x88\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9e\x01\n" +
 	"\x0eHistoryRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04page\x18\x04 \x01(\fR\x04page\x12 \n" +
-	"\vuncommitted\x18\x05 \x01(\bR\vuncommitted\"X\n" +
+	"\vuncommitted\x18\x05 \x01(\bR\vuncommitted\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"X\n" +
 	"\fHistoryReply\x12+\n" +
 	"\x04ends\x18\x01 \x03(\v2\x17.branchyard.cluster.EndR\x04ends\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"p\n" +

@@ -36,8 +36,12 @@ type Execute struct {
 	// The caller is the operator, whom path and mailbox permissions do not bind.
 	Operator bool `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	// See Accept.
-	Digest        uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
-	Restart       bool   `protobuf:"varint,51,opt,name=restart,proto3" json:"restart,omitempty"`
+	Digest  uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
+	Restart bool   `protobuf:"varint,51,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The operator asked for this apply, so it lands even if its tenant may only make dry runs.
+	Reviewed bool `protobuf:"varint,60,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
+	// The configuration that the gateway had. The worker's must be no older, or it could miss a secret.
+	ConfigEpoch   uint64 `protobuf:"varint,61,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +116,20 @@ func (x *Execute) GetRestart() bool {
 		return x.Restart
 	}
 	return false
+}
+
+func (x *Execute) GetReviewed() bool {
+	if x != nil {
+		return x.Reviewed
+	}
+	return false
+}
+
+func (x *Execute) GetConfigEpoch() uint64 {
+	if x != nil {
+		return x.ConfigEpoch
+	}
+	return 0
 }
 
 type Executed struct {
@@ -212,9 +230,11 @@ func (x *Executed) GetBehind() bool {
 
 // Tail waits for a live run's output from a frame onwards.
 type Tail struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	FromFrame     uint32                 `protobuf:"varint,2,opt,name=from_frame,json=fromFrame,proto3" json:"from_frame,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Run       string                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	FromFrame uint32                 `protobuf:"varint,2,opt,name=from_frame,json=fromFrame,proto3" json:"from_frame,omitempty"`
+	// Answer with no frames, instead of waiting for one.
+	AtOnce        bool `protobuf:"varint,3,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +281,13 @@ func (x *Tail) GetFromFrame() uint32 {
 		return x.FromFrame
 	}
 	return 0
+}
+
+func (x *Tail) GetAtOnce() bool {
+	if x != nil {
+		return x.AtOnce
+	}
+	return false
 }
 
 // Output is part of a run's output. It is also the format of the stored output.
@@ -909,14 +936,16 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xc3\x01\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x82\x02\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\bR\boperator\x12\x16\n" +
 	"\x06digest\x182 \x01(\x06R\x06digest\x12\x18\n" +
-	"\arestart\x183 \x01(\bR\arestart\"\xaf\x02\n" +
+	"\arestart\x183 \x01(\bR\arestart\x12\x1a\n" +
+	"\breviewed\x18< \x01(\bR\breviewed\x12!\n" +
+	"\fconfig_epoch\x18= \x01(\x04R\vconfigEpoch\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
@@ -924,11 +953,12 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\tR\x05error\x12\x1b\n" +
 	"\tcommit_us\x18\x05 \x01(\x04R\bcommitUs\x122\n" +
 	"\x06output\x18\x06 \x01(\v2\x1a.branchyard.cluster.OutputR\x06output\x12\x16\n" +
-	"\x06behind\x18\a \x01(\bR\x06behind\"7\n" +
+	"\x06behind\x18\a \x01(\bR\x06behind\"P\n" +
 	"\x04Tail\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x1d\n" +
 	"\n" +
-	"from_frame\x18\x02 \x01(\rR\tfromFrame\"\xbf\x01\n" +
+	"from_frame\x18\x02 \x01(\rR\tfromFrame\x12\x17\n" +
+	"\aat_once\x18\x03 \x01(\bR\x06atOnce\"\xbf\x01\n" +
 	"\x06Output\x128\n" +
 	"\x06frames\x18\x01 \x03(\v2 .branchyard.cluster.Output.FrameR\x06frames\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\bR\x04done\x12\x18\n" +

@@ -32,6 +32,8 @@ func (m *Execute) CloneVT() *Execute {
 	r.Operator = m.Operator
 	r.Digest = m.Digest
 	r.Restart = m.Restart
+	r.Reviewed = m.Reviewed
+	r.ConfigEpoch = m.ConfigEpoch
 	if rhs := m.Spec; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.RunSpec }); ok {
 			r.Spec = vtpb.CloneVT()
@@ -86,6 +88,7 @@ func (m *Tail) CloneVT() *Tail {
 	r := new(Tail)
 	r.Run = m.Run
 	r.FromFrame = m.FromFrame
+	r.AtOnce = m.AtOnce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -403,6 +406,12 @@ func (this *Execute) EqualVT(that *Execute) bool {
 	if this.Restart != that.Restart {
 		return false
 	}
+	if this.Reviewed != that.Reviewed {
+		return false
+	}
+	if this.ConfigEpoch != that.ConfigEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -464,6 +473,9 @@ func (this *Tail) EqualVT(that *Tail) bool {
 		return false
 	}
 	if this.FromFrame != that.FromFrame {
+		return false
+	}
+	if this.AtOnce != that.AtOnce {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -910,6 +922,25 @@ func (m *Execute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigEpoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Reviewed {
+		i--
+		if m.Reviewed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Restart {
 		i--
 		if m.Restart {
@@ -1111,6 +1142,16 @@ func (m *Tail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtOnce {
+		i--
+		if m.AtOnce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.FromFrame != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromFrame))
@@ -1842,6 +1883,12 @@ func (m *Execute) SizeVT() (n int) {
 	if m.Restart {
 		n += 3
 	}
+	if m.Reviewed {
+		n += 3
+	}
+	if m.ConfigEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1899,6 +1946,9 @@ func (m *Tail) SizeVT() (n int) {
 	}
 	if m.FromFrame != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromFrame))
+	}
+	if m.AtOnce {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2349,6 +2399,45 @@ func (m *Execute) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restart = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reviewed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reviewed = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigEpoch", wireType)
+			}
+			m.ConfigEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2708,6 +2797,26 @@ func (m *Tail) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtOnce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4355,6 +4464,45 @@ func (m *Execute) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restart = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reviewed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reviewed = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigEpoch", wireType)
+			}
+			m.ConfigEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4722,6 +4870,26 @@ func (m *Tail) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtOnce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtOnce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,16 +1,20 @@
 package search
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"maps"
 	"slices"
+	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -33,6 +37,20 @@ const stride = 2048
 
 // ErrScanAgain is the error of Source.Changed, before any visit, when the changes are too many to list.
 var ErrScanAgain = errors.New("too much has changed")
+
+// maxResult bounds the bytes of a result, with about what each field takes in memory.
+const maxResult, fieldBytes = 512 << 20, 64
+
+// PageBytes is what a page counts for in a result.
+func PageBytes(page *pb.ScanReply) int { return page.SizeVT() + fieldBytes*len(page.Hits) }
+
+// CheckResult accepts the size of a result.
+func CheckResult(size int64) error {
+	if err := limits.Check("the size of a search's result", size, maxResult); err != nil {
+		return fmt.Errorf("%w: %w", err, syscall.EFBIG)
+	}
+	return nil
+}
 
 // A File is what a path holds, which may be nothing.
 type File struct {
@@ -71,6 +89,9 @@ func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version
 	var encoder hitEncoder
 	var sum [sha256.Size / 8]uint64
 	hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {
+		if ctx.Err() != nil { // each path may be held against megabytes of ignore files
+			return true
+		}
 		encoded := encoder.encode(&hit)
 		p := fingerprint{now: maphash.Bytes(r.seed, encoded) | 1, isDir: hit.Kind == agent.HitDirectory}
 		if !r.leavesOut(hit.Path, hit.Kind) {
@@ -84,7 +105,7 @@ func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version
 		return p.given == 0
 	})
 	r.Spec.Sum, err = binary.Append(nil, binary.LittleEndian, sum)
-	return r, hits, err
+	return r, hits, cmp.Or(ctx.Err(), err)
 }
 
 // A hitEncoder reuses its memory. Commits hold sums over its encoding, which is therefore part of the stored format.
@@ -123,9 +144,9 @@ func (r *Result) scan(ctx context.Context, source Source) (hits []agent.Hit, err
 	for i, path := range above {
 		untried = append(untried, File{path, entries[i]})
 	}
-	fields := 0
+	fields, size := 0, 0
 	for _, page := range pages {
-		fields += len(page.Hits)
+		fields, size = fields+len(page.Hits), size+PageBytes(page)
 	}
 	hits = make([]agent.Hit, 0, fields/2)
 	for _, page := range pages {
@@ -140,6 +161,12 @@ func (r *Result) scan(ctx context.Context, source Source) (hits []agent.Hit, err
 			return nil, err
 		} else if hit.Kind != "" {
 			hits = append(hits, hit)
+		}
+		for _, line := range hit.Lines {
+			size += len(line.Text) + fieldBytes
+		}
+		if err := CheckResult(int64(size)); err != nil {
+			return nil, err
 		}
 	}
 	return hits, nil
@@ -201,7 +228,7 @@ func (r *Result) Follow(ctx context.Context, source Source, version uint64) erro
 		}
 	}
 	if refilter {
-		r.compareAll()
+		return r.compareAll(ctx)
 	}
 	return nil
 }
@@ -215,8 +242,7 @@ func (r *Result) rescan(ctx context.Context, source Source) error {
 	for i := range hits {
 		r.update(hits[i].Path, &hits[i], &encoder)
 	}
-	r.compareAll()
-	return err
+	return cmp.Or(err, r.compareAll(ctx))
 }
 
 func (r *Result) update(path string, hit *agent.Hit, encoder *hitEncoder) {
@@ -230,10 +256,14 @@ func (r *Result) update(path string, hit *agent.Hit, encoder *hitEncoder) {
 	r.compare(path, p)
 }
 
-func (r *Result) compareAll() {
+func (r *Result) compareAll(ctx context.Context) error {
 	for path, p := range r.hits {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		r.compare(path, p)
 	}
+	return nil
 }
 
 func (r *Result) compare(path string, p fingerprint) {

@@ -30,6 +30,8 @@ const (
 	maxFileSteps = 1 << 31
 	// maxGlobs bounds the tests that each path takes.
 	maxGlobs = 512
+	// maxGlobSize bounds one of those, and maxGlobsSize all of them with their braces expanded.
+	maxGlobSize, maxGlobsSize = 4 << 10, 32 << 10
 )
 
 // A Search is a compiled pb.Search. It is not safe for concurrent use.
@@ -42,12 +44,30 @@ type Search struct {
 	globs     gitignore.Rules
 	selective bool // some glob selects, so files that match none are left out
 	entered   map[string]bool
+	// GlobBytes is the size of the globs and tests, on which the work for each path depends.
+	GlobBytes int
 }
 
 // Compile checks a search. Its errors wrap EINVAL.
 func Compile(spec *pb.Search) (*Search, error) {
 	s := &Search{rules: access.Rules{Tenant: &api.Tenant{ReadPrefixes: spec.GetReadable()}}, entered: map[string]bool{}}
 	if err := s.compile(spec); err != nil {
+		return nil, fmt.Errorf("%w: %w", err, syscall.EINVAL)
+	}
+	return s, nil
+}
+
+// CompileNew is Compile for a search that an agent asks for now. Those in the history may be larger.
+func CompileNew(spec *pb.Search, query agent.Query) (*Search, error) {
+	for _, glob := range slices.Concat(query.Globs, query.Where) {
+		if err := limits.Check("the length of a glob or test", int64(len(glob)), maxGlobSize); err != nil {
+			return nil, fmt.Errorf("%w: %w", err, syscall.EINVAL)
+		}
+	}
+	s, err := Compile(spec)
+	if err != nil {
+		return nil, err
+	} else if err := limits.Check("the size of the globs and tests", int64(s.GlobBytes), maxGlobsSize); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, syscall.EINVAL)
 	}
 	return s, nil
@@ -69,6 +89,9 @@ func (s *Search) compile(spec *pb.Search) (err error) {
 	}
 	if err := limits.Check("the number of globs and tests", int64(len(globs)+len(s.Where)), maxGlobs); err != nil {
 		return err
+	}
+	for _, glob := range slices.Concat(globs, s.Where) {
+		s.GlobBytes += len(glob)
 	}
 	s.globs = gitignore.Parse([]byte(strings.Join(globs, "\n")))
 	if s.where, err = parseWhere(s.Where); err == nil && len(s.Patterns) > 0 {
@@ -201,7 +224,21 @@ func (s *Search) Try(path string, entry *pb.Entry, largest uint64, read func(len
 
 // Scope returns keys of which one changes whenever the result does.
 func (s *Search) Scope() []keys.Key {
-	scope := []keys.Key{keys.Tree(s.Path)}
+	var scope []keys.Key
+	if s.rules.CanRead(s.Path) {
+		scope = append(scope, keys.Tree(s.Path))
+	} else {
+		for _, prefix := range s.rules.Tenant.ReadPrefixes {
+			if prefix = strings.Trim(prefix, "/"); !access.Within(prefix, s.Path) {
+				continue
+			}
+			scope = append(scope, keys.Tree(prefix), keys.File(prefix))
+			for dir := prefix; len(dir) > len(s.Path); dir = keys.Parent(dir) {
+				scope = append(scope, keys.Dir(dir))
+			}
+		}
+		scope = append(scope, keys.Dir(s.Path))
+	}
 	for _, path := range s.ignoreFilesAbove() {
 		scope = append(scope, keys.File(path))
 	}
@@ -211,6 +248,9 @@ func (s *Search) Scope() []keys.Key {
 // Name is what people call the search.
 func (s *Search) Name() string {
 	text := "search:" + cmp.Or(strings.Join(s.Patterns, "|"), strings.Join(slices.Concat(s.Globs, s.Where), " "), "*")
+	if len(s.Patterns) > 0 && len(s.Globs) > 0 {
+		text += " among " + strings.Join(s.Globs, " ")
+	}
 	if s.Path != "" {
 		text += " in " + s.Path
 	}

@@ -46,6 +46,7 @@ const (
 	numberOffset       = 0
 	architectureOffset = 4
 	firstArgument      = 16
+	secondArgument     = 24
 	thirdArgument      = 32
 	sixthArgument      = 56
 )
@@ -98,6 +99,8 @@ func buildFilter(password uint64, holdAllocations bool) filter {
 		ifEqual(unix.SYS_PRLIMIT64, load(firstArgument), ifEqual(0, allow), fail(unix.EPERM)),
 		// fallocate could fill the cache's disk in an instant.
 		ifEqual(unix.SYS_FALLOCATE, allocate),
+		ifEqual(unix.SYS_IOCTL, load(secondArgument), ifEqual(reserveSpace, fail(unix.EOPNOTSUPP)),
+			ifEqual(reserveSpace64, fail(unix.EOPNOTSUPP)), ifEqual(zeroRange, fail(unix.EOPNOTSUPP)), allow),
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
@@ -132,3 +135,6 @@ func when(test uint16, value uint32, body ...filter) filter {
 }
 
 func join(parts ...filter) filter { return slices.Concat(parts...) }
+
+// The ioctls that do what fallocate does: FS_IOC_RESVSP, FS_IOC_RESVSP64 and FS_IOC_ZERO_RANGE of linux/falloc.h.
+const reserveSpace, reserveSpace64, zeroRange = 0x40305828, 0x4030582a, 0x40305839

@@ -57,8 +57,12 @@ func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node 
 		return nil
 	}
 	// The kernel goes on relying on the answer, so it is right that this counts as a read.
-	if info, err := m.fs.Stat(path); err == nil && info.IsDir() {
+	if m.fs.StillDir(path) {
 		return n
+	}
+	// A mapping of a file under it would otherwise go on taking writes that have nowhere to go.
+	for _, child := range m.nodes.childNames(n) {
+		m.invalidateName(n, child, keys.Child(path, child), paused)
 	}
 	m.nodes.remove(dir, name, nil)
 	m.kernel.dropEntry(dir, name)

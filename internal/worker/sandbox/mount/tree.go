@@ -2,6 +2,7 @@ package mount
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -152,6 +153,12 @@ func (t *tree) move(from *node, fromName string, to *node, toName string) {
 	if n := from.detach(fromName); n != nil {
 		to.attach(toName, n)
 	}
+}
+
+func (t *tree) childNames(dir *node) []string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Collect(maps.Keys(dir.children))
 }
 
 // takeAbsent returns the names that were missing from a directory, and forgets them.

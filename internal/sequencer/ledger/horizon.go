@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// keptForks bounds Marks.KeptForks. Past it, two neighbours become one, which keeps a little more history for a little longer.
+const keptForks = 32
+
+// keepFork notes the fork of changes that have been kept at the head.
+func (s *State) keepFork(fork uint64) {
+	marks := s.marks.CloneVT() // the log may have the one before yet to encode
+	forks := slices.DeleteFunc(marks.KeptForks, func(k *pb.KeptFork) bool { return k.Fork >= fork })
+	if forks = append(forks, &pb.KeptFork{Head: s.head, Fork: fork}); len(forks) > keptForks {
+		closest := 1
+		for i := 2; i < len(forks); i++ {
+			if forks[i].Head-forks[i-1].Fork < forks[closest].Head-forks[closest-1].Fork {
+				closest = i
+			}
+		}
+		forks[closest].Fork = forks[closest-1].Fork
+		forks = slices.Delete(forks, closest-1, closest)
+	}
+	marks.KeptForks, s.marks = forks, marks
+}
+
+// advanceHorizon gives up the history that the cluster need not retain, and that no live run, kept change or export reads.
+func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
+	s := l.state
+	keep := s.config.KeepVersions
+	if keep == 0 || keep >= s.head {
+		return
+	}
+	horizon := min(s.head-keep, oldestFork)
+	marks.KeptForks = slices.DeleteFunc(marks.KeptForks, func(k *pb.KeptFork) bool { return k.Head < s.head-keep })
+	if len(marks.KeptForks) > 0 {
+		horizon = min(horizon, marks.KeptForks[0].Fork)
+	}
+	for _, node := range s.config.Nodes {
+		if pinned := l.members[node.Name].heartbeat.GetPinnedVersion(); pinned > 0 && !node.Lost {
+			horizon = min(horizon, pinned)
+		}
+	}
+	marks.Horizon = max(marks.Horizon, horizon)
+}

@@ -1,0 +1,80 @@
+package branch
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Owed returns the stale names that the agent has not read again since the repair began.
+// What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.
+func (b *Branch) Owed() []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	owed := slices.DeleteFunc(slices.Collect(maps.Keys(b.owed)), func(name string) bool { return b.seenGone(keys.Parent(name)) })
+	for _, s := range b.owedSearches {
+		if !b.seenGone(s.Path) {
+			owed = append(owed, s.Name())
+		}
+	}
+	slices.Sort(owed)
+	return slices.Compact(owed)
+}
+
+// seenGone reports whether the agent has been shown that there is no directory at a path.
+func (b *Branch) seenGone(dir string) bool {
+	for ; dir != ""; dir = keys.Parent(dir) {
+		if e := b.paths[dir]; e != nil && e.known() && !e.isDir() && !b.owed[dir] {
+			return true
+		}
+	}
+	return false
+}
+
+// stillOwing keeps the runtime's own look at a path from paying for it, if the result is called after that look.
+func (b *Branch) stillOwing(path string) (restore func()) {
+	owed := b.owed[path]
+	return func() {
+		if owed {
+			b.owed[path] = true
+		}
+	}
+}
+
+// payContext pays for the context keys that a listing shows.
+func (b *Branch) payContext(prefix string) {
+	maps.DeleteFunc(b.owed, func(name string, _ bool) bool {
+		return b.dropped[name] && strings.HasPrefix(name, contextKind+prefix)
+	})
+}
+
+// paySearch pays for the stale searches that had the same query.
+func (b *Branch) paySearch(spec *pb.Search) {
+	b.owedSearches = slices.DeleteFunc(b.owedSearches, func(s *recordedSearch) bool {
+		return slices.EqualFunc(s.Spec.Query, spec.Query, slices.Equal)
+	})
+}
+
+// writtenNames returns what mutations write, as a repair names it. Taking a message is no write.
+func writtenNames(mutations []*pb.Mutation) map[string]bool {
+	names := make(map[string]bool, len(mutations))
+	for _, m := range mutations {
+		if m.Op <= pb.Mutation_DELETE_FILE {
+			names[m.Key] = true
+		} else if m.Op != pb.Mutation_RECEIVE {
+			names[kindOf(m)+m.Key] = true
+		}
+	}
+	return names
+}
+
+// Unwritten returns the names whose writes the last repair dropped, and that the sealed branch has not written again.
+func (b *Branch) Unwritten() []string {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	written := writtenNames(b.sealed.Mutations)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.dropped)), func(name string) bool { return written[name] })
+}
