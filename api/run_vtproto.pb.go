@@ -185,6 +185,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.LevelledUs = m.LevelledUs
 	r.LostWorker = m.LostWorker
 	r.Operators = m.Operators
+	r.ReadHistory = m.ReadHistory
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*Conflict, len(rhs))
 		for k, v := range rhs {
@@ -632,6 +633,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if this.Operators != that.Operators {
+		return false
+	}
+	if this.ReadHistory != that.ReadHistory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1184,6 +1188,18 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadHistory {
+		i--
+		if m.ReadHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Operators {
 		i--
@@ -1967,6 +1983,9 @@ func (m *Receipt) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Operators {
+		n += 3
+	}
+	if m.ReadHistory {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3887,6 +3906,26 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6590,6 +6629,26 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

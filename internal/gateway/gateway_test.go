@@ -20,6 +20,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -129,6 +130,7 @@ func TestBadImportsAreRefusedWithTheRightCode(t *testing.T) {
 			receive: func() (*api.ImportRequest, error) { return nil, io.EOF },
 			message: &api.ImportRequest{Files: test.files, Last: !test.cut},
 			rules:   access.Rules{Tenant: &api.Tenant{WritePrefixes: []string{"ok"}}}, dir: t.TempDir(),
+			given: map[keys.Key]bool{}, hold: func([]string) error { return nil },
 		}
 		files, _, err := source.part()
 		discard(files)

@@ -29,6 +29,8 @@ var (
 
 // A stager syncs whatever has arrived during the previous sync as one group, taking from tenants in fair order.
 type stager struct {
+	unmeasured int // bytes that run has written since it last found room
+
 	server *server
 	wake   chan struct{}
 	synced signal
@@ -157,6 +159,19 @@ func (s *stager) run(ctx context.Context, r *replica.Replica) {
 	}
 }
 
+// checkRoom keeps bodies out of the last of the disk, which the store needs to free any. They come faster than its usual looks.
+func (s *stager) checkRoom(size int) error {
+	const lookEvery = 1 << 20
+	if s.unmeasured += size; s.unmeasured < lookEvery {
+		return nil
+	}
+	if level, _, _ := disk.MeasureAfter(s.server.disk, s.server.node.Dir, uint64(size)); level == disk.Full { // the write reports a disk that cannot be measured
+		return errDiskFull
+	}
+	s.unmeasured = 0
+	return nil
+}
+
 func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	pieces := make([]*pb.Piece, 0, 4*len(calls))
 	accepted, size := calls[:0], 0
@@ -171,7 +186,10 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 		return
 	}
 	reply := &pb.StageReply{Incarnation: r.Incarnation()}
-	err := r.Stage(pieces)
+	err := s.checkRoom(size)
+	if err == nil {
+		err = r.Stage(pieces)
+	}
 	s.server.complain("staging", err)
 	s.synced.fire()
 	for _, call := range accepted {

@@ -22,8 +22,12 @@ const (
 )
 
 // Measure returns the level of the disk that holds dir, and its free bytes.
-func Measure(fs vfs.FS, dir string) (Level, uint64, error) {
+func Measure(fs vfs.FS, dir string) (Level, uint64, error) { return MeasureAfter(fs, dir, 0) }
+
+// MeasureAfter is Measure for when so many more bytes have been written.
+func MeasureAfter(fs vfs.FS, dir string, bytes uint64) (Level, uint64, error) {
 	usage, err := fs.GetDiskUsage(dir)
+	usage.AvailBytes -= min(bytes, usage.AvailBytes)
 	switch low := min(usage.TotalBytes/10, 2<<30); {
 	case err != nil:
 		return Fine, 0, err

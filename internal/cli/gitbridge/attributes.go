@@ -28,6 +28,8 @@ const (
 type attributes struct {
 	ctx   context.Context
 	files map[string][]byte
+	// unwritten has the files that the scratch repository does not have as they are.
+	unwritten map[string]bool
 
 	scratch string
 	git     *dialogue
@@ -35,7 +37,7 @@ type attributes struct {
 }
 
 func newAttributes(ctx context.Context) *attributes {
-	return &attributes{ctx: ctx, files: map[string][]byte{}}
+	return &attributes{ctx: ctx, files: map[string][]byte{}, unwritten: map[string]bool{}}
 }
 
 func isAttributes(name string) bool {
@@ -47,37 +49,48 @@ func (a *attributes) set(name string, mode uint32, content []byte) {
 	if !isAttributes(name) {
 		return
 	}
-	a.close()
-	if a.files[name] = content; mode == 0 || mode == linkMode {
+	a.stop() // git remembers what it has read
+	if a.files[name], a.unwritten[name] = content, true; mode == 0 || mode == linkMode {
 		delete(a.files, name)
 	}
 }
 
-func (a *attributes) close() {
+func (a *attributes) stop() {
 	if a.git != nil {
 		a.git.stop()
 	}
+	a.git = nil
+}
+
+func (a *attributes) close() {
+	a.stop()
+	for name := range a.files {
+		a.unwritten[name] = true
+	}
 	_ = os.RemoveAll(a.scratch) // at worst it stays among the temporary files
-	a.git, a.scratch = nil, ""
+	a.scratch = ""
 }
 
 func (a *attributes) start() (err error) {
-	if a.scratch, err = os.MkdirTemp("", "branchyard-attributes-"); err != nil {
-		return err
+	if a.scratch == "" {
+		if a.scratch, err = os.MkdirTemp("", "branchyard-attributes-"); err == nil {
+			err = create(a.ctx, a.scratch, DefaultBranch)
+		}
+		if err != nil {
+			return err
+		}
 	}
 	root, err := os.OpenRoot(a.scratch)
 	if err != nil {
 		return err
 	}
 	defer root.Close()
-	for name, content := range a.files {
-		if err := errors.Join(root.MkdirAll(path.Dir(name), 0o700), root.WriteFile(name, content, 0o600)); err != nil {
+	for name := range a.unwritten { // an empty one says as little as none
+		if err := errors.Join(root.MkdirAll(path.Dir(name), 0o700), root.WriteFile(name, a.files[name], 0o600)); err != nil {
 			return err
 		}
 	}
-	if err := create(a.ctx, a.scratch, DefaultBranch); err != nil {
-		return err
-	}
+	clear(a.unwritten)
 	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false", "check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol")
 	if err == nil {
 		a.git, a.known = git, map[string]treatment{}

@@ -34,7 +34,7 @@ func (i *importer) findBases() ([]string, error) {
 		return bases, err
 	}
 	shallow, err := i.repo.run("rev-parse", "--is-shallow-repository")
-	if err == nil && shallow == "true" && (len(i.notes) > 0 || i.importedBefore) {
+	if err == nil && shallow == "true" {
 		err = fmt.Errorf("the repository in %s is shallow, and has no commit in common with the workspace: run git fetch --unshallow, or name one with --base", i.repo.dir)
 	}
 	return nil, err
@@ -48,7 +48,9 @@ func (i *importer) findHeads() (heads []string, err error) {
 			return nil, err
 		}
 		if newest != nil {
-			heads, i.export = append(heads, newest.id), newest.id
+			if heads, i.export = append(heads, newest.id), newest.id; !newest.inherited {
+				i.exportVersion = newest.version
+			}
 		}
 		// An export holds what was imported before it, even if it was written where those revisions could not become its parents.
 		if newest != nil && !newest.inherited && !newest.collected {
@@ -134,6 +136,9 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 	}
 	for _, commit := range arriving {
 		if n, noted := i.notes[commit]; noted {
+			if n.Tenant != "" && n.Tenant != i.rules.Tenant.Name && !i.whole[commit] {
+				return nil, fmt.Errorf("only the tenant %q can tell how much of commit %.12s the workspace has: name the revision's base with --base", n.Tenant, commit)
+			}
 			from, err := i.repo.present(n.Bases...)
 			if err != nil {
 				return nil, err
@@ -183,16 +188,51 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 	n.Bases, n.Export = bases, i.export
 	for _, base := range bases {
 		if base == i.lastImported {
-			n.Needs = append(n.Needs, base)
+			n.Needs, n.Tenant = append(n.Needs, base), i.rules.Tenant.Name
 			continue
 		}
-		for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
-			if i.whole[revision] && revision != i.revision && (revision == base || slices.Contains(i.notes[revision].Commits, base)) {
-				n.Needs = append(n.Needs, revision)
-				break
-			}
+		revision, err := i.importThatBrought(base)
+		if err != nil {
+			return n, err
+		} else if revision == "" {
+			continue
+		}
+		if n.Needs = append(n.Needs, revision); i.notes[revision].private || i.notes[revision].Tenant != "" {
+			n.Tenant = i.rules.Tenant.Name
 		}
 	}
 	n.Commits, err = i.repo.revList(i.revision, bases, fmt.Sprint("--max-count=", notedCommits))
 	return n, err
+}
+
+// importThatBrought returns a revision that the workspace has whole, and with which a commit came, or "".
+func (i *importer) importThatBrought(commit string) (string, error) {
+	var cutShort []string
+	for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
+		switch commits := i.notes[revision].Commits; {
+		case !i.whole[revision] || revision == i.revision:
+		case revision == commit || slices.Contains(commits, commit):
+			return revision, nil
+		case len(commits) == notedCommits:
+			cutShort = append(cutShort, revision)
+		}
+	}
+	for _, revision := range cutShort {
+		after, afterErr := i.leadsTo(commit, i.notes[revision].Commits)
+		before, beforeErr := i.leadsTo(commit, i.notes[revision].Bases)
+		if err := errors.Join(afterErr, beforeErr); err != nil || after && !before {
+			return revision, err
+		}
+	}
+	return "", nil
+}
+
+// leadsTo reports whether a commit is in the history of any of some others that this clone has.
+func (i *importer) leadsTo(commit string, others []string) (bool, error) {
+	present, err := i.repo.present(others...)
+	if err != nil {
+		return false, err
+	}
+	shared, err := i.repo.mergeBases(commit, present)
+	return slices.Contains(shared, commit), err
 }

@@ -1,6 +1,9 @@
 package gitbridge
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os/exec"
 	"strings"
@@ -29,8 +32,26 @@ func (r repository) advance(branch, from, to string) error {
 		err = fmt.Errorf("branch %s is checked out in both %s and %s", branch, dirs[0], dirs[1])
 	default:
 		r.dir = dirs[0]
-		_, err = r.run(append(checkoutSettings(branch),
-			"merge", "--quiet", "--ff-only", "--no-autostash", "--no-verify-signatures", "--no-overwrite-ignore", to)...)
+		err = r.checkOut(checkoutSettings(branch), from, to)
+	}
+	return err
+}
+
+// checkOut moves the working tree along with its branch. An interruption waits for that, or it would leave git's lock and half the files.
+func (r repository) checkOut(settings []string, from, to string) error {
+	before, beforeErr := r.readTree(from)
+	after, afterErr := r.readTree(to)
+	if err := cmp.Or(beforeErr, afterErr, r.checkWorkTree(before, after, from == "")); err != nil {
+		return err
+	}
+	r.ctx, r.detached = context.WithoutCancel(r.ctx), true
+	aside, err := r.setAsideUntouched(settings, before, after)
+	if err == nil {
+		_, err = r.run(append(settings, "merge", "--quiet", "--ff-only", "--no-autostash", "--no-verify-signatures", "--no-overwrite-ignore", to)...)
+	}
+	if err != nil && len(aside) > 0 {
+		_, putBack := r.feed(strings.Join(aside, "\x00"), append(settings, "checkout-index", "--stdin", "-z")...)
+		err = errors.Join(err, putBack)
 	}
 	return err
 }

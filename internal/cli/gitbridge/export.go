@@ -47,7 +47,9 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 		return nil, err
 	}
 	defer objects.stop()
-	tip, err := newVerifier(w, objects).tipOf(report.Branch)
+	verifier := newVerifier(w, objects)
+	verifier.exact = true
+	tip, err := verifier.tipOf(report.Branch)
 	if err != nil {
 		return nil, fmt.Errorf("cannot add to branch %s (choose another with --branch): %w", report.Branch, err)
 	}
@@ -58,6 +60,9 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 	listing, err := cluster.Log(ctx, "", options.At, 1)
 	if err != nil {
 		return nil, err
+	}
+	if at := options.At; at != nil && *at > first && len(listing) == 0 {
+		return nil, fmt.Errorf("version %d is older than the history that the cluster keeps", *at)
 	}
 	if report.Version = first; len(listing) == 0 || listing[0].Version <= first {
 		return report, nil
@@ -80,7 +85,7 @@ func Export(ctx context.Context, cluster *client.Client, dir string, options Exp
 	if err != nil || report.Commits == 0 {
 		return report, err
 	}
-	if err := repo.addWrittenTip(written); err != nil {
+	if err := repo.addWrittenTip(writtenAs(written, viewOf(w.rules))); err != nil {
 		return nil, err
 	}
 	return report, repo.advance(report.Branch, tip.id, written)

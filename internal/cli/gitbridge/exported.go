@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cli/backup"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 // The trailers that tie the two histories together. They say what a commit claims to be, and amending or rebasing keeps them.
@@ -22,6 +24,7 @@ const (
 	clusterTrailer = "Branchyard-Cluster: " // on an exported commit
 	versionTrailer = "Branchyard-Version: " // with it
 	hashTrailer    = "Branchyard-Hash: "    // with it: that version's place in the hash chain
+	viewTrailer    = "Branchyard-View: "    // on an export of part of the workspace: its prefixes, in JSON
 )
 
 // committerDomain ends the address of an exported commit's committer, whom git replaces when it amends, rebases or picks one.
@@ -29,6 +32,18 @@ const committerDomain = "@branchyard.invalid"
 
 // errForeign says that a git commit is not an export of this cluster.
 var errForeign = errors.New("was not exported from this cluster")
+
+// errOtherFiles says that a commit has the trailers of one of this cluster's versions, and not its files.
+var errOtherFiles = errors.New("but other files")
+
+// viewOf returns the value of viewTrailer for what some rules may read, or "" if that is everything.
+func viewOf(rules access.Rules) string {
+	if rules.CanRead("") {
+		return ""
+	}
+	view, _ := json.Marshal(slices.Sorted(slices.Values(slices.Concat(rules.Tenant.ReadPrefixes, rules.Tenant.WritePrefixes)))) // strings always encode
+	return string(view)
+}
 
 // trailer returns the value of the last line of message that starts with name.
 func trailer(message, name string) string {
@@ -43,6 +58,7 @@ func trailer(message, name string) string {
 // An export is a git commit with an export's trailers.
 type export struct {
 	id, parent, cluster, hash string
+	view                      string
 	version                   uint64
 	// rewritten says that somebody has amended, rebased or cherry-picked it.
 	rewritten bool
@@ -57,10 +73,12 @@ type verifier struct {
 	*workspace
 	objects *objects
 	origins func() ([]backup.Origin, error)
+	// exact asks for just the files that the caller may read, as a branch must have that the caller adds to.
+	exact bool
 }
 
 func newVerifier(w *workspace, o *objects) *verifier {
-	return &verifier{w, o, sync.OnceValues(func() ([]backup.Origin, error) { return backup.Origins(w.ctx, w.Client) })}
+	return &verifier{workspace: w, objects: o, origins: sync.OnceValues(func() ([]backup.Origin, error) { return backup.Origins(w.ctx, w.Client) })}
 }
 
 // claim returns what a commit says of itself. Its version is 0 if it says nothing.
@@ -71,7 +89,7 @@ func (v *verifier) claim(id string) (*export, error) {
 
 func parseClaim(id string, raw []byte) *export {
 	header, message, _ := strings.Cut(string(raw), "\n\n")
-	e := &export{id: id, cluster: trailer(message, clusterTrailer), hash: trailer(message, hashTrailer)}
+	e := &export{id: id, cluster: trailer(message, clusterTrailer), hash: trailer(message, hashTrailer), view: trailer(message, viewTrailer)}
 	e.version, _ = strconv.ParseUint(trailer(message, versionTrailer), 10, 63)
 	_, parents, _ := strings.Cut(header, "\nparent ")
 	e.parent, _, _ = strings.Cut(parents, "\n")
@@ -105,7 +123,7 @@ func (v *verifier) verify(e *export) error {
 		case strings.EqualFold(hex.EncodeToString(commit.Hash), e.hash):
 			same, err := v.sameTree(e)
 			if err == nil && !same {
-				err = fmt.Errorf("%w: it has the trailers of version %d, but other files", foreign, e.version)
+				err = fmt.Errorf("%w: it has the trailers of version %d, %w", foreign, e.version, errOtherFiles)
 			}
 			return err
 		}
@@ -129,7 +147,7 @@ func (v *verifier) verify(e *export) error {
 // sameTree compares a commit's tree with its version's files, as far as the caller may read them.
 func (v *verifier) sameTree(e *export) (bool, error) {
 	repo := v.objects.repo
-	if written, err := repo.writtenTips(); err != nil || slices.Contains(written, e.id) {
+	if written, err := repo.writtenTips(); err != nil || slices.Contains(written, writtenAs(e.id, viewOf(v.rules))) {
 		return err == nil, err
 	}
 	entries, treeErr := repo.readTree(e.id)
@@ -142,10 +160,16 @@ func (v *verifier) sameTree(e *export) (bool, error) {
 	if e.rewritten && !maps.Equal(held.commits, noted) {
 		return false, nil
 	}
-	maps.DeleteFunc(entries, func(path string, e entry) bool { return !e.isBlob() || !v.rules.CanRead(path) })
+	exported := access.Rules{Tenant: &api.Tenant{}}
+	if !v.exact {
+		_ = json.Unmarshal([]byte(e.view), &exported.Tenant.ReadPrefixes) // with no view that makes sense, it must have every file
+	}
+	maps.DeleteFunc(entries, func(path string, e entry) bool { return !e.isBlob() || !v.exact && !v.rules.CanRead(path) })
 	maps.DeleteFunc(files, func(path string, file *api.Entry) bool {
-		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path)
+		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path) || !v.rules.CanRead(path) || !exported.CanRead(path)
 	})
+	// An earlier release exported some paths that this one does not.
+	maps.DeleteFunc(entries, func(path string, e entry) bool { return forbidden(path, e.mode == linkMode) })
 	if !maps.EqualFunc(entries, files, func(e entry, file *api.Entry) bool { return e.mode == gitMode(file.Mode) }) {
 		return false, nil
 	}
@@ -206,6 +230,10 @@ func (v *verifier) firstExport(revision string, excluded []string) (*export, err
 			e, err := v.claim(id)
 			if err == nil {
 				err = v.verify(e)
+			}
+			// Passing over what may be a true export would make an older one the base, and undo what lies between.
+			if errors.Is(err, errOtherFiles) && !e.rewritten {
+				return nil, fmt.Errorf("%w; name the revision's base with --base", err)
 			}
 			if !errors.Is(err, errForeign) {
 				return e, err

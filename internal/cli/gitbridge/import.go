@@ -21,7 +21,8 @@ import (
 )
 
 // An import that loses a race for its paths merges again, up to importTries times, after a random rest of up to retryRest for each try so far.
-const importTries, retryRest = 12, 50 * time.Millisecond
+// Losing to another import does not count, up to lostToImports times: all of them take turns, and one lands at each.
+const importTries, retryRest, lostToImports = 12, 50 * time.Millisecond, 1000
 
 // ImportOptions says what to import.
 type ImportOptions struct {
@@ -42,6 +43,8 @@ type importer struct {
 	revision string
 	// export is the newest that the revision descends from, if any.
 	export string
+	// exportVersion is its version, if that is one of this cluster's.
+	exportVersion uint64
 
 	policy     *policy.Policy
 	attributes *attributes
@@ -68,13 +71,16 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 			return nil, err
 		}
 	}
-	for tries := 1; ; tries++ {
+	for tries, turns := 1, 0; ; tries++ {
 		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}}
 		report, raced, err := i.run(cluster)
 		if !raced || options.ID != "" || tries == importTries {
 			return report, err
 		}
-		sleep.For(ctx, rand.N(time.Duration(tries)*retryRest))
+		if strings.Contains(report.Receipt.Conflicts[0].Path, access.GitImports) && turns < lostToImports {
+			tries, turns = tries-1, turns+1
+		}
+		sleep.For(ctx, rand.N(time.Duration(min(tries+turns, importTries))*retryRest))
 	}
 }
 
@@ -193,15 +199,12 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	put := func(key string, value []byte) {
 		header.Context = append(header.Context, &api.ContextEntry{Key: api.QuotePath(key), Value: value})
 	}
-	// Two imports that edit one file under its rule could both bring the same commit.
-	exclusive := false
 	for path, after := range p.after {
 		before := p.before[path]
 		if before.mode == submoduleMode || after.mode == submoduleMode {
-			exclusive = true
 			put(access.GitSubmodules+within(dir, path), []byte(tree{path: after}.submodules()[path]))
 		}
-		if exclusive = exclusive || i.merges(path, p); i.keepsContent(path, p) {
+		if i.keepsContent(path, p) {
 			n.Local = append(n.Local, api.QuotePath(within(dir, path)))
 		}
 	}
@@ -210,9 +213,8 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 			put(access.GitSubmodules+within(dir, path), []byte(commit))
 		}
 	}
-	if exclusive {
-		header.ContextReads = []string{space + access.GitImports, access.GitSubmodules}
-	}
+	// The bases came from the notes, and another import may have brought some of the same commits.
+	header.ContextReads = slices.Compact([]string{access.GitImports, space + access.GitImports, access.GitSubmodules})
 	value, err := json.Marshal(n)
 	put(noteKey(space, i.revision, dir), value)
 	return header, err

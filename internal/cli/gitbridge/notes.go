@@ -26,6 +26,10 @@ type note struct {
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.
 	Local []string `json:"local,omitempty"`
+	// Tenant is set if some of Needs are known only to that tenant.
+	Tenant string `json:"tenant,omitempty"`
+
+	private bool
 }
 
 const notedCommits = 256
@@ -58,6 +62,7 @@ func readNotes(ctx context.Context, cluster *client.Client, at uint64, spaces ..
 				if all[dir] == nil {
 					all[dir] = notes{}
 				}
+				n.private = space != ""
 				all[dir][revision] = n
 			}
 		}

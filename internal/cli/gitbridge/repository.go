@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // IsRepository reports whether dir is the top of a git repository, bare or not.
@@ -40,6 +41,8 @@ type repository struct {
 	dir string
 	// sha256 says which hash names the objects.
 	sha256 bool
+	// detached keeps the signals of the caller's terminal from git.
+	detached bool
 }
 
 // open returns the repository whose top is dir. Only here do the caller's settings count: they say whose repositories to trust.
@@ -83,7 +86,7 @@ func (r repository) environment(kept ...string) []string {
 
 func (r repository) command(args ...string) *exec.Cmd {
 	command := exec.CommandContext(r.ctx, "git", slices.Concat([]string{"-C", r.dir}, sealedSettings, args)...)
-	command.Env = append(r.environment(), sealedEnvironment...)
+	command.Env, command.SysProcAttr = append(r.environment(), sealedEnvironment...), &syscall.SysProcAttr{Setpgid: r.detached}
 	return command
 }
 

@@ -126,6 +126,11 @@ func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) err
 	if s.pending = (pending{changes: s.changes[:0]}); err != nil || len(changes)+len(parents) == 0 && !fresh {
 		return err
 	}
+	if view := viewOf(s.rules); view != "" {
+		message += viewTrailer + view + "\n"
+	} else { // an agent's message could otherwise supply one
+		message = strings.ReplaceAll(message, viewTrailer, strings.TrimSuffix(viewTrailer, ": ")+" ")
+	}
 	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", strings.ReplaceAll(message, "\x00", ""),
 		clusterTrailer, s.caller.Cluster, versionTrailer, commit.Version, hashTrailer, commit.Hash)
 	fmt.Fprintf(&s.commits, "commit %s\ncommitter %s <%[2]s%s> %d +0000\ndata %d\n%s\n",

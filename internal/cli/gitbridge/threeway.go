@@ -67,6 +67,10 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 	if (rule.Kind == merge.Append || rule.Kind == merge.Changelog) && addOneLine(old, first, second) {
 		return disputed, nil
 	}
+	// An earlier merge may have put the workspace's lines among the base's.
+	if tail, extends := bytes.CutPrefix(second, old); rule.Kind == merge.Append && extends && hasLinesOf(first, old) {
+		return entry{mode, i.objects.add(slices.Concat(first, tail))}, nil
+	}
 	merged, conflict := merge.Files(rule, old, second, first)
 	if conflict != nil {
 		return disputed, nil //nolint:nilerr // a conflict is an outcome
@@ -76,6 +80,17 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 
 func (i *importer) rule(path string) merge.Rule {
 	return i.match(path).RuleWithoutChecks()
+}
+
+// hasLinesOf reports whether a text has all of another's lines in order, and both end with a whole line.
+func hasLinesOf(text, base []byte) bool {
+	for line := range bytes.Lines(text) {
+		if !bytes.HasSuffix(line, []byte("\n")) {
+			return false
+		}
+		base = bytes.TrimPrefix(base, line)
+	}
+	return len(base) == 0
 }
 
 // addOneLine reports whether both sides add the same line, blank ones apart.
@@ -118,6 +133,14 @@ func (i *importer) ours(path string, base, theirs entry) (entry, error) {
 	content, err := i.ReadFile(i.ctx, within(i.options.Prefix, path), &i.head)
 	if err != nil || mode == linkMode {
 		return entry{mode, i.objects.add(content)}, err
+	}
+	// The export stored it by the attributes of its day.
+	if base.isFile() && file.Version <= i.exportVersion {
+		exported, err := i.objects.read(base.id)
+		if err != nil || bytes.Equal(exported, withLF(content)) || bytes.Equal(exported, pointer(file.Sha256, file.Size)) {
+			i.unclean[path] = content
+			return entry{mode, base.id}, err
+		}
 	}
 	how, err := i.attributes.treatment(path)
 	if err != nil {

@@ -1,7 +1,9 @@
 package gitbridge
 
 import (
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +15,9 @@ import (
 // A repository's writtenFile lists the last keptTips commits that exports ended with there, whose trees need no second look.
 // It is no ref, since tools that rewrite history carry every ref along.
 const writtenFile, keptTips = "branchyard-written", 4096
+
+// writtenAs returns the entry for a tip, which holds only for a caller with the same view.
+func writtenAs(id, view string) string { return fmt.Sprintf("%s:%x", id, sha256.Sum256([]byte(view))) }
 
 func (r repository) writtenTips() ([]string, error) {
 	dir, err := r.commonDir()

@@ -5,14 +5,34 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // The calls in this file show the branch its own changes, and record only the .gitignore files that decide on a new
 // one. They need no more: a change has read the file that it replaces.
 
-// Origin returns the version at which the branch started.
-func (b *Branch) Origin() uint64 { return b.options.Version }
+// Origin returns the version at which the branch started, or to which it last moved after a conflict.
+func (b *Branch) Origin() uint64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.options.Version
+}
+
+// DependOnPast records the read of a file whose history up to the origin is about to be shown. A directory is left out:
+// it would conflict with every commit under it. So is, in an attempt that must not lose, a file that has changed already.
+func (b *Branch) DependOnPast(path string) error {
+	return b.do(nil, "read the history of", path, func() error {
+		if b.checkPath(path) != nil || !b.rules.CanRead(path) {
+			return nil //nolint:nilerr // nothing of it is shown
+		}
+		e, err := b.find(path, excusable)
+		if err == nil && !e.isDir() && e.base.GetVersion() > b.options.Version && !b.guard.Token {
+			return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})
+		}
+		return err
+	})
+}
 
 // ChangedFiles lists, in order, the files that differ from the snapshot's, without those that are scratch.
 func (b *Branch) ChangedFiles() ([]string, error) {

@@ -177,7 +177,7 @@ func TestTransplantingNeedsNoMemoryForWholeFiles(t *testing.T) {
 			must(t, err)
 			return branch.Stored(w.At(version), path, found[0])
 		}
-		must(t, b.Transplant(path, at(after), at(before)))
+		must(t, b.Undo(path, at(after), at(before)))
 	}
 	must(t, b.Transplant("new.o", branch.Blob{}, branch.Bytes(agent.ModeFile|0o644, []byte("x"))))
 	if lost, files := w.Commit(b), w.Files(); lost != nil || files["NEWS"] != large+"good\n" || files["model"] != large || files["new.o"] != "x" {

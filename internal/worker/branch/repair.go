@@ -37,6 +37,7 @@ func (b *Branch) Restart(version uint64, guard Guard) {
 func (b *Branch) restart(version uint64, guard Guard) {
 	b.guard = guardState{Guard: guard, checked: b.world.Now()}
 	b.moveTo(version)
+	b.options.Version = version
 	b.takeHanded()
 	b.sealed, b.lostWrite = nil, false
 	for _, e := range b.entries {
@@ -95,6 +96,7 @@ func (r *repair) run(guard Guard) error {
 	}
 	r.before = r.snapshot
 	r.moveTo(max(head, r.version)) // a deposed leader may answer as of an older version
+	r.options.Version = r.version
 	r.owed, r.dropped, r.owedSearches = map[string]bool{}, map[string]bool{}, nil
 	for _, e := range r.entries {
 		if err := r.refresh(e, spared[e]); err != nil {

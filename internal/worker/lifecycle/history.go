@@ -13,10 +13,16 @@ var _ agent.History = socket{}
 
 func (k socket) past() history.Past {
 	s := k.session
-	return history.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.tenant}, Head: k.Origin()}
+	s.readHistory.Store(true)
+	return history.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.currentTenant()}, Head: k.Origin()}
 }
 
 func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {
+	for _, path := range paths {
+		if err := k.DependOnPast(path); err != nil {
+			return nil, 0, err
+		}
+	}
 	return k.past().Log(k.session.ctx, newest, limit, paths)
 }
 

@@ -58,6 +58,7 @@ type Run struct {
 	// The message of the run whose changes this one applies.
 	inheritedMessage string
 	ownMessage       atomic.Value // the string that the agent gave
+	readHistory      atomic.Bool
 }
 
 // tally adds up over all attempts.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -49,6 +50,7 @@ type session struct {
 // play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
 	s := &session{Run: r, began: r.attempt.Load().Attempt}
+	r.readHistory.Store(false)
 	r.repairs = 0 // nothing that an earlier session kept is in this one
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
 	defer s.stop(nil)
@@ -171,11 +173,15 @@ func (r *Run) rules() access.Rules {
 	return access.Rules{Tenant: r.tenant, Operator: r.request.Operator}
 }
 
+func (r *Run) currentTenant() *api.Tenant {
+	return cmp.Or(world{Run: r}.Settings().Tenants[r.spec.Tenant], r.tenant)
+}
+
 // checks returns the commands that must pass in the branch before it lands. A run that has a sandbox takes on a check that is set while it runs.
 func (r *Run) checks() (own, required []string) {
 	rules := r.rules()
 	if r.NeedsSandbox() {
-		rules.Tenant = cmp.Or(world{Run: r}.Settings().Tenants[r.spec.Tenant], r.tenant)
+		rules.Tenant = r.currentTenant()
 	}
 	own, r.requiredCheck = rules.Checks(r.spec)
 	return own, r.requiredCheck

@@ -157,7 +157,7 @@ func (r *Run) runBody(uploads []storeclient.Upload, data []byte) (*pb.Body, []st
 func (r *Run) newReceipt() *api.Receipt {
 	own, _ := r.ownMessage.Load().(string)
 	return &api.Receipt{
-		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs,
+		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
 		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
 		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}

@@ -36,7 +36,7 @@ var (
 // joined spells the options that take a separate value as one word.
 var joined = map[string]string{
 	"-n": "--max-count=", "--max-count": "--max-count=", "--skip": "--skip=", "--grep": "--grep=", "--author": "--author=",
-	"--date": "--date=", "--diff-filter": "--diff-filter=", "-S": "-S", "-G": "-G",
+	"--output": "--output=", "--date": "--date=", "--diff-filter": "--diff-filter=", "-S": "-S", "-G": "-G",
 }
 
 // parse tells revisions from paths by their spelling, since looking for the path would be a read.

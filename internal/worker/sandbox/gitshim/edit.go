@@ -2,8 +2,10 @@ package gitshim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -31,13 +33,19 @@ type edit struct {
 
 // edits returns the command of that name.
 func edits(name string) func(*shim, []string) error {
-	return func(s *shim, args []string) error { return s.edit(append([]string{name}, args...), args) }
+	return func(s *shim, args []string) error {
+		args, named, err := s.translate(name, args)
+		if err != nil {
+			return err
+		}
+		return s.edit(args, named)
+	}
 }
 
 func (s *shim) edit(args, named []string) error {
 	return s.withScratch(func(r scratch) error {
 		e := &edit{scratch: r, unchanged: tree{marker: {Mode: agent.ModeFile}}, working: tree{}}
-		dir, err := e.build(named)
+		dir, err := e.build(named, args[0] == "clean")
 		if err != nil {
 			return err
 		}
@@ -56,7 +64,7 @@ func (s *shim) edit(args, named []string) error {
 }
 
 // build makes the repository, and returns its work tree.
-func (e *edit) build(named []string) (dir string, err error) {
+func (e *edit) build(named []string, cleans bool) (dir string, err error) {
 	l := e.local
 	if len(l.Commits) == 0 {
 		if l.Base, err = e.version("HEAD"); err != nil {
@@ -80,6 +88,12 @@ func (e *edit) build(named []string) (dir string, err error) {
 	for _, word := range named {
 		e.standFor(word)
 	}
+	var clones []string
+	if cleans {
+		if clones, err = e.standForDirs(paths); err != nil {
+			return "", err
+		}
+	}
 	for count := range len(l.Commits) + 1 {
 		message := "before"
 		if count > 0 {
@@ -95,7 +109,40 @@ func (e *edit) build(named []string) (dir string, err error) {
 	if err := e.stage(e.filesAfter(len(l.Commits), l.Staged)); err != nil {
 		return "", err
 	}
-	return e.newTree(e.filesAfter(0, e.working))
+	dir, err = e.newTree(e.filesAfter(0, e.working))
+	for _, clone := range clones {
+		err = cmp.Or(err, makeRepository(filepath.Join(dir, clone, ".git")))
+	}
+	return dir, err
+}
+
+// standForDirs makes up a file in each directory above the paths that has unchanged ones, and returns those that are
+// repositories. Cleaning treats each of the two otherwise than a directory that is new.
+func (e *edit) standForDirs(paths []string) (clones []string, err error) {
+	seen := map[string]bool{".": true}
+	for _, path := range paths {
+		for dir := filepath.Dir(path); !seen[dir]; dir = filepath.Dir(dir) {
+			seen[dir] = true
+			full := filepath.Join(confine.Workspace, dir)
+			if _, err := os.Lstat(full + "/.git"); err == nil {
+				clones = append(clones, dir)
+				continue
+			}
+			if err := filepath.WalkDir(full, func(file string, entry fs.DirEntry, err error) error {
+				if _, changed := e.working[relative(file)]; err != nil || entry.IsDir() || changed {
+					return nil //nolint:nilerr // a directory that is gone has no files
+				}
+				if committed, err := e.local.isCommitted(relative(file)); err != nil || !committed {
+					return err
+				}
+				e.standFor(full)
+				return fs.SkipAll
+			}); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return clones, nil
 }
 
 // standFor makes up a file for an argument that names something unchanged. Looking for it is a read of that one path.
@@ -142,6 +189,9 @@ func (e *edit) differences(files tree, commits int) tree {
 // takeOver does what git did in the throwaway repository.
 func (e *edit) takeOver(dir string) error {
 	l, message := e.local, e.local.message()
+	if head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD"); head != "refs/heads/"+branchName { // it fails if there is no branch
+		return unsupported("Leaving the branch " + branchName)
+	}
 	index, err := e.staged()
 	if err != nil {
 		return err
@@ -213,11 +263,24 @@ func (e *edit) writeBack(dir string) error {
 		if original := e.local.Original[path]; sameFile(path, side, original) {
 			side = original // with all the bits of its mode
 		}
-		if err := writeSide(confine.Workspace, path, side); err != nil {
+		if side.Mode == 0 {
+			continue
+		}
+		if err := cmp.Or(clearWay(path), writeSide(confine.Workspace, path, side)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// clearWay removes the ignored files and empty directories that stand where a file comes back, as git does.
+func clearWay(path string) error {
+	for dir := filepath.Dir(path); dir != "."; dir = filepath.Dir(dir) {
+		if info, err := os.Lstat(filepath.Join(confine.Workspace, dir)); err == nil && !info.IsDir() {
+			return os.Remove(filepath.Join(confine.Workspace, dir))
+		}
+	}
+	return os.RemoveAll(filepath.Join(confine.Workspace, path))
 }
 
 // removeFile also removes the directories that this leaves empty, as git does, but for the command's own.

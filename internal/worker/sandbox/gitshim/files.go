@@ -2,6 +2,7 @@ package gitshim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -17,13 +18,29 @@ import (
 
 // The commands in this file need more than the changed files, and so work on the workspace itself.
 
-// listed returns the files that pathspecs match, less the ignored ones, relative to the workspace.
+// listed returns the files that pathspecs match, less those that are scratch, relative to the workspace. Changed must have been called.
 func (s *shim) listed(pathspecs ...string) (paths []string, err error) {
-	var printed bytes.Buffer
-	err = s.withScratch(func(r scratch) error {
-		return r.printTo(&printed, confine.Workspace, append([]string{"ls-files", "-z", "--full-name", "--others", "--exclude-standard", "--"}, pathspecs...))
-	})
-	return strings.FieldsFunc(printed.String(), func(r rune) bool { return r == 0 }), err
+	list := func(options ...string) (paths []string, err error) {
+		var printed bytes.Buffer
+		err = s.withScratch(func(r scratch) error {
+			return r.printTo(&printed, confine.Workspace, slices.Concat([]string{"ls-files", "-z", "--full-name", "--others", "--exclude-standard"}, options, []string{"--"}, pathspecs))
+		})
+		return strings.FieldsFunc(printed.String(), func(r rune) bool { return r == 0 }), err
+	}
+	paths, err = list()
+	ignored, ignoredErr := list("--ignored")
+	if err := cmp.Or(err, ignoredErr); err != nil {
+		return nil, err
+	}
+	for _, path := range ignored {
+		if committed, err := s.local.isCommitted(path); err != nil {
+			return nil, err
+		} else if committed && !strings.HasSuffix(path, "/") {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths, nil
 }
 
 // stageAll stages whatever has happened to some paths.
@@ -144,7 +161,8 @@ func (s *shim) move(args []string) error {
 			return err
 		}
 	}
-	moves, err := planMoves(paths[:len(paths)-1], paths[len(paths)-1], *force, *skip)
+	destination := flags.Arg(flags.NArg() - 1)
+	moves, err := planMoves(paths[:len(paths)-1], paths[len(paths)-1], strings.HasSuffix(destination, "/") || strings.HasSuffix(destination, "/."), *force, *skip)
 	if err != nil {
 		return err
 	}
@@ -168,13 +186,13 @@ func (s *shim) move(args []string) error {
 }
 
 // planMoves returns each source and where it goes.
-func planMoves(sources []string, destination string, force, skip bool) (moves [][2]string, err error) {
+func planMoves(sources []string, destination string, namedAsDir, force, skip bool) (moves [][2]string, err error) {
 	look := func(path string) (exists, isDir bool) {
 		info, err := os.Lstat(filepath.Join(confine.Workspace, path))
 		return err == nil, err == nil && info.IsDir()
 	}
 	_, into := look(destination)
-	if !into && len(sources) > 1 {
+	if _, movesDir := look(sources[0]); !into && (len(sources) > 1 || namedAsDir && !movesDir) {
 		return nil, fmt.Errorf("destination '%s' is not a directory", destination)
 	}
 	for _, source := range sources {

@@ -64,8 +64,12 @@ func run(args []string) error {
 	switch {
 	case needsNoRepository(dir, name, rest):
 		return become(args...)
+	case name == "grep" && slices.Contains(rest, "--no-index"):
+		return become(slices.Concat(args[:len(args)-len(rest)], []string{"--exclude-standard"}, rest)...)
 	case name == "grep":
-		return become(slices.Concat(args[:len(args)-len(rest)], []string{"--no-index", "--exclude-standard"}, rest)...)
+		return s.withScratch(func(r scratch) error {
+			return r.print(confine.Workspace, append([]string{name, "--untracked"}, rest...))
+		})
 	}
 	answer, known := commands[name]
 	if !known {
@@ -79,7 +83,7 @@ func run(args []string) error {
 	if s.local, err = loadLocal(branch); err != nil {
 		return err
 	}
-	return answer(s, rest)
+	return answer(s, s.withFullFiles(name, rest))
 }
 
 var commands = map[string]func(*shim, []string) error{
@@ -98,7 +102,7 @@ var commands = map[string]func(*shim, []string) error{
 	"restore":   edits("restore"),
 	"reset":     edits("reset"),
 	"clean":     edits("clean"),
-	"commit":    func(s *shim, args []string) error { return s.edit(append([]string{"commit"}, args...), nil) },
+	"commit":    edits("commit"),
 }
 
 func unsupported(what string) error {

@@ -3,15 +3,18 @@ package gitshim
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 // localFile lasts as long as the sandbox.
@@ -50,6 +53,7 @@ func (t *tree) UnmarshalJSON(data []byte) error {
 // None of it decides what lands, which is always the files as they are.
 type local struct {
 	history agent.History
+	changed []string // in the branch, when it was last asked
 	saved
 }
 
@@ -77,7 +81,48 @@ func loadLocal(history agent.History) (*local, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	return l, json.Unmarshal(data, &l.saved)
+	if err := json.Unmarshal(data, &l.saved); err != nil {
+		return nil, err
+	}
+	return l, l.followRepair()
+}
+
+// landed returns the newest version that the branch's history has.
+func (l *local) landed() (uint64, error) {
+	for newest := uint64(agent.Uncommitted); newest > 0; {
+		commits, next, err := l.history.Log(newest, 1, nil)
+		if err != nil {
+			return 0, err
+		} else if len(commits) > 0 {
+			return commits[0].Version, nil
+		}
+		newest = next
+	}
+	return 0, nil
+}
+
+// followRepair puts the agent's commits on top of the history, if a conflict has moved that on. It drops their
+// changes to the files that others have changed, or restoring one of those would undo the other's commit.
+func (l *local) followRepair() error {
+	head, err := l.landed()
+	if err != nil || head == l.Base {
+		return err
+	}
+	for path, original := range l.Original {
+		_, now, err := l.history.Sides(head, path)
+		if err != nil {
+			return err
+		} else if sameFile(path, original, now) && !isLarge(now) {
+			continue
+		}
+		delete(l.Original, path)
+		delete(l.Staged, path)
+		for _, commit := range l.Commits {
+			delete(commit.Files, path)
+		}
+	}
+	l.Base = head
+	return l.save()
 }
 
 func (l *local) save() error {
@@ -145,6 +190,7 @@ func (l *local) Changed(version uint64) ([]string, error) {
 	}
 	paths, err := l.history.Changed(version)
 	if version == agent.Uncommitted {
+		l.changed = slices.Clone(paths)
 		paths = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(paths, maps.Keys(l.Original)))))
 	}
 	return paths, err
@@ -156,6 +202,9 @@ func (l *local) Sides(version uint64, path string) (before, after agent.Side, er
 		return l.after(number-1, path), l.after(number, path), nil
 	}
 	before, after, err = l.history.Sides(version, path)
+	if isLarge(after) {
+		after.Data = l.identity(version, path)
+	}
 	original, known := l.Original[path]
 	if version != agent.Uncommitted || !known {
 		return before, after, err
@@ -164,6 +213,31 @@ func (l *local) Sides(version uint64, path string) (before, after agent.Side, er
 		after, err = original, nil
 	}
 	return l.after(len(l.Commits), path), after, err
+}
+
+// identity tells a file that is too large to fetch from what it was before a change, and from what it is after the next.
+func (l *local) identity(version uint64, path string) []byte {
+	if version != agent.Uncommitted {
+		return fmt.Appendf(nil, " at version %d", version)
+	}
+	if _, changed := slices.BinarySearch(l.changed, path); changed {
+		if info, err := os.Lstat(filepath.Join(confine.Workspace, path)); err == nil {
+			return fmt.Appendf(nil, " at time %d", info.ModTime().UnixNano())
+		}
+	}
+	return nil
+}
+
+// isCommitted reports whether a file that exists is as the workspace has it, or will land.
+func (l *local) isCommitted(path string) (bool, error) {
+	if _, changed := slices.BinarySearch(l.changed, path); changed {
+		return true, nil
+	}
+	before, _, err := l.history.Sides(agent.Uncommitted, path)
+	if errors.Is(err, fs.ErrNotExist) { // the branch has not touched it
+		return true, nil
+	}
+	return before.Mode != 0, err
 }
 
 // SetMessage implements agent.History.

@@ -51,7 +51,7 @@ var (
 	// The history is one straight line with no other names, so these change nothing.
 	idleOptions = []string{
 		"--all", "--graph", "--decorate", "--no-decorate", "--no-merges", "--first-parent", "--no-color", "--color",
-		"--follow", "--abbrev-commit", "--no-show-signature", "--no-ext-diff",
+		"--abbrev-commit", "--no-show-signature", "--no-ext-diff",
 	}
 )
 
@@ -65,9 +65,9 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 		case name == "--skip":
 			o.skip, err = strconv.Atoi(value)
 		case name == "--grep":
-			o.grep, err = regexp.Compile("(?m)" + value)
+			o.grep, err = orPattern(o.grep, value)
 		case name == "--author":
-			o.author, err = regexp.Compile(value)
+			o.author, err = orPattern(o.author, value)
 		case word == "--reverse":
 			o.reverse = true
 		case word == "--oneline":
@@ -92,6 +92,15 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 		o.diff = ownDiff
 	}
 	return o, nil
+}
+
+// orPattern returns an expression that matches what an earlier one does, if there is one, or what one of git's does.
+func orPattern(earlier *regexp.Regexp, basic string) (*regexp.Regexp, error) {
+	pattern := "(?m:" + basicPattern(basic) + ")"
+	if earlier != nil {
+		pattern = earlier.String() + "|" + pattern
+	}
+	return regexp.Compile(pattern)
 }
 
 func (s *shim) log(args []string) error { return s.printLog(args, logOptions{count: math.MaxInt}) }
@@ -122,10 +131,14 @@ func (s *shim) showOriginal(path string) (err error) {
 	}
 	var side agent.Side
 	if !slices.Contains(changed, path) {
-		side.Data, err = os.ReadFile(confine.Workspace + "/" + path)
+		if target, notLink := os.Readlink(confine.Workspace + "/" + path); notLink == nil {
+			side.Data = []byte(target)
+		} else {
+			side.Data, err = os.ReadFile(confine.Workspace + "/" + path)
+		}
 	} else if side, _, err = s.local.Sides(agent.Uncommitted, path); err == nil && side.Mode == 0 {
 		err = fmt.Errorf("path %q exists on disk, but not in HEAD", path)
-	} else if side.Size > int64(len(side.Data)) {
+	} else if isLarge(side) {
 		err = fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)
 	}
 	if err == nil {

@@ -40,9 +40,7 @@ func (s *shim) withScratch(use func(scratch) error) error {
 	defer os.RemoveAll(root)
 	r := scratch{s, root}
 	err = errors.Join(
-		os.MkdirAll(root+"/repository/objects", 0o777),
-		os.MkdirAll(root+"/repository/refs", 0o777),
-		writeFile(root+"/repository/HEAD", []byte("ref: refs/heads/"+branchName+"\n"), 0o666),
+		makeRepository(root+"/repository"),
 		// A workspace keeps bytes as they are.
 		writeFile(root+"/repository/info/attributes", []byte("* -text -filter -ident -working-tree-encoding\n"), 0o666),
 		writeFile(root+"/repository/config", []byte(scratchConfig), 0o666))
@@ -50,6 +48,11 @@ func (s *shim) withScratch(use func(scratch) error) error {
 		return err
 	}
 	return use(r)
+}
+
+// makeRepository writes the least that git takes for its own folder.
+func makeRepository(dir string) error {
+	return errors.Join(os.MkdirAll(dir+"/objects", 0o777), os.MkdirAll(dir+"/refs", 0o777), writeFile(dir+"/HEAD", []byte("ref: refs/heads/"+branchName+"\n"), 0o666))
 }
 
 func (r scratch) command(dir string, args ...string) *exec.Cmd {
@@ -93,6 +96,14 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		return err
 	}
 	index, staging := maps.Clone(before), slices.Contains(versions, agent.Uncommitted) && len(s.local.Staged)+len(s.local.Commits) > 0
+	if len(versions) > 1 && slices.Contains(versions, agent.Uncommitted) { // the index has what the commits between have done
+		_, committed, err := s.sides(versions[:len(versions)-1], a)
+		if err != nil {
+			return err
+		}
+		maps.Copy(index, committed)
+		staging = true
+	}
 	for path := range s.local.Original {
 		if side, staged := s.local.Staged[path]; staged && a.mayMatch(path) {
 			index[path] = side

@@ -26,12 +26,15 @@ func asGit(path string, side agent.Side) agent.Side {
 	default:
 		side.Mode = agent.ModeFile | 0o644
 	}
-	if side.Size > int64(len(side.Data)) {
-		side.Data = fmt.Appendf(nil, "%s%s has %d bytes", standIn, path, side.Size)
+	if isLarge(side) {
+		side.Data = fmt.Appendf(nil, "%s%s has %d bytes%s", standIn, path, side.Size, side.Data)
 	}
 	side.Size = int64(len(side.Data))
 	return side
 }
+
+// isLarge reports whether a side lacks its content. Its data is then at most an identity.
+func isLarge(side agent.Side) bool { return side.Size > int64(len(side.Data)) }
 
 func sameFile(path string, a, b agent.Side) bool {
 	a, b = asGit(path, a), asGit(path, b)
@@ -54,7 +57,7 @@ func writeSide(dir, path string, side agent.Side) error {
 	case side.Mode&agent.ModeType == agent.ModeLink:
 		return errors.Join(os.MkdirAll(filepath.Dir(path), 0o777), os.Symlink(string(side.Data), path))
 	}
-	return writeFile(path, side.Data, os.FileMode(side.Mode&0o777))
+	return errors.Join(writeFile(path, side.Data, 0o600), os.Chmod(path, os.FileMode(side.Mode&0o777)))
 }
 
 // newTree writes files into a new folder.

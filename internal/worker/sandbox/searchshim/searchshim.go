@@ -14,6 +14,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -96,7 +97,10 @@ func inSandbox(program, dir string) *shim {
 
 func (s *shim) finish(code int) int {
 	_, _ = s.errors.WriteTo(os.Stderr)
-	if _, err := s.out.WriteTo(os.Stdout); err != nil {
+	if s.program == "rg" { // it ends quietly when its reader has gone, where the others die of the signal
+		signal.Ignore(syscall.SIGPIPE)
+	}
+	if _, err := s.out.WriteTo(os.Stdout); err != nil && !errors.Is(err, syscall.EPIPE) {
 		fmt.Fprintf(os.Stderr, "%s: %v\n", s.program, err)
 		return exitTrouble
 	}
