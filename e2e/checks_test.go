@@ -91,6 +91,8 @@ func TestAnAbortedRunKeepsItsChanges(t *testing.T) {
 	contains(t, ended(t, c.run("echo a > a; exit 3", "--id", "exit"), api.Aborted, api.ReasonExit), "apply exit")
 	contains(t, ended(t, c.run("echo b > b", "--id", "check", "--tenant", "red"), api.Aborted, api.ReasonCheckFailed), "apply check")
 	c.prints("", "ls")
+	c.aborts(api.ReasonCheckFailed, "apply", "check") // the operator's apply passes the tenant's check too
+	c.ok("tenant", "set", "red", "--required-check", "true")
 	for id, file := range map[string]string{"exit": "a", "check": "b"} {
 		contains(t, c.ok("diff", id), "+"+file)
 		c.ok("apply", id)

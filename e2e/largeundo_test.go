@@ -69,9 +69,10 @@ func TestALargeRevertLandsAmongRivals(t *testing.T) {
 
 func TestALargeRevertPassesACheckAndSwapsDirectories(t *testing.T) {
 	c := upSmall(t)
-	c.ok("tenant", "set", "red", "--required-check", "sh -c 'echo files: $(find . -type f | wc -l)'")
+	c.ok("tenant", "set", "red")
 	c.put("swap", "a file\n")
 	c.importFiles("big", "red", "swap", "", client.File{Path: "swap", Delete: true})
+	c.ok("tenant", "set", "red", "--required-check", "sh -c 'echo files: $(find . -type f | wc -l)'")
 	red := c.as("red")
 	contains(t, red.ok("revert", "big", "--id", "undo")+c.ok("logs", "undo"), "files: 1\n")
 	c.prints("a file\n", "cat", "swap")

@@ -34,8 +34,9 @@ const (
 // part publishes them all, so an import that fails at any point leaves nothing.
 type importer struct {
 	*ownRun
-	rules access.Rules
-	base  storeclient.Snapshot
+	rules   access.Rules
+	hasBase bool
+	base    storeclient.Snapshot
 	// seen is the client's base, if that is before the fork. The ledger forgets what changed before every live fork.
 	seen     *storeclient.Snapshot
 	ordinals atomic.Uint32
@@ -105,7 +106,7 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 			run.permit = &pb.Permit{WritePrefixes: tenant.WritePrefixes}
 		}
 		i := &importer{
-			ownRun: run, rules: rules, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
+			ownRun: run, rules: rules, hasBase: header.Base != nil, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
 		}
 		if header.Base != nil && *header.Base < run.fork {

@@ -28,7 +28,7 @@ func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutation
 		switch {
 		case err != nil || key == "" || given[key]:
 			return nil, invalid("the context key %q is empty, badly quoted or given twice", entry.GetKey())
-		case !rules.CanWriteContext(key):
+		case !rules.CanWriteContext(key) && (key != access.Origins || !rules.Operator):
 			return nil, denied("the tenant %q may not change the context key %q", rules.Tenant.Name, key)
 		}
 		if err := cmp.Or(limits.Check("a key's length", int64(len(key)), limits.KeyLength), limits.Check("a value's size", int64(len(entry.Value)), limits.ValueSize)); err != nil {
@@ -50,7 +50,7 @@ func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefi
 		prefix, err := api.UnquotePath(quoted)
 		if err != nil {
 			return invalid("%v", err)
-		} else if strings.HasPrefix(prefix, "private/") && !rules.CanUseContext(prefix) {
+		} else if strings.HasPrefix(prefix, "private/") && !rules.CanAskContext(prefix) {
 			return denied("the tenant %q may not read the context keys under %q", i.tenant, prefix)
 		}
 		if i.reads = append(i.reads, keys.ContextRange(prefix)); i.seen == nil {
@@ -74,7 +74,7 @@ func contextValues(ctx context.Context, at storeclient.Snapshot, prefix string, 
 		return at.Keys(ctx, pb.Space_CONTEXT, prefix, "", true)
 	}
 	return values, patientlyEach(ctx, entries, func(entry *pb.Entry) error {
-		if rules.CanUseContext(entry.Name) {
+		if rules.CanAskContext(entry.Name) {
 			sum := sha256.Sum256(entry.Content)
 			values[entry.Name] = sum[:]
 		}

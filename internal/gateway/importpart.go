@@ -78,9 +78,8 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 		i.count(file, m)
 		switch {
 		case m == nil:
-			// The import says what this path holds, though it need not write it.
-			if i.read(file.path); moved {
-				unexpected = append(unexpected, file.path)
+			if !i.hasBase { // it says what the path holds, and not how that differs from a base
+				i.read(file.path)
 			}
 			continue
 		case moved || file.expect != nil && !bytes.Equal(file.expect, oldHash):

@@ -45,7 +45,7 @@ func (g *gateway) GetContext(ctx context.Context, request *api.KeyRequest) (*api
 	if err != nil {
 		return nil, err
 	}
-	if !v.caller.rules.CanUseContext(key) {
+	if !v.caller.rules.CanAskContext(key) {
 		return nil, denied("the context key %q is private to another tenant", key)
 	}
 	return patiently(ctx, func(ctx context.Context) (*api.ContextEntry, error) {

@@ -55,7 +55,9 @@ func (s *server) measureDisk() {
 	if s.complain("measuring the disk", err) {
 		return
 	}
-	s.level.Store(int32(level))
+	if disk.Level(s.level.Swap(int32(level))) != level {
+		s.link.Load().Poke()
+	}
 	s.free.Store(int64(free))
 	s.metrics.freeBytes.Set(float64(free))
 	if level != disk.Full {
@@ -168,6 +170,7 @@ func (s *server) tidy(ctx context.Context, r *replica.Replica) {
 		scrub := r.NewScrub(check)
 		scrub.Room = func() (int64, bool) { return s.free.Load(), s.room() != disk.Fine }
 		failed := s.complain("scrubbing", s.pace(ctx, r, unwatched, scrub.Step))
+		s.measureDisk()
 		if more = !failed && scrub.More(); failed {
 			sleep.For(ctx, tidyInterval)
 		} else if check {

@@ -19,7 +19,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 const (
@@ -150,9 +149,7 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
 		return err
 	}
 	for _, entry := range entries {
-		if entry.Key != access.Origins { // the manifest has them
-			w.putValue(contextName, entry.Key, entry.Value)
-		}
+		w.putValue(contextName, entry.Key, entry.Value)
 	}
 	counters, err := cluster.Counters(ctx, "", &w.Version)
 	if err != nil {

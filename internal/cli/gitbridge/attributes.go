@@ -10,6 +10,9 @@ import (
 	"os"
 	"path"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
 
 const attributesName = ".gitattributes"
@@ -34,6 +37,8 @@ type attributes struct {
 	scratch string
 	git     *dialogue
 	known   map[string]treatment
+	// lastAsked is the path that git was last asked about.
+	lastAsked string
 }
 
 func newAttributes(ctx context.Context) *attributes {
@@ -49,7 +54,9 @@ func (a *attributes) set(name string, mode uint32, content []byte) {
 	if !isAttributes(name) {
 		return
 	}
-	a.stop() // git remembers what it has read
+	if clear(a.known); access.Within(a.lastAsked, keys.Parent(name)) { // git remembers the files above the last path
+		a.stop()
+	}
 	if a.files[name], a.unwritten[name] = content, true; mode == 0 || mode == linkMode {
 		delete(a.files, name)
 	}
@@ -71,6 +78,7 @@ func (a *attributes) close() {
 	a.scratch = ""
 }
 
+// start brings the scratch repository up to date, and has git running in it.
 func (a *attributes) start() (err error) {
 	if a.scratch == "" {
 		if a.scratch, err = os.MkdirTemp("", "branchyard-attributes-"); err == nil {
@@ -90,7 +98,9 @@ func (a *attributes) start() (err error) {
 			return err
 		}
 	}
-	clear(a.unwritten)
+	if clear(a.unwritten); a.git != nil {
+		return nil
+	}
 	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false", "check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol")
 	if err == nil {
 		a.git, a.known = git, map[string]treatment{}
@@ -102,7 +112,7 @@ func (a *attributes) treatment(name string) (treatment, error) {
 	if len(a.files) == 0 {
 		return asItIs, nil
 	}
-	if a.git == nil {
+	if a.git == nil || len(a.unwritten) > 0 {
 		if err := a.start(); err != nil {
 			return 0, err
 		}
@@ -110,6 +120,7 @@ func (a *attributes) treatment(name string) (treatment, error) {
 	if how, known := a.known[name]; known {
 		return how, nil
 	}
+	a.lastAsked = name
 	_, err := io.WriteString(a.git.in, name+"\x00")
 	var answer [12]string // for each attribute: the path, its name and its value
 	for n := 0; n < len(answer) && err == nil; n++ {

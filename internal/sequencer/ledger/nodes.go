@@ -76,7 +76,10 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	m := l.members[node.Name]
 	l.countCPU(m, beat)
 	l.countWork(beat.Demands)
-	m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat
+	wasLow := m.heartbeat.GetDiskLow()
+	if m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat; beat.DiskLow != wasLow {
+		l.diskLow = l.findLowDisks()
+	}
 	response := &pb.Response{KnowsUse: m.knowsUse}
 	switch node.Role {
 	case roleWorker:

@@ -43,6 +43,7 @@ func TestALateCopyOfAFencedCallStartsNoRun(t *testing.T) {
 	c.stop("w")
 	c.pass(2 * runLease)
 	c.send(request).is(pb.Response_FENCED)
+	beat.First = true // only one that has never heard that it is registered comes back as the same incarnation
 	c.beat(beat).ok()
 	c.send(request).is(pb.Response_FENCED)
 	request.GetAccept().Nonce++

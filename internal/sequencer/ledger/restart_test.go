@@ -52,7 +52,9 @@ func TestALostWorkersRunStartsAgainOnce(t *testing.T) {
 	gateway.ok()
 	c.failOver()
 
-	// The worker was only cut off, and comes back as the same incarnation.
+	// The worker was only cut off. It must register again, which at worst it does as the same incarnation.
+	c.beat(beat).is(pb.Response_FENCED)
+	beat.First = true
 	c.beats = append(c.beats, beat)
 	c.pass(time.Second)
 	lost.submit(nil, create("x")).is(pb.Response_FENCED)

@@ -101,7 +101,8 @@ func TestALostWorkersRunsAreKilled(t *testing.T) {
 	c.pass(2 * time.Second)
 	same(t, c.reason("a"), api.ReasonWorkerLost)
 	c.send(c.acceptance("", "b")).is(pb.Response_FENCED)
-	c.beat(beat).ok()
+	c.beat(beat).is(pb.Response_FENCED)
+	c.boot("w", roleWorker, 4)
 	a.submit(nil, create("x")).is(pb.Response_ENDED)
 	c.start("after").submit(nil, create("x")).commits()
 

@@ -267,7 +267,9 @@ func TestPermissions(t *testing.T) {
 	must(t, errors.Join(operator.ContextPut("private/blue/k", nil), operator.ContextPut("shared", nil)))
 	w.Commit(operator)
 
-	b := w.Branch(branch.Options{Tenant: &api.Tenant{Name: "red", ReadPrefixes: []string{"dir/sub/", "n"}, WritePrefixes: []string{"out"}}})
+	// They bind a branch that began before they were set.
+	b := w.Branch(branch.Options{Tenant: &api.Tenant{Name: "red"}})
+	w.Configure(&pb.Config{Policy: rules, Tenants: []*api.Tenant{{Name: "red", ReadPrefixes: []string{"dir/sub/", "n"}, WritePrefixes: []string{"out"}}, {Name: "blue"}}})
 	denied := syscall.EACCES.Error()
 	for _, c := range []struct{ got, want string }{
 		{outcome(b.List("")), `"[{dir true} {n false}]"`},

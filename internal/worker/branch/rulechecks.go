@@ -41,15 +41,15 @@ func (b *Branch) RuleOf(path string) policy.Match {
 }
 
 // MergedUnder returns the rewritten files that have this check, and whose changes have been merged with another run's.
-func (b *Branch) MergedUnder(check string) (stale []*pb.Stale, paths []string) {
+func (b *Branch) MergedUnder(check string) (stale []*pb.Stale) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, e := range b.entries {
 		if b.hasRuleCheck(e) && b.guess(e.path).Check == check && e.mergedAt != 0 {
-			stale, paths = append(stale, &pb.Stale{Key: keys.Base(e.path), Version: e.mergedAt}), append(paths, e.path)
+			stale = append(stale, &pb.Stale{Key: keys.Base(e.path), Version: e.mergedAt})
 		}
 	}
-	return stale, paths
+	return stale
 }
 
 // limitMerges keeps edits from merging where no name of an entry would show the harm: under a rule whose check
@@ -66,7 +66,7 @@ func (s *sealer) limitMerges(checked bool) (again bool) {
 		if ecosystem := merge.RoleOf(m.Key, match.Rule).Ecosystem; ecosystem != "" {
 			c := merge.ProjectEdit{Path: m.Key, Rule: match.Rule, Edit: m.Edit}
 			commit, changed[ecosystem] = append(commit, c), true
-			further[ecosystem] = further[ecosystem] || !m.Creates && !s.hasRuleCheck(e) && c.ReachesFurther()
+			further[ecosystem] = further[ecosystem] || !s.hasRuleCheck(e) && c.ReachesFurther()
 		}
 	}
 	if len(commit) == 0 {

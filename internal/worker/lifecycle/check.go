@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
-	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -89,7 +87,7 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	if err = c.runCheck(checks[0]); err == nil {
 		err = c.seal()
 	} else if failed, ok := errors.AsType[*ending](err); ok && failed.reason == api.ReasonCheckFailed {
-		err = cmp.Or(s.blameMerge(c.branch.MergedUnder(checks[0].ofRule)), err)
+		err = s.blameMerge(c.branch.MergedUnder(checks[0].ofRule), failed)
 	}
 	if err == nil && len(checks) > 1 {
 		err = s.checkAndSubmit(c, checks[1:], staged)
@@ -115,13 +113,15 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 }
 
 // blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,
-// unless one has been counted since the agent began. An apply or a revert would only make the same merge again.
-func (s *session) blameMerge(merged []*pb.Stale, paths []string) error {
+// unless one has been counted since the agent began. An apply or a revert would only make the same merge again,
+// and keeps nothing, since applying that would land the merged files unchecked.
+func (s *session) blameMerge(merged []*pb.Stale, failed *ending) error {
 	switch attempt := s.attempt.Load(); {
 	case len(merged) == 0:
-		return nil
+		return failed
 	case s.spec.Apply != nil || s.spec.Revert != nil:
-		return s.diverged(&builtin.Diverged{Names: paths})
+		failed.discard = true
+		return failed
 	case attempt.Attempt == s.began && !attempt.Token:
 		return &branch.Conflict{Stale: merged}
 	default:

@@ -46,7 +46,10 @@ func (r Rules) CanSee(path string) bool {
 const MarkerPrefix = "private/(branchyard)/"
 
 // Origins is the context key in which a restore says which clusters the workspace has been in.
-const Origins = "private/(restore)/origins"
+const Origins = MarkerPrefix + "origins"
+
+// CanAskContext is CanUseContext for a key that a client asks for by name. Anyone may ask for the origins.
+func (r Rules) CanAskContext(key string) bool { return key == Origins || r.CanUseContext(key) }
 
 // CanUseContext reports whether a context key is shared, or else under "private/<this tenant>/".
 // A git note is for those who can see the path that it is about.
@@ -54,8 +57,8 @@ func (r Rules) CanUseContext(key string) bool {
 	if path, isNote := GitNotePath(key); isNote {
 		return r.CanSee(path)
 	}
-	if strings.HasPrefix(key, MarkerPrefix) || key == Origins {
-		return key == Origins
+	if strings.HasPrefix(key, MarkerPrefix) {
+		return false
 	}
 	rest, private := strings.CutPrefix(key, "private/")
 	owner, _, owned := strings.Cut(rest, "/")

@@ -26,5 +26,5 @@ func GitNotePath(key string) (path string, isNote bool) {
 // so only those who may change that path may change the note.
 func (r Rules) CanWriteContext(key string) bool {
 	path, isNote := GitNotePath(key)
-	return r.CanUseContext(key) && (!isNote || r.CanWrite(path)) && (key != Origins || r.Operator)
+	return r.CanUseContext(key) && (!isNote || r.CanWrite(path))
 }

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -53,6 +54,9 @@ func (c *comparison) addDoubts(before, after *graph) {
 	if c.before.root.Features {
 		c.doubtFeatures(before, after)
 	}
+	if c.before.root.Extras {
+		c.doubtExtras(before, after)
+	}
 }
 
 // doubtRemovals makes a change that withdraws something clash with every other.
@@ -83,6 +87,9 @@ func (c *comparison) doubtRemovals() {
 func (c *comparison) doubtFeatures(before, after *graph) {
 	var askers []string
 	for _, ch := range c.changes {
+		if !c.spend() {
+			return
+		}
 		var released []string
 		if owner := before.owners[ch.old]; owner != nil {
 			ch.clash(requestsTo(owner.Provides[0]), featuresOf(owner.Provides[0]))
@@ -102,12 +109,38 @@ func (c *comparison) doubtFeatures(before, after *graph) {
 			askers = append(askers, owner.Provides[0])
 		}
 		for _, name := range before.closure(released) {
-			if len(before.needed[name]) > 0 {
+			if c.spend(name); len(before.needed[name]) > 0 {
 				ch.clash(releasesOf(name), releasesOf(name))
 			}
 		}
 	}
-	// These belong to the edit as a whole, so that a package which both sides add is still one fact.
+	c.askFeatures(after, askers)
+}
+
+// doubtExtras serves a file that names a package's users, and not the features that they ask of it. A package that
+// stays as it is and loses a dependency has lost a feature, which another change may have begun to ask for.
+func (c *comparison) doubtExtras(before, after *graph) {
+	var askers []string
+	changed := map[string]bool{}
+	for _, ch := range c.changes {
+		added, _ := after.contents(ch.new)
+		removed, _ := before.contents(ch.old)
+		for _, name := range append(removed, added...) {
+			changed[name] = true
+		}
+		askers = append(askers, added...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(before.needed)) {
+		lost := func(need string) bool { return changed[need] && !after.edges[use{name, format.Need{Package: need}}] }
+		if !changed[name] && slices.ContainsFunc(before.needed[name], lost) {
+			c.relied, c.asserted = append(c.relied, requestsTo(name)), append(c.asserted, featuresOf(name))
+		}
+	}
+	c.askFeatures(after, askers)
+}
+
+// askFeatures belongs to the edit as a whole, so that a package which both sides add is still one fact.
+func (c *comparison) askFeatures(after *graph, askers []string) {
 	for _, name := range after.closure(askers) {
 		c.relied, c.asserted = append(c.relied, featuresOf(name)), append(c.asserted, requestsTo(name))
 	}

@@ -105,17 +105,30 @@ func trimEnding(line []byte) []byte {
 // The answer depends on the entries named in reads, or on the whole file if reads is nil, as it is with an error.
 func (d *Draft) Entry(key string) (value []byte, found bool, reads []string, err error) {
 	f := format.Named(d.rule.Format)
-	if f.Name == KeyValue && isSorted(d.content) {
+	if f.Name == KeyValue && d.findsAtOnce(key) {
 		_, line := searchKey(d.content, key)
 		_, value, _ = bytes.Cut(trimEnding(line), []byte("="))
 		return value, line != nil, d.named([]string{key}), nil
 	}
 	table, err := openTable(f, string(d.content.Bytes()))
+	if err == nil {
+		err = table.check(key)
+	}
 	if err != nil {
 		return nil, false, nil, err
 	}
 	text, found := table.Get(key)
 	return []byte(text), found, d.named(table.Names(key)), nil
+}
+
+// findsAtOnce reports whether a search of sorted lines settles a key. It does not if white space follows the key in the file.
+func (d *Draft) findsAtOnce(key string) bool {
+	if !isSorted(d.content) {
+		return false
+	}
+	offset, _ := searchKey(d.content, key)
+	rest, same := bytes.CutPrefix(d.content.Slice(offset, min(int64(len(key))+1, d.content.Len()-offset)), []byte(key))
+	return !same || len(bytes.TrimSpace(rest)) > 0
 }
 
 // named returns names if other branches' edits write them, and nil if only the whole file will do.
@@ -129,7 +142,7 @@ func (d *Draft) named(names []string) []string {
 // SetEntry inserts or replaces a key. An error changes nothing and is a read of the whole file.
 func (d *Draft) SetEntry(key string, value []byte) error {
 	f := format.Named(d.rule.Format)
-	if f.Name == KeyValue && isSorted(d.content) {
+	if f.Name == KeyValue && d.findsAtOnce(key) {
 		if err := format.CheckPair(key, string(value)); err != nil {
 			return err
 		}
@@ -142,6 +155,9 @@ func (d *Draft) SetEntry(key string, value []byte) error {
 		return nil
 	}
 	table, err := openTable(f, string(d.content.Bytes()))
+	if err == nil {
+		err = table.check(key)
+	}
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/format"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -92,6 +93,16 @@ type comparison struct {
 	relied []string
 	// asserted holds what it writes even then.
 	asserted []string
+	// named is about the size of all the names so far. It can grow as the square of a file's.
+	named int
+}
+
+// spend counts some names, and reports whether the edit could still be small enough to merge.
+func (c *comparison) spend(names ...string) bool {
+	for _, name := range names {
+		c.named += len(name) + 16
+	}
+	return c.named <= 8*limits.EditSize
 }
 
 func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
@@ -106,10 +117,13 @@ func diffKeys(f *format.Format, before, after string) ([]*pb.Splice, error) {
 	if err := c.compareRoots(f.Plain); err != nil {
 		return nil, err
 	}
-	if !f.Plain {
+	if !f.Plain && c.spend() {
 		before, after := graphOf(c.before.root), graphOf(c.after.root)
 		c.addReferences(before, after)
 		c.addDoubts(before, after)
+	}
+	if !c.spend() {
+		return nil, errors.New("the change touches too many entries")
 	}
 	var splices []*pb.Splice
 	for _, ch := range c.changes {
@@ -138,7 +152,7 @@ func (ch change) isFileWide() bool {
 	if ch.old != nil && ch.new != nil && ch.old.Options != ch.new.Options {
 		return true
 	}
-	return (ch.old != nil && ch.old.Fixed) || (ch.new != nil && ch.new.Fixed)
+	return (ch.old != nil && (ch.old.Fixed || ch.old.Shared && ch.new == nil)) || (ch.new != nil && ch.new.Fixed)
 }
 
 // withReads adds a splice that only reads. Unlike those of a fact, its reads are never waived.
@@ -245,7 +259,7 @@ func (c *comparison) compareChildren(path []string, before, after *format.Node) 
 // compare handles a node that is in both versions.
 func (c *comparison) compare(path []string, before, after *format.Node) {
 	switch {
-	case c.before.of(before) == c.after.of(after):
+	case c.before.of(before) == c.after.of(after) || !c.spend(path...):
 	case c.sameGroup(before, after):
 		path = append(slices.Clip(path), before.Key)
 		c.relied = append(c.relied, presenceOf(path))
@@ -280,9 +294,17 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 	}
 	gone, added := before.Children[h.Start:h.End], after.Children[h.ReplStart:h.ReplEnd]
 	goneOrders, orders := ordersOf(before, gone), ordersOf(after, added)
-	for len(gone)+len(added) > 0 {
+	for i := 1; i < len(orders); i++ { // entries that the agent did not sort keep its order
+		orders[i] = max(orders[i], orders[i-1])
+	}
+	for len(gone)+len(added) > 0 && c.spend() {
 		s := &pb.Splice{Offset: uint64(offset)}
-		if len(added) == 0 || (len(gone) > 0 && goneOrders[0] <= orders[0]) {
+		if len(gone) == 1 && len(added) > 0 && isItem(gone[0]) && isItem(added[0]) {
+			// An item that is reworded keeps its place before whatever another edit puts after it.
+			s.Remove, s.Insert = uint64(len(c.before.of(gone[0]))), []byte(c.after.of(added[0]))
+			c.add(path, gone[0], added[0], s)
+			offset, gone, added, orders = offset+int(s.Remove), nil, added[1:], orders[1:]
+		} else if len(added) == 0 || (len(gone) > 0 && goneOrders[0] <= orders[0]) {
 			s.Remove = uint64(len(leading) + len(c.before.of(gone[0])) + len(trailing))
 			c.add(path, gone[0], nil, s)
 			offset, gone, goneOrders = offset+int(s.Remove), gone[1:], goneOrders[1:]
@@ -294,6 +316,8 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 		s.Reads, s.Writes = append(s.Reads, reads...), append(s.Writes, writes...)
 	}
 }
+
+func isItem(node *format.Node) bool { return node.Repeats && node.Rank != "" && node.Key != "" }
 
 // ordersOf gives a comment the order of the entry after it, which keeps the two together.
 func ordersOf(parent *format.Node, nodes []*format.Node) []string {
@@ -331,6 +355,7 @@ func (c *comparison) add(parents []string, before, after *format.Node, s *pb.Spl
 	for i := range parents {
 		s.Writes = append(s.Writes, nameOf(parents[:i+1]))
 	}
+	c.spend(s.Writes...)
 	c.changes = append(c.changes, change{s, before, after})
 }
 

@@ -86,12 +86,12 @@ func TestTypedEntries(t *testing.T) {
 		{"", "", "a", "", "1", "a=1\n"},
 		{"", "b=1\r\n", "a", "", "x=y", "a=x=y\r\nb=1\r\n"},
 		{"", "z=1\n# note\nb=2\n", "b", "2", "3", "z=1\n# note\nb=3\n"},
-		{"", "\ufeffb=1", "a", "", "1", "\ufeffa=1\nb=1\n"},
+		{"", "\ufeffb=1", "a", "", "1", "\ufeffa=1\nb=1"},
 		{"go.sum", "a v1.9.0 h1:a=\n", "a v1.10.0", "", "h1:b=", "a v1.9.0 h1:a=\na v1.10.0 h1:b=\n"},
 		{"go.mod", "module m\nrequire a v1.0.0 // indirect\n", "a", "v1.0.0", "v1.1.0", "module m\nrequire a v1.1.0 // indirect\n"},
 		{"go.mod", "require (\n\ta v1.0.0\n)\n", "b", "", "v1.1.0", "require (\n\ta v1.0.0\n\tb v1.1.0\n)\n"},
 		{"package.json", "{\n  \"version\": \"1\"\n}\n", "version", `"1"`, `"2"`, "{\n  \"version\": \"2\"\n}\n"},
-		{"package.json", `{"dependencies": {"b": "1"}}`, "dependencies/@s/a", "", `"2"`, `{"dependencies": {"@s/a": "2","b": "1"}}` + "\n"},
+		{"package.json", `{"dependencies": {"b": "1"}}`, "dependencies/@s/a", "", `"2"`, `{"dependencies": {"@s/a": "2","b": "1"}}`},
 		{"requirements.txt", "My_Lib==1  # why\n", "my-lib", "==1", ">=2", "My_Lib>=2  # why\n"},
 	} {
 		draft := merge.NewDraft(merge.Rule{Kind: merge.Keys, Format: test.format}, rope.New([]byte(test.before)))

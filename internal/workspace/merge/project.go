@@ -59,26 +59,35 @@ func (c ProjectEdit) ReachesFurther() bool {
 }
 
 // Unlocked reports whether the change gives a manifest a requirement that no lockfile among the same commit's changes
-// answers for. Only a lockfile shows that two requirements agree, so such a change merges with nothing.
+// answers for, or takes one away. Only a lockfile shows that two requirements agree, so such a change merges with nothing.
+// The same goes for a member's name and version, which the other members ask for.
 func (c ProjectEdit) Unlocked(commit []ProjectEdit) bool {
 	role := RoleOf(c.Path, c.Rule)
 	if role.Lockfile {
 		return false
 	}
-	locked := map[string]bool{}
+	locked, released := map[string]bool{}, map[string]bool{}
 	for _, lock := range commit {
 		if RoleOf(lock.Path, lock.Rule) == (Role{role.Ecosystem, true}) && access.Within(c.Path, keys.Parent(lock.Path)) {
 			for _, s := range lock.Edit.GetSplices() {
 				for _, name := range s.Reads {
 					locked[name] = true
+					if kept, isCut := strings.CutPrefix(name, pathsTo("")); isCut {
+						released[packageName(kept)] = true
+					}
 				}
 			}
 		}
 	}
-	lacking := func(name string) bool { return strings.HasPrefix(name, packageName("")) && !locked[name] }
 	return slices.ContainsFunc(c.Edit.GetSplices(), func(s *pb.Splice) bool {
+		if role.Ecosystem == "npm" && keys.Parent(c.Path) != "" && len(locked) == 0 && (slices.Contains(s.Writes, "version") || slices.Contains(s.Writes, "name")) {
+			return true
+		}
+		lacking := func(name string) bool {
+			return strings.HasPrefix(name, packageName("")) && !locked[name] && (len(s.Insert) > 0 || !released[name])
+		}
 		// A file that doubts every requirement needs no lockfile to make two of them conflict.
-		return len(s.Insert) > 0 && !slices.Contains(s.Writes, requirements) && slices.ContainsFunc(s.Reads, lacking)
+		return !slices.Contains(s.Writes, requirements) && slices.ContainsFunc(s.Reads, lacking)
 	})
 }
 
@@ -126,7 +135,15 @@ func Meeting(project []Versions) (paths []string) {
 // Separable reports whether a project's files may be merged one by one. It serves changes that come with no
 // record of what their tool read.
 func Separable(project []Versions) bool {
-	return staysInItsFiles(project, func(v Versions) []byte { return v.Ours }) &&
+	// Each lockfile shows only that its own entries agree.
+	var oursLocks, theirsLocks, apart bool
+	for _, v := range project {
+		if RoleOf(v.Path, v.Rule).Lockfile {
+			ours, theirs := !bytes.Equal(v.Base, v.Ours), !bytes.Equal(v.Base, v.Theirs)
+			oursLocks, theirsLocks, apart = oursLocks || ours, theirsLocks || theirs, apart || ours != theirs
+		}
+	}
+	return (!oursLocks || !theirsLocks || !apart) && staysInItsFiles(project, func(v Versions) []byte { return v.Ours }) &&
 		staysInItsFiles(project, func(v Versions) []byte { return v.Theirs })
 }
 

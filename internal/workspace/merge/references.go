@@ -27,6 +27,9 @@ func usersOf(name string) string { return "the users of " + name }
 
 func pathsTo(name string) string { return "the reasons for keeping " + name }
 
+// The project's own needs decide which copy of a package its dependencies get as their peer.
+func offersOf(name string) string { return "which copy of " + name + " the project offers as a peer" }
+
 // A use is a need, and the package whose entry has it. The user is empty for the project itself.
 type use struct {
 	user string
@@ -115,27 +118,36 @@ func (c *comparison) addReferences(before, after *graph) {
 		}
 	}
 	for _, ch := range c.changes {
+		if !c.spend() {
+			return
+		}
 		removed, oldUses := before.contents(ch.old)
 		added, newUses := after.contents(ch.new)
 		var writes, cut []string
 		for _, name := range append(removed, added...) {
 			ch.Reads, writes = append(ch.Reads, packageName(name), usersOf(name)), append(writes, packageName(name))
 		}
+		kept := make(map[use]bool, len(newUses))
 		for _, u := range newUses {
+			if kept[u.edge()] = true; u.need.Weak && !inherited[u] {
+				ch.Reads = append(ch.Reads, offersOf(u.need.Package))
+			} else if owner := after.owners[ch.new]; !u.need.Weak && (len(ch.new.Provides) == 0 || owner == nil || owner.Own) {
+				writes = append(writes, offersOf(u.need.Package))
+			}
 			if len(ch.new.Provides) == 0 || !inherited[u] {
 				ch.Reads, writes = append(ch.Reads, packageName(u.need.Package)), append(writes, usersOf(u.need.Package))
 			}
 		}
 		for _, u := range oldUses {
 			// One of the project's own packages may drop a need that another of them keeps.
-			if (u.user == "" || !after.edges[u.edge()]) && after.targets[target(u.need)] && !u.need.Weak &&
-				!slices.ContainsFunc(newUses, func(kept use) bool { return kept.edge() == u.edge() }) {
+			if (u.user == "" || !after.edges[u.edge()]) && after.targets[target(u.need)] && !u.need.Weak && !kept[u.edge()] {
 				cut = append(cut, u.need.Package)
 			}
 		}
 		for _, name := range before.closure(cut) {
 			ch.Reads, writes = append(ch.Reads, pathsTo(name)), append(writes, pathsTo(name))
 		}
+		c.spend(writes...)
 		ch.Writes = append(ch.Writes, sortedSet(writes)...)
 	}
 }

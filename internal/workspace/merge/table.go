@@ -2,6 +2,7 @@ package merge
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/merge/format"
@@ -11,6 +12,8 @@ import (
 type table struct {
 	document
 	pairs *format.Pairs
+	// padded says that the text has a last line feed which the file lacks.
+	padded bool
 }
 
 func openTable(f *format.Format, text string) (*table, error) {
@@ -18,7 +21,25 @@ func openTable(f *format.Format, text string) (*table, error) {
 		return nil, fmt.Errorf("an entry of a %s is not one value: rewrite the file instead", f.Name)
 	}
 	parsed, err := parse(f, text)
-	return &table{parsed, f.Pairs}, err
+	return &table{parsed, f.Pairs, lacksEnding(text)}, err
+}
+
+// check refuses a key that the file may hold in a form which is not one entry with one value.
+func (t *table) check(key string) error {
+	node, missing := t.find(key)
+	hidden := len(missing) > 0 && node != t.root && len(node.Children) == 0 && node.Fixed ||
+		len(missing) == 0 && len(node.Provides) > 0 && strings.HasPrefix(t.of(node), "-") ||
+		len(missing) == 1 && slices.ContainsFunc(node.Children, func(other *format.Node) bool {
+			return !other.Repeats && (strings.TrimSpace(other.Key) == missing[0] || strings.HasPrefix(other.Key, missing[0]+" ;"))
+		})
+	if hidden {
+		return errNotOneEntry(key)
+	}
+	return nil
+}
+
+func errNotOneEntry(key string) error {
+	return fmt.Errorf("the file has %q in a form that is not a plain entry: read or rewrite the file instead", key)
 }
 
 // find follows a key's path as far as it exists. It returns the last node reached and the keys left over.
@@ -52,6 +73,15 @@ func (t *table) Names(key string) []string {
 
 // Set returns the text with a key's value replaced, or with a new entry before the first that sorts after it.
 func (t *table) Set(key, value string) (string, error) {
+	text, err := t.set(key, value)
+	// An entry that is added at the very end needs the line feed before it.
+	if t.padded && !strings.HasPrefix(text, t.text) || t.padded && text == t.text {
+		text = strings.TrimSuffix(text, "\n")
+	}
+	return text, err
+}
+
+func (t *table) set(key, value string) (string, error) {
 	if err := t.pairs.Check(key, value); err != nil {
 		return "", err
 	}

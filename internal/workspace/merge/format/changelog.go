@@ -37,6 +37,7 @@ var (
 	label         = lazy.Regexp(`^(\*\*.*\*\*|__.*__|.{1,60}:)\s*$`)
 	releaseTitle  = lazy.Regexp(`(?i)\d\.\d|\d{4}-\d\d|\bv[\dx]\b|\bv\d|\b(unreleased|upcoming|next|master|main|head|trunk|dev|development|version|release)\b`)
 	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
+	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
 	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
 	linkTarget    = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
 	placeholder   = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
@@ -45,15 +46,25 @@ var (
 type section struct {
 	*Node
 	level int
-	// titles counts the headings among its children, since two may be equal.
-	titles map[string]int
+	// markup is the level that the heading's form gives it, whatever it says.
+	markup int
+	title  string
+	// previous is the title of the heading before it.
+	previous string
+	// alike lists the sections among its children by their keys, since two may be equal.
+	alike map[string][]*section
 }
 
 type changelogParser struct {
 	text     string
 	lines    []line
 	open     []*section // the root, and then each section that the next line is in
-	releases []*Node
+	sections []*section
+	releases []*section
+	// marked has the last release, and each before it whose markup would make it enclose that one.
+	marked []*section
+	// outline says that headings start with stars, as in a GNU NEWS file.
+	outline bool
 }
 
 func parseChangelog(text string, start int) (*Node, error) {
@@ -61,16 +72,16 @@ func parseChangelog(text string, start int) (*Node, error) {
 		return nil, errors.New("it is not text")
 	}
 	root := &section{Node: &Node{}, level: releaseLevel - 1}
-	p := changelogParser{text: text, lines: splitLines(text, start), open: []*section{root}}
+	p := changelogParser{text: text, lines: splitLines(text, start), open: []*section{root}, sections: []*section{root}, outline: strings.Contains(text, "\n** ")}
 	for i := 0; i < len(p.lines); {
 		l, current := p.lines[i], p.open[len(p.open)-1]
-		count, level := p.heading(i)
+		count, markup, level := p.heading(i)
 		switch {
 		case len(current.Children) == 0 && (l.blank() || (count == 0 || level == textLevel) && placeholder().MatchString(l.text)):
 			// These belong to the heading, so to add or remove a "No changes" is to replace the whole section.
 			count = 1
 		case count > 0:
-			p.openSection(l, p.lines[i+count-1], level)
+			p.openSection(l, p.lines[i+count-1], markup, level)
 		default:
 			count = p.itemLength(i)
 			end := p.lines[i+count-1].end
@@ -84,7 +95,22 @@ func parseChangelog(text string, start int) (*Node, error) {
 		}
 	}
 	p.orderReleases()
+	p.tellApart()
 	return root.Node, nil
+}
+
+// tellApart gives sections with equal headings keys of their own. Their position alone would let one be taken for
+// another, so all of them are replaced when their number changes, and each is when it comes to follow another heading.
+func (p *changelogParser) tellApart() {
+	for _, parent := range p.sections {
+		for key, alike := range parent.alike {
+			for i, s := range alike {
+				if len(alike) > 1 {
+					s.Key = fmt.Sprintf("%s\n(%d of %d, after %.80s)", key, i+1, len(alike), s.previous)
+				}
+			}
+		}
+	}
 }
 
 // orderReleases sorts new releases by version, in the direction that the file has, with an unnumbered one as the
@@ -95,14 +121,14 @@ func (p *changelogParser) orderReleases() {
 	linked := strings.Contains(p.text, compareLink)
 	var numbered []string
 	for _, release := range p.releases {
-		version := versionNumber().FindString(release.Key)
+		version := versionNumber().FindString(release.title)
 		if version == "" {
 			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
 		} else {
 			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+version)
 			numbered = append(numbered, release.Rank)
 		}
-		if linked && (version != "" || strings.Contains(release.Key, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
+		if linked && (version != "" || strings.Contains(release.title, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
 			release.Claims = append(release.Claims, "the chain of links between releases")
 		}
 	}
@@ -118,7 +144,7 @@ func (p *changelogParser) orderReleases() {
 	}
 }
 
-func (p *changelogParser) openSection(first, last line, level int) {
+func (p *changelogParser) openSection(first, last line, markup, level int) {
 	// Two edits that each start an empty section's list also add the same blank line after it. One is enough.
 	if items := p.open[len(p.open)-1].Children; len(items) > 0 && items[len(items)-1].Key == "" {
 		blank := items[len(items)-1]
@@ -132,18 +158,23 @@ func (p *changelogParser) openSection(first, last line, level int) {
 	if link := linkTarget().FindString(first.text); link != "" {
 		title = link
 	}
-	if parent.titles == nil {
-		parent.titles = map[string]int{}
-	}
-	if parent.titles[title]++; parent.titles[title] > 1 {
-		title = fmt.Sprintf("%s\n(%d)", title, parent.titles[title])
-	}
-	node := &Node{Key: title, Start: first.start, MayBeEmpty: true, Rank: sectionRank(level), Count: level != releaseLevel}
+	node := &Node{Key: title, Start: first.start, MayBeEmpty: true, Rank: sectionRank(level), Count: true}
+	s := &section{Node: node, level: level, markup: markup, title: title, previous: p.sections[len(p.sections)-1].title}
 	if level == releaseLevel {
-		p.releases = append(p.releases, node)
+		// It may only look like a release, and belong to the one that its markup puts it under. So it goes with that one's heading.
+		for len(p.marked) > 0 && p.marked[len(p.marked)-1].markup >= markup {
+			p.marked = p.marked[:len(p.marked)-1]
+		}
+		for _, above := range p.marked {
+			node.Key += fmt.Sprintf("\nunder %.80s", above.title)
+		}
+		p.releases, p.marked = append(p.releases, s), append(p.marked, s)
 	}
-	parent.Children = append(parent.Children, node)
-	p.open = append(p.open, &section{Node: node, level: level})
+	if parent.alike == nil {
+		parent.alike = map[string][]*section{}
+	}
+	parent.Children, parent.alike[node.Key] = append(parent.Children, node), append(parent.alike[node.Key], s)
+	p.open, p.sections = append(p.open, s), append(p.sections, s)
 }
 
 // underlineLevel returns the level of a heading with this line below it, or 0.
@@ -158,34 +189,38 @@ func (p *changelogParser) underlineLevel(i int) int {
 	return strings.IndexByte("=-~^", text[0]) + 1
 }
 
-// heading returns how many lines the heading at i takes, or 0 if there is none, and its level.
-func (p *changelogParser) heading(i int) (count, level int) {
+// heading returns how many lines the heading at i takes, or 0 if there is none, the level of its markup, and its own.
+func (p *changelogParser) heading(i int) (count, markup, level int) {
 	l := p.lines[i]
 	title := l.text
 	switch {
+	case p.outline && strings.HasPrefix(title, "* ") && releaseTitle().MatchString(title):
+		return 1, 1, releaseLevel
 	case l.blank() || bullet().MatchString(title) || isFence(l):
-		return 0, 0
+		return 0, 0, 0
 	case p.underlineLevel(i) > 0 && p.underlineLevel(i+2) == p.underlineLevel(i) && !p.lines[i+1].blank():
-		count, level, title = 3, p.underlineLevel(i), p.lines[i+1].text
+		count, markup, title = 3, p.underlineLevel(i), p.lines[i+1].text
 	case title[0] == ' ' || title[0] == '\t':
-		return 0, 0
+		return 0, 0, 0
 	case title[0] == '#':
-		count, level = 1, len(hashes().FindString(title))
+		count, markup = 1, len(hashes().FindString(title))
 	case p.underlineLevel(i+1) > 0:
-		count, level = 2, p.underlineLevel(i+1)
+		count, markup = 2, p.underlineLevel(i+1)
 	case linkTarget().MatchString(title):
-		return 1, textLevel
+		return 1, textLevel, textLevel
+	case releaseLine().MatchString(title) && sentence().MatchString(title):
+		return 1, textLevel, releaseLevel
 	case releaseLine().MatchString(title):
-		return 1, releaseLevel
+		return 1, labelLevel, releaseLevel
 	case label().MatchString(title):
-		return 1, labelLevel
+		return 1, labelLevel, labelLevel
 	default:
-		return 1, textLevel
+		return 1, textLevel, textLevel
 	}
 	if releaseTitle().MatchString(title) {
-		level = releaseLevel
+		return count, markup, releaseLevel
 	}
-	return count, level
+	return count, markup, markup
 }
 
 func isFence(l line) bool { return strings.HasPrefix(strings.TrimSpace(l.text), "```") }
@@ -204,7 +239,7 @@ func (p *changelogParser) itemLength(i int) int {
 			continue
 		}
 		if !fenced && margin(l) <= margin(first) {
-			if count, level := p.heading(next); next > end || bullet().MatchString(l.text) || (count > 0 && level != textLevel) {
+			if count, _, level := p.heading(next); next > end || bullet().MatchString(l.text) || (count > 0 && level != textLevel) {
 				break
 			}
 		}

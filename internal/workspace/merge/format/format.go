@@ -47,6 +47,8 @@ type Node struct {
 	// Fixed marks a node that the rest of the file depends on. To add, remove or replace it
 	// conflicts with every other change. So does a change to the text around the root's children.
 	Fixed bool
+	// Shared marks a node that other files may refer to, so that removing it counts as a change to a Fixed node.
+	Shared bool
 	// Options is the part of a node that, if it changes, makes the change count as one to a Fixed node.
 	Options string
 	// Count marks a value that two branches may each have advanced, so that even equal changes conflict.
@@ -69,6 +71,8 @@ type Node struct {
 	Offers []string
 	// Features, on the root, says that a package's Needs depend on features which its users ask for unseen.
 	Features bool
+	// Extras, on the root, says that a package may be there for a feature of its user's, which that one's users ask for unseen.
+	Extras bool
 	// Links, on the root, says that a package may claim a native library unseen, which only one may do.
 	Links bool
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/branchyard/branchyard/internal/base/lazy"
 )
 
 // maxJSONDepth is how deep objects and arrays are taken apart. Anything deeper is one value.
@@ -114,8 +116,11 @@ func (m member) get(key string) member {
 // leaf returns the member as one entry. A number or a version may have been advanced by both sides.
 func (m member) leaf() *Node {
 	_, err := strconv.ParseFloat(m.value, 64)
-	return &Node{Key: m.key, Start: m.start, End: m.end, Count: err == nil || m.key == "version"}
+	listsNumber := strings.HasPrefix(m.value, "[") && strings.ContainsAny(jsonString().ReplaceAllString(m.value, ""), "0123456789")
+	return &Node{Key: m.key, Start: m.start, End: m.end, Count: err == nil || listsNumber || m.key == "version"}
 }
+
+var jsonString = lazy.Regexp(`"(?:[^"\\]|\\.)*"`)
 
 // group returns the member with a child for each of its own members.
 func (m member) group(child func(member) *Node) *Node {

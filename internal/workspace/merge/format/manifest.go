@@ -23,21 +23,33 @@ type statement struct {
 	path []string
 	// first and last are indexes of lines.
 	first, last int
-	isNumber    bool
+	hasNumber   bool
+}
+
+// longestKey bounds a key with all its parts. Names are made of each of its beginnings, for every entry under it.
+const longestKey = 512
+
+func holdsNumber(value *unstable.Node) bool {
+	for children := value.Children(); children.Next(); {
+		if holdsNumber(children.Node()) {
+			return true
+		}
+	}
+	return value.Kind == unstable.Integer || value.Kind == unstable.Float
 }
 
 // statementsOf finds where each statement starts with a full parser, since people write these files.
 func statementsOf(text []byte, lineCount int) ([]statement, error) {
-	if err := toml.Unmarshal(text, new(map[string]any)); err != nil {
-		return nil, err
-	}
 	var statements []statement
 	var parser unstable.Parser
 	number, counted := 0, 0
 	for parser.Reset(text); parser.NextExpression(); {
 		expression := parser.Expression()
 		s := statement{kind: expression.Kind, last: lineCount - 1}
-		for keys := expression.Key(); keys.Next(); {
+		for keys, size := expression.Key(), 0; keys.Next(); {
+			if size += len(keys.Node().Data) + 1; size > longestKey {
+				return nil, fmt.Errorf("a key has over %d bytes", longestKey)
+			}
 			for ; counted < int(keys.Node().Raw.Offset); counted++ {
 				if text[counted] == '\n' {
 					number++
@@ -45,13 +57,13 @@ func statementsOf(text []byte, lineCount int) ([]statement, error) {
 			}
 			s.path, s.first = append(s.path, string(keys.Node().Data)), number
 		}
-		s.isNumber = s.kind == unstable.KeyValue && expression.Value().Kind == unstable.Integer
+		s.hasNumber = s.kind == unstable.KeyValue && holdsNumber(expression.Value())
 		if len(statements) > 0 {
 			statements[len(statements)-1].last = s.first - 1
 		}
 		statements = append(statements, s)
 	}
-	return statements, parser.Error()
+	return statements, toml.Unmarshal(text, new(map[string]any))
 }
 
 func parseManifest(text string, start int) (*Node, error) {
@@ -63,7 +75,7 @@ func parseManifest(text string, start int) (*Node, error) {
 	root := &Node{}
 	group, table, next := root, []string(nil), 0
 	add := func(node *Node) { group.Children, group.End = append(group.Children, node), node.End }
-	headers := map[string]int{}
+	headers, arrays, inArray := map[string]int{}, map[string]bool{}, false
 	for _, s := range statements {
 		for ; next < s.first; next++ {
 			add(lines[next].remark())
@@ -73,19 +85,30 @@ func parseManifest(text string, start int) (*Node, error) {
 			s.last--
 		}
 		if next = s.last + 1; s.kind == unstable.KeyValue {
-			add(manifestEntry(table, s, lines[s.first:next]))
+			// Only its position tells one table of an array from another, so no change within one can be placed.
+			entry := manifestEntry(table, s, lines[s.first:next])
+			if inArray {
+				entry.flatten()
+			}
+			entry.Fixed = entry.Fixed || inArray
+			group.Fixed, group.Shared = group.Fixed || entry.Fixed && group != root, group.Shared || entry.Shared
+			add(entry)
 			continue
 		}
 		table = s.path
 		header := "[" + strings.Join(table, ".") + "]"
+		if s.kind == unstable.ArrayTable {
+			arrays[definitions(table, len(table))[0]] = true
+		}
+		inArray = slices.ContainsFunc(definitions(table, 1), func(name string) bool { return arrays[name] })
 		group = &Node{Key: header, Start: lines[s.first].start, End: lines[s.last].end, MayBeEmpty: true, Rank: "\xfe" + header, Claims: definitions(table, 1)}
-		if headers[header]++; s.kind == unstable.ArrayTable || headers[header] > 1 {
+		if headers[header]++; inArray || headers[header] > 1 {
 			group.Key, group.Fixed = fmt.Sprint(header, " ", headers[header]), true
 		}
 		if len(table) > 1 && strings.HasSuffix(table[len(table)-2], "dependencies") {
 			group.Provides = table[len(table)-1:]
 		}
-		group.Fixed = group.Fixed || resolverSetting().MatchString(strings.Join(table, "."))
+		group.Fixed = group.Fixed || !independent().MatchString(strings.Join(table, ".")) && !holder().MatchString(strings.Join(table, "."))
 		root.Children = append(root.Children, group)
 	}
 	for ; next < len(lines); next++ {
@@ -128,7 +151,7 @@ func manifestEntry(table []string, s statement, lines []line) *Node {
 		node.Needs = quotedNames(lines)
 	}
 	steer(node, path, lines)
-	node.Count, node.Claims = s.isNumber || field.key == "version", definitions(path, len(table)+1)
+	node.Count, node.Claims = s.hasNumber || field.key == "version", definitions(path, len(table)+1)
 	return node
 }
 
@@ -142,9 +165,21 @@ func quotedNames(lines []line) (needs []Need) {
 }
 
 var (
-	// resolverSetting matches the keys that change how every dependency is resolved.
-	resolverSetting = lazy.Regexp(`^(patch|replace|(package|workspace|workspace\.package)\.(resolver|edition|links)|project\.requires-python|` +
-		`tool\.uv\.((override|constraint)-dependencies|environments|conflicts|resolution|prerelease|exclude-newer))(\.|$)`)
+	// independent matches the keys on which nothing else in a project depends, or only in ways that have names. Any other is a setting.
+	independent = lazy.Regexp(`^(` +
+		`((workspace|target\..+)\.)?((dev|build)[-_])?dependencies|features|workspace\.members|` +
+		`(project|tool\.poetry)\.(optional-|dev-|group\.[^.]+\.)?dependencies|dependency-groups|tool\.uv\.dev-dependencies|` +
+		`(package|project|tool\.poetry)\.(version|description|readme|authors|maintainers|license|license-files?|homepage|repository|` +
+		`documentation|keywords|categories|classifiers|urls|scripts|gui-scripts|entry-points|include|exclude|publish)|` +
+		`(package|workspace)\.metadata|badges|(workspace\.)?lints|` +
+		`tool\.(ruff|black|isort|mypy|pyright|pylint|pytest|coverage|codespell|bandit|flake8|tox|towncrier|typos)` +
+		`)(\.|$)`)
+	// holder matches the tables that are whatever their keys are.
+	holder = lazy.Regexp(`^(package|project|tool|tool\.(uv|poetry))$`)
+	// shared matches what a project's other manifests may refer to.
+	shared = lazy.Regexp(`^(features|workspace\.(dependencies|lints))\.`)
+	// These lie among the independent keys, and are not.
+	dependent      = lazy.Regexp(`^tool\.poetry\.dependencies\.python$`)
 	featureKey     = lazy.Regexp(`dependencies\.[^.]+\.(default[-_])?features$`)
 	inlineFeatures = lazy.Regexp(`default[-_]features\s*=\s*\w+|\bfeatures\s*=\s*\[[^\]]*`)
 	foreignFeature = lazy.Regexp(`["'][\w-]+\??/[^"']+`)
@@ -153,12 +188,16 @@ var (
 // steer marks what changes the resolution of other entries. That includes the features asked of a dependency:
 // they may turn on what is locked only for another's sake, and Cargo.lock does not show them.
 func steer(node *Node, path []string, lines []line) {
-	name, text := strings.Join(path, "."), ""
+	var joined strings.Builder
 	for _, l := range lines {
-		text += l.text
+		joined.WriteString(l.text)
 	}
-	node.Fixed = resolverSetting().MatchString(name) || featureKey().MatchString(name)
-	switch {
+	name, text := strings.Join(path, "."), joined.String()
+	node.Fixed = !independent().MatchString(name) || dependent().MatchString(name) || featureKey().MatchString(name)
+	switch node.Shared = shared().MatchString(name); {
+	case path[0] == "dependency-groups" && strings.Contains(text, "include-group"): // the lockfile repeats what it includes
+		node.flatten()
+		node.Fixed = true
 	case path[0] == "features":
 		node.Fixed = foreignFeature().MatchString(text)
 	case len(node.Provides) > 0:

@@ -80,7 +80,7 @@ func (t installTree) entry(entry member) *Node {
 	// npm writes the plain values first, which no sort by key alone can tell from the objects.
 	node.Order = func(key string) string {
 		if entry.get(key).isObject() {
-			return "\xfe" + localeOrder(key)
+			return "\xfe" + listedOrder("dependencies")(key)
 		}
 		return listedOrder("name", "version")(key)
 	}

@@ -70,7 +70,11 @@ func parseRequirements(text string, start int) (*Node, error) {
 	return root, nil
 }
 
-var viaUser = lazy.Regexp(`#(?: via|  ) +([A-Za-z0-9][\w.-]*(?:, [\w.-]+)*)`)
+var (
+	viaList = lazy.Regexp(`#(?: via|  ) +([^\r\n]+)`)
+	// A user is a package, or else an input file, or the project with its file.
+	viaUser = lazy.Regexp(`^(?:([A-Za-z0-9][\w.-]*)(?:\[.*\])?|-[rc] .*|--override .*|\S+ \(.*\))$`)
+)
 
 // parsePins takes what each pin needs from the "# via" comments of a compiled file. Any other file cannot tell.
 func parsePins(text string, start int) (*Node, error) {
@@ -79,12 +83,15 @@ func parsePins(text string, start int) (*Node, error) {
 		return nil, err
 	}
 	needs := map[string][]Need{}
+	root.Extras = true
 	for _, entry := range root.Children {
 		entry.Opaque = !entry.Repeats && (len(entry.Provides) == 0 || !strings.Contains(text[entry.Start:entry.End], "# via"))
-		for _, found := range viaUser().FindAllStringSubmatch(text[entry.Start:entry.End], -1) {
-			for user := range strings.SplitSeq(found[1], ", ") {
-				for _, name := range entry.Provides {
-					needs[pythonName(user)] = append(needs[pythonName(user)], Need{Package: name})
+		for _, found := range viaList().FindAllStringSubmatch(text[entry.Start:entry.End], -1) {
+			for item := range strings.SplitSeq(found[1], ", ") {
+				if user := viaUser().FindStringSubmatch(strings.TrimSpace(item)); user == nil {
+					entry.Opaque = !entry.Repeats
+				} else if name := pythonName(user[1]); name != "" && len(entry.Provides) > 0 {
+					needs[name] = append(needs[name], Need{Package: entry.Provides[0]})
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
@@ -29,8 +30,8 @@ func Suggest(file string) merge.Rule {
 type doubt struct{ conflicts, check string }
 
 var doubts = map[string]doubt{
-	"go.mod":           {"any two changes to requirements", "go build ./..."},
-	"go.sum":           {"a removed line and any other change", "go build ./..."},
+	"go.mod":           {"any two changes to requirements", "go build -o /dev/null ./..."},
+	"go.sum":           {"a removed line and any other change", "go build -o /dev/null ./..."},
 	"Cargo.lock":       {"any two changes that bring in crates", "cargo metadata --locked --format-version 1 >/dev/null"},
 	"requirements.txt": {`any two changes to pins that have no "# via" comments`, "python3 -m pip install --dry-run --ignore-installed -qr requirements.txt"},
 }
@@ -45,6 +46,7 @@ const aboutChecks = `# Some files cannot tell whether two changes agree. Those c
 // It declares names and not paths, so it also covers files of those names that appear later.
 //
 // Checks are only offered. One that cannot run, for want of a tool or a network, would stop every change to its file.
+// Each is offered for one path, since a tool judges only the project that it is run in.
 func Starter(files []string) string {
 	rules := map[string]merge.Rule{}
 	for _, file := range files {
@@ -53,14 +55,31 @@ func Starter(files []string) string {
 		}
 	}
 	var tables []string
-	preface := ""
 	for _, name := range slices.Sorted(maps.Keys(rules)) {
-		table := Render([]Declaration{{Path: name, Rule: string(rules[name].Kind)}})
-		if d, found := doubts[rules[name].Format]; found {
-			check := strings.Replace(d.check, "requirements.txt", name, 1)
-			preface, table = aboutChecks, fmt.Sprintf("%s# With no check, %s conflict.\n# check = %q\n", table, d.conflicts, check)
+		tables = append(tables, Render([]Declaration{{Path: name, Rule: string(rules[name].Kind)}}))
+	}
+	preface := ""
+	for _, file := range slices.Sorted(slices.Values(files)) {
+		if d, found := doubts[Suggest(file).Format]; found && len(tables) < len(rules)+mostChecks && utf8.ValidString(file) {
+			check := strings.Replace(d.check, "requirements.txt", shellWord(path.Base(file)), 1)
+			if dir := path.Dir(file); dir != "." {
+				check = "cd " + shellWord("./"+dir) + " && " + check
+			}
+			table, line, _ := strings.Cut(Render([]Declaration{{Path: Literal(file), Rule: string(merge.Keys), Check: check}}), "\ncheck")
+			preface, tables = aboutChecks, append(tables, fmt.Sprintf("%s\n# With no check, %s conflict.\n# check%s", table, d.conflicts, line))
 		}
-		tables = append(tables, table)
 	}
 	return preface + strings.Join(tables, "\n")
+}
+
+// mostChecks keeps a starter well within the size of a policy.
+const mostChecks = 1000
+
+var plainWord = lazy.Regexp(`^[\w./-]+$`)
+
+func shellWord(text string) string {
+	if plainWord().MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
