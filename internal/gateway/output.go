@@ -39,6 +39,7 @@ func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stre
 	if err != nil {
 		return err
 	}
+	e.Index = e.caller.position.Index // or a run that has just ended could wait in a queue, only to find its receipt
 	output := &outputStream{gateway: g, caller: e.caller, stream: stream, id: request.Spec.Id}
 	var result *api.RunResult
 	output.followDuring(ctx, tailDelay, func() { result, err = e.run(ctx) })

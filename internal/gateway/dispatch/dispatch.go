@@ -36,6 +36,8 @@ type Sender interface {
 
 // A Run is one request.
 type Run struct {
+	// Index is how far a store must have followed the log before it is first asked for the receipt.
+	Index uint64
 	Finder
 	Sender  Sender
 	Request pb.Execute
@@ -56,7 +58,7 @@ type Answer struct {
 func (r *Run) Resolve(ctx context.Context) (Answer, error) {
 	spec := r.Request.Spec
 	r.Request.Digest = digest(&r.Request)
-	var index uint64
+	index := r.Index
 	for placement := range maxPlacements {
 		end, absentAt, err := r.StoredEnd(spec.Tenant, spec.Id, index)
 		switch {

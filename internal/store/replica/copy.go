@@ -111,6 +111,9 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	}
 	batch := r.db.NewBatchWithSize(2 * storeapi.PageSize)
 	for i, key := range page.Keys {
+		if err := b.dropCollected(batch, key, page.Values[i]); err != nil {
+			return false, errors.Join(err, batch.Close())
+		}
 		_ = batch.Set(key, page.Values[i], nil)
 	}
 	r.writing.Lock()
@@ -145,4 +148,23 @@ func (b *Rebuild) Add(page *pb.CopyReply) (done bool, err error) {
 	s.receipts.forget()
 	r.move(s, &reached, func() { s.forget(reached.version) })
 	return true, nil
+}
+
+// dropCollected deletes the output and kept changes of a run whose receipt is being replaced by one that no longer names them.
+func (b *Rebuild) dropCollected(batch *pebble.Batch, key, value []byte) error {
+	r, theirs, ours := b.replica, &pb.End{}, &pb.End{}
+	if len(key) < tablePrefix || key[tablePrefix-1] != tableReceipts {
+		return nil
+	}
+	if err := theirs.UnmarshalVTUnsafe(value); err != nil || !theirs.Collected {
+		return err
+	}
+	if err := r.reveal(key); err != nil {
+		return err
+	}
+	_, err := r.getMessage(key, ours)
+	for _, body := range []*pb.Body{ours.Output, ours.KeptChanges} {
+		piecesOf(b.shard.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
+	}
+	return err
 }

@@ -37,6 +37,11 @@ func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reser
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	names, lost := b.allNames(), map[keys.Key]bool{}
+	// An attempt that starts with holds would keep them while it waits for a message, and might park the sender.
+	// So after one that has waited, the next takes each hold only as it comes to it.
+	if len(b.data.awaited) > 0 {
+		return
+	}
 	for _, s := range stale {
 		if !lost[s.Key] {
 			yield(s.Key, reservation.Lost, names[s.Key]) // before the rest, whose names may not be shown

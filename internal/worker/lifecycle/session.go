@@ -111,7 +111,9 @@ func (s *session) noteFork(err error) error {
 // enterSlot waits for a slot, and returns the version to start from.
 func (s *session) enterSlot() (version uint64, err error) {
 	attempt, start := s.attempt.Load(), s.host.Clock.Now()
-	if s.leave, err = s.machine.Enter(s.ctx, attempt.holds()); err != nil {
+	entered := s.reportWait()
+	s.leave, err = s.machine.Enter(s.ctx, attempt.holds())
+	if entered(); err != nil {
 		return 0, err
 	}
 	s.waitedSince(start)
@@ -120,6 +122,28 @@ func (s *session) enterSlot() (version uint64, err error) {
 	}
 	response, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})
 	return max(attempt.head, response.GetHead()), err // a deposed leader may answer a check as of an older version
+}
+
+// reportWait tells the sequencer now and then that the attempt has not started, until the result is called.
+// It would otherwise take the attempt for one that has outrun its time limit.
+func (s *session) reportWait() (entered func()) {
+	const period = 20 * time.Second
+	if !s.NeedsSandbox() {
+		return func() {}
+	}
+	var over atomic.Bool
+	var report func()
+	report = func() {
+		if !over.Load() {
+			s.host.Clock.AfterFunc(period, report)
+			_, _ = s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{LacksSandbox: true}}}) // the attempt's own calls meet any error
+		}
+	}
+	stop := s.host.Clock.AfterFunc(period, report)
+	return func() {
+		over.Store(true)
+		stop()
+	}
 }
 
 // After a wait for a slot of this length, the attempt asks for a newer fork.

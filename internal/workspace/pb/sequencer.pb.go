@@ -1342,7 +1342,9 @@ type Check struct {
 	Since uint64                 `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
 	Keys  []uint64               `protobuf:"fixed64,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
 	// As in Submit, for names that a program has begun to use.
-	OwnMailboxes  []string `protobuf:"bytes,3,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	OwnMailboxes []string `protobuf:"bytes,3,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	// The attempt is waiting for a sandbox, which uses none of its time.
+	LacksSandbox  bool `protobuf:"varint,60,opt,name=lacks_sandbox,json=lacksSandbox,proto3" json:"lacks_sandbox,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1396,6 +1398,13 @@ func (x *Check) GetOwnMailboxes() []string {
 		return x.OwnMailboxes
 	}
 	return nil
+}
+
+func (x *Check) GetLacksSandbox() bool {
+	if x != nil {
+		return x.LacksSandbox
+	}
+	return false
 }
 
 // Reserve waits until the attempt holds more keys. The reply is OK once it does, and stale
@@ -2854,11 +2863,12 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x12\n" +
 	"\x04late\x18\x05 \x03(\x06R\x04late\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x06R\x04lostJ\x04\b\x03\x10\x04\"V\n" +
+	"\x04lost\x18\x06 \x03(\x06R\x04lostJ\x04\b\x03\x10\x04\"{\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +
-	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\"n\n" +
+	"\rown_mailboxes\x18\x03 \x03(\tR\fownMailboxes\x12#\n" +
+	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\"n\n" +
 	"\aReserve\x125\n" +
 	"\x06wanted\x18\x01 \x01(\v2\x1d.branchyard.cluster.FootprintR\x06wanted\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x04R\x05since\x12\x16\n" +

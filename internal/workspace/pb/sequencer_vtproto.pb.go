@@ -469,6 +469,7 @@ func (m *Check) CloneVT() *Check {
 	}
 	r := new(Check)
 	r.Since = m.Since
+	r.LacksSandbox = m.LacksSandbox
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1895,6 +1896,9 @@ func (this *Check) EqualVT(that *Check) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.LacksSandbox != that.LacksSandbox {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3921,6 +3925,18 @@ func (m *Check) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksSandbox {
+		i--
+		if m.LacksSandbox {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.OwnMailboxes) > 0 {
 		for iNdEx := len(m.OwnMailboxes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.OwnMailboxes[iNdEx])
@@ -5833,6 +5849,9 @@ func (m *Check) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LacksSandbox {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9411,6 +9430,26 @@ func (m *Check) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OwnMailboxes = append(m.OwnMailboxes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSandbox", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSandbox = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15581,6 +15620,26 @@ func (m *Check) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OwnMailboxes = append(m.OwnMailboxes, stringValue)
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksSandbox", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksSandbox = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
