@@ -141,11 +141,12 @@ func (g *gateway) recount(ctx context.Context, result *api.ImportResult) error {
 		return unlessCollected(err)
 	}
 	for m, err := range g.stores.Mutations(ctx, result.Receipt.Tenant, end) {
-		if err != nil {
+		switch {
+		case err != nil:
 			return unlessCollected(err)
-		} else if m.Op == pb.Mutation_DELETE_FILE {
+		case m.Op == pb.Mutation_DELETE_FILE:
 			result.Deleted++
-		} else if m.Op < pb.Mutation_DELETE_FILE {
+		case m.Op < pb.Mutation_DELETE_FILE:
 			result.Written, result.Bytes = result.Written+1, result.Bytes+m.Body.GetSize()
 		}
 	}

@@ -299,16 +299,17 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 	}
 	for len(gone)+len(added) > 0 && c.spend() {
 		s := &pb.Splice{Offset: uint64(offset)}
-		if len(gone) == 1 && len(added) > 0 && isItem(gone[0]) && isItem(added[0]) {
+		switch {
+		case len(gone) == 1 && len(added) > 0 && isItem(gone[0]) && isItem(added[0]):
 			// An item that is reworded keeps its place before whatever another edit puts after it.
 			s.Remove, s.Insert = uint64(len(c.before.of(gone[0]))), []byte(c.after.of(added[0]))
 			c.add(path, gone[0], added[0], s)
 			offset, gone, added, orders = offset+int(s.Remove), nil, added[1:], orders[1:]
-		} else if len(added) == 0 || (len(gone) > 0 && goneOrders[0] <= orders[0]) {
+		case len(added) == 0 || (len(gone) > 0 && goneOrders[0] <= orders[0]):
 			s.Remove = uint64(len(leading) + len(c.before.of(gone[0])) + len(trailing))
 			c.add(path, gone[0], nil, s)
 			offset, gone, goneOrders = offset+int(s.Remove), gone[1:], goneOrders[1:]
-		} else {
+		default:
 			s.Insert, s.Order = []byte(leading+c.after.of(added[0])+trailing), orderAt(len(path), orders[0])
 			c.add(path, nil, added[0], s)
 			added, orders = added[1:], orders[1:]
