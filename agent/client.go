@@ -153,6 +153,11 @@ func (c *Client) Rename(from, to string) error { return c.do("rename", []byte(fr
 // Append implements Calls.
 func (c *Client) Append(path string, data []byte) error { return c.do("append", []byte(path), data) }
 
+// AppendLines is Append, but first ends the file's last line if that has no line feed.
+func (c *Client) AppendLines(path string, data []byte) error {
+	return c.do("append_lines", []byte(path), data)
+}
+
 // Line implements Calls.
 func (c *Client) Line(path string, number int) (string, bool, error) {
 	text, found, err := c.optional("line", []byte(path), decimal(int64(number)))

@@ -412,9 +412,11 @@ type Effect struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Effect_Kind            `protobuf:"varint,1,opt,name=kind,proto3,enum=branchyard.v1.Effect_Kind" json:"kind,omitempty"`
 	// A path, a key or a mailbox's name, quoted like any path.
-	Key           string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	Amount        int64  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	Key    string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Value  []byte `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
+	Amount int64  `protobuf:"zigzag64,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// An append's value begins a line: a line feed is put before it if the file's last line has none.
+	NewLine       bool `protobuf:"varint,5,opt,name=new_line,json=newLine,proto3" json:"new_line,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -475,6 +477,13 @@ func (x *Effect) GetAmount() int64 {
 		return x.Amount
 	}
 	return 0
+}
+
+func (x *Effect) GetNewLine() bool {
+	if x != nil {
+		return x.NewLine
+	}
+	return false
 }
 
 // Receipt is the one, unchanging account of how a run ended.
@@ -1127,12 +1136,13 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x06Revert\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
-	"\x05since\x18\x03 \x01(\x04R\x05since\"\x9e\x02\n" +
+	"\x05since\x18\x03 \x01(\x04R\x05since\"\xb9\x02\n" +
 	"\x06Effect\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.branchyard.v1.Effect.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06amount\x18\x04 \x01(\x12R\x06amount\"\xa3\x01\n" +
+	"\x06amount\x18\x04 \x01(\x12R\x06amount\x12\x19\n" +
+	"\bnew_line\x18\x05 \x01(\bR\anewLine\"\xa3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_APPEND\x10\x01\x12\x14\n" +

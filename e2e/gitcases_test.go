@@ -64,7 +64,8 @@ var gitCases = map[string]string{
 		fails 'newer than the backup' by export --git r; by import r --rev branchyard; is 1 by cat a`,
 	"an amended export": `by import r; land 'echo 1 > c'; by export --git r; r switch branchyard; echo fixed > r/a
 		GIT_COMMITTER_EMAIL=default@branchyard.invalid r commit -qa --amend --no-edit
-		land 'echo 1 > b'; fails 'other files' by export --git r; by import r; is 'fixed 1' eval 'by cat a; by cat b'`,
+		land 'echo 1 > b'; fails 'other files' by export --git r; fails --base by import r; is 0 by cat a
+		by import r --base HEAD^; is 'fixed 1' eval 'by cat a; by cat b'`,
 	"a filtered export": `by import r; land 'echo 1 > c'; by export --git r
 		FILTER_BRANCH_SQUELCH_WARNING=1 r filter-branch --index-filter 'git rm -q --cached --ignore-unmatch c' -- --all
 		land 'echo 1 > b'; fails 'other files' by export --git r`,

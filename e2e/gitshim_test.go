@@ -46,14 +46,17 @@ func TestGitInARunReadsNothing(t *testing.T) {
 	c := up(t, "--workers", "1")
 	c.put(".gitignore", "*.log\n", "a", "1\n", "b", "1\n", "dir/c", "1\n")
 	c.ok("tenant", "set", "frugal", "--max-reads", "2")
-	const looks = "git status; git diff --stat b dir; git log --stat; git log b; git rev-parse --show-toplevel; "
-	c.sh("echo 2 > a; "+looks, "--tenant", "frugal")
+	const looks = "git status; git diff --stat b dir; git log --stat; git log dir; git rev-parse --show-toplevel; "
+	c.sh("echo 2 > a; git log b; "+looks, "--tenant", "frugal")
 	if receipt := c.run("git grep --text 1", "--tenant", "frugal"); receipt.Outcome != api.Aborted {
 		t.Fatalf("a search that the real git makes, which does read, got %v", receipt)
 	}
 	receipt := c.race("looker", "echo 3 > a; "+looks+awaitRival, "echo 2 > b; echo 2 > dir/c; echo new > new; echo x >> .gitignore")
-	if receipt.Outcome != api.Committed || receipt.Attempts != 1 {
+	if receipt.Outcome != api.Committed || receipt.Attempts != 1 || !receipt.ReadHistory {
 		t.Fatalf("got %v", receipt)
+	}
+	if receipt := c.race("historian", "echo 4 > a; git log b; "+awaitRival, "echo 3 > b"); receipt.Attempts != 2 {
+		t.Fatalf("a run that asked for the history of a file which then changed, got %v", receipt)
 	}
 }
 

@@ -12,11 +12,14 @@ import (
 	"testing"
 )
 
-// release is the commit whose stored data every later version must open.
-const release = "eb55a06"
+// releases has the commits whose stored data every later version must open, each with a way to its binary.
+var releases = map[string]func() (string, error){
+	"eb55a06": sync.OnceValues(func() (string, error) { return buildRelease("eb55a06") }),
+	"9887434": sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
+}
 
-// buildRelease builds the release from the repository's history, beside the binary under test.
-var buildRelease = sync.OnceValues(func() (string, error) {
+// buildRelease builds a release from the repository's history, beside the binary under test.
+func buildRelease(release string) (string, error) {
 	dir := filepath.Join(filepath.Dir(program), release)
 	build := exec.Command("sh", "-ec", `mkdir "$1"; git -C .. archive "$0" | tar -xC "$1"; cd "$1"; go build -trimpath -pgo=off ./cmd/branchyard`, release, dir)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
@@ -24,17 +27,22 @@ var buildRelease = sync.OnceValues(func() (string, error) {
 		return "", fmt.Errorf("building %s, which needs a clone with its history: %w\n%s", release, err, output)
 	}
 	return filepath.Join(dir, "branchyard"), nil
-})
+}
 
-// upRelease starts a cluster of the release. It returns that cluster as this version's command line sees it, and as the release's does.
-func upRelease(t *testing.T, flags ...string) (c, old *cluster) {
+// onEachRelease starts a cluster of each release. test gets that cluster as this version's command line sees it, and as the release's does.
+func onEachRelease(t *testing.T, test func(t *testing.T, c, old *cluster), flags ...string) {
 	t.Parallel()
-	takeClusterSlot(t)
-	c = newCluster(t)
-	old = c.with(t)
-	old.program = succeeds(buildRelease())(t)
-	old.ok(append([]string{"up"}, flags...)...)
-	return c, old
+	for release, build := range releases {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			takeClusterSlot(t)
+			c := newCluster(t)
+			old := c.with(t)
+			old.program = succeeds(build())(t)
+			old.ok(append([]string{"up"}, flags...)...)
+			test(t, c, old)
+		})
+	}
 }
 
 // fillWorkspace stores one of everything.
@@ -84,8 +92,9 @@ func sameAs(t *testing.T, what string, got, want map[string]string) {
 	}
 }
 
-func TestDataOfTheReleaseOpensWhole(t *testing.T) {
-	c, old := upRelease(t)
+func TestDataOfTheReleaseOpensWhole(t *testing.T) { onEachRelease(t, dataOpensWhole) }
+
+func dataOpensWhole(t *testing.T, c, old *cluster) {
 	fillWorkspace(old)
 	red, backup := old.as("red"), filepath.Join(t.TempDir(), "backup")
 	old.ok("backup", backup)

@@ -14,7 +14,9 @@ func TestRunsThatLoseAFileWhichTheyOnlyReadShareIt(t *testing.T) {
 	c.sh("touch popular1 popular2 popular3 popular4")
 	runs := []string{"first", "second"}
 	for _, id := range runs {
-		c.ok("run", "--detach", "--id", id, "--", "sh", "-c", `cat popular1 popular2 popular3 popular4; echo "attempt $BRANCHYARD_ATTEMPT"; sleep 600`)
+		// A fourth attempt is not stopped, so it ends by itself once it has lost.
+		c.ok("run", "--detach", "--id", id, "--", "sh", "-c", `cat popular1 popular2 popular3 popular4; echo "attempt $BRANCHYARD_ATTEMPT"
+			until [ "$BRANCHYARD_ATTEMPT" = 4 ] && [ -e /cache/lost ]; do sleep 0.1; done`)
 		defer c.try("kill", id)
 	}
 	// Losing four times makes both reserve, and neither ends, so both fifth attempts start only if they share the files.
@@ -24,6 +26,9 @@ func TestRunsThatLoseAFileWhichTheyOnlyReadShareIt(t *testing.T) {
 		}
 		if attempt < 5 {
 			c.sh(fmt.Sprint("echo changed >> popular", attempt))
+		}
+		if attempt == 4 {
+			c.sh("touch /cache/lost")
 		}
 	}
 	contains(t, c.ok("reservations"), "first", "second", "holding")

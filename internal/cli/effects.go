@@ -73,7 +73,7 @@ func newAppend() *cobra.Command {
 				return err
 			}
 		}
-		return to.Append(workspacePath(path), []byte(text+"\n"))
+		return to.AppendLines(workspacePath(path), []byte(text+"\n"))
 	})
 }
 

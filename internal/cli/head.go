@@ -14,7 +14,7 @@ import (
 
 // target is what a typed effect acts on: a run's branch, or the head.
 type target interface {
-	Append(path string, data []byte) error
+	AppendLines(path string, data []byte) error
 	CounterAdd(key string, amount int64) error
 	CounterGet(key string) (string, error)
 	ContextGet(key string) ([]byte, bool, error)
@@ -52,8 +52,8 @@ func (h *head) commit(effect *api.Effect) error {
 	return conclude(h.Call, result.Receipt)
 }
 
-func (h *head) Append(path string, data []byte) error {
-	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: path, Value: data})
+func (h *head) AppendLines(path string, data []byte) error {
+	return h.commit(&api.Effect{Kind: api.Effect_KIND_APPEND, Key: path, Value: data, NewLine: true})
 }
 
 func (h *head) CounterAdd(key string, amount int64) error {

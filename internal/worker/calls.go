@@ -38,6 +38,10 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 		reply(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, nil)
 		return
 	}
+	if w.cutOff.Load() {
+		reply(&pb.Executed{Status: pb.Response_FENCED, Error: errCutOff}, nil)
+		return
+	}
 	w.mu.Lock()
 	stopping := w.stopping
 	if !stopping {

@@ -46,6 +46,7 @@ type worker struct {
 
 	branchMemory *memorypool.Pool
 	behind       atomic.Bool // new runs have to wait
+	cutOff       atomic.Bool // from some shard
 	diskFull     atomic.Bool
 
 	mu       sync.Mutex
@@ -53,6 +54,8 @@ type worker struct {
 	stopping bool
 	live     sync.WaitGroup
 }
+
+const errCutOff = "it cannot reach stores that are up, and takes no runs"
 
 // Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
@@ -106,6 +109,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	go w.follow(linked)
 	go w.shareMemory(linked)
 	go w.tickAdmission(linked)
+	go files.WatchReach(linked, w.cutOff.Store)
 
 	<-ctx.Done()
 	w.mu.Lock()
@@ -137,6 +141,8 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	defer w.mu.Unlock()
 	if beat.Ready = !w.stopping; w.stopping {
 		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
+	} else if w.cutOff.Load() {
+		beat.Ready, beat.Note = false, errCutOff
 	}
 }
 

@@ -104,13 +104,16 @@ func evict(holders []*holder, held, free int64) {
 		h := slices.MaxFunc(holders, func(a, b *holder) int { return cmp.Compare(float64(a.bytes)/a.weight, float64(b.bytes)/b.weight) })
 		if h.sizes == nil {
 			h.sizes = map[*Sandbox]int64{}
+			var inSandboxes int64
 			for _, s := range h.sandboxes {
-				if size := h.tree.version.held(s.path(memory, "")); s.Evicted() {
+				size := h.tree.version.held(s.path(memory, ""))
+				if inSandboxes += size; s.Evicted() {
 					release(h, size)
 				} else {
 					h.sizes[s] = size
 				}
 			}
+			release(h, h.dropLeftovers(inSandboxes))
 			continue
 		}
 		if len(h.sizes) == 0 {
@@ -122,4 +125,19 @@ func evict(holders []*holder, held, free int64) {
 		release(h, h.sizes[largest])
 		delete(h.sizes, largest)
 	}
+}
+
+// dropLeftovers has the kernel free what sandboxes that are gone have left charged to a tenant, which no eviction would.
+// That is its cache of names. It returns the bytes freed, and leaves a low limit that the caller must replace.
+func (h *holder) dropLeftovers(inSandboxes int64) (freed int64) {
+	for left := h.inGroup - inSandboxes; left > h.inGroup/16; left = h.inGroup - inSandboxes {
+		// The other half is what a program that is growing meanwhile takes its memory from.
+		_ = h.limitMemory(h.inGroup - left/2) // what has been freed is measured
+		gained := h.inGroup - h.tree.version.held(h.path(memory))
+		if gained < left/4 {
+			break
+		}
+		h.inGroup, freed = h.inGroup-gained, freed+gained
+	}
+	return freed
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // Sandbox is one sandbox's group.
@@ -30,6 +31,7 @@ func (t *Tenant) NewSandbox(memoryBytes, tasks uint64) (*Sandbox, error) {
 	err := errors.Join(
 		os.MkdirAll(s.path(memory, ""), 0o755),
 		os.MkdirAll(s.path(pids, ""), 0o755),
+		os.MkdirAll(s.path(cpuacct, ""), 0o755),
 		writeNumber(s.path(memory, version.memoryLimit), limit),
 		writeNumber(s.path(pids, pidsLimit), min(tasks, mostTasks)),
 	)
@@ -54,13 +56,21 @@ func (s *Sandbox) JoinFiles() []string {
 	if version == nil {
 		return nil
 	}
-	files := []string{s.path(memory, version.join), s.path(pids, version.join)}
-	for _, controller := range []string{cpu, cpuacct} {
-		if tops := s.tenant.tree.tops; tops[controller] != tops[memory] && tops[controller] != tops[pids] {
-			files = append(files, s.tenant.path(controller, version.join))
-		}
+	files := []string{s.path(memory, version.join), s.path(pids, version.join), s.path(cpuacct, version.join)}
+	if !slices.Contains(files, s.path(cpu, version.join)) {
+		files = append(files, s.tenant.path(cpu, version.join))
 	}
 	return slices.Compact(files)
+}
+
+// Used returns the CPU time of all that has run in the group. It is zero if that cannot be read.
+func (s *Sandbox) Used() time.Duration {
+	version := s.tenant.tree.version
+	if version == nil {
+		return 0
+	}
+	units, _ := peekNumber(s.path(cpuacct, version.usage), version.usageKey)
+	return time.Duration(units) * version.usageUnit
 }
 
 // Folder returns the group's folder under version 2, and otherwise nothing. A process that is forked into it needs
@@ -157,7 +167,7 @@ func (s *Sandbox) Remove() error {
 	if !s.tenant.tree.Enabled() {
 		return nil
 	}
-	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")))
+	return errors.Join(removeGroups(s.path(memory, "")), removeGroups(s.path(pids, "")), removeGroups(s.path(cpuacct, "")))
 }
 
 func (s *Sandbox) path(controller, file string) string {

@@ -12,7 +12,7 @@ func play(book *Book, accounts []*Account, served ...float64) {
 		for i, a := range accounts {
 			a.Serve(served[i])
 		}
-		book.Balance(accounts, 0)
+		book.Balance(accounts)
 	}
 }
 

@@ -33,6 +33,8 @@ type lull struct {
 	began, until time.Duration
 	returned     bool    // the owner has called again
 	held         []*call // commits that would change the scope
+	// keepsTurn says that the owner had waited in line. Nobody in line goes on meanwhile, or it would have to wait again.
+	keepsTurn bool
 
 	restUntil time.Duration
 	line      []*call                  // commits that want a lull, soonest due first
@@ -51,6 +53,7 @@ func (l *Leader) searchAgain(r *run, searched *pb.Searched) *pb.Response {
 	u, response := &l.lull, &pb.Response{Status: pb.Response_SEARCH_AGAIN}
 	if response.Lull = searched.LullMs > 0 && l.lullIsFree(); response.Lull {
 		u.owner, u.scope, u.returned = r.Serial, distinct(slices.Clone(searched.Scope)), false
+		u.keepsTurn = r.wait != nil && r.state == queued
 		u.began, u.until = l.clock, l.clock+min(time.Duration(searched.LullMs)*time.Millisecond, longestLull)
 		if u.lastTurn == nil {
 			u.lastTurn = map[string]time.Duration{}
@@ -121,11 +124,11 @@ func (l *Leader) endLull() {
 	if !u.returned {
 		rest *= restAfterMiss
 	}
-	if len(u.held) == 0 {
+	if len(u.held) == 0 && !u.keepsTurn {
 		rest = 0
 	}
 	for _, c := range u.held {
 		l.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
 	}
-	u.owner, u.scope, u.held, u.restUntil = 0, nil, nil, l.clock+rest
+	u.owner, u.scope, u.held, u.keepsTurn, u.restUntil = 0, nil, nil, false, l.clock+rest
 }

@@ -148,7 +148,7 @@ func (l *Leader) slowCommits() (count int) {
 
 func (l *Leader) resumeReady() {
 	s := l.state
-	for l.cutOff = l.full(); !l.cutOff; l.cutOff = l.full() {
+	for l.cutOff = l.full(); !l.cutOff && !l.lull.keepsTurn; l.cutOff = l.full() {
 		owner := s.reservations.Ready()
 		if owner == nil {
 			return

@@ -26,6 +26,7 @@ func (b *Branch) DependOnPast(path string) error {
 		if b.checkPath(path) != nil || !b.rules.CanRead(path) {
 			return nil //nolint:nilerr // nothing of it is shown
 		}
+		defer b.liftQuota()()
 		e, err := b.find(path, excusable)
 		if err == nil && !e.isDir() && e.base.GetVersion() > b.options.Version && !b.guard.Token {
 			return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})

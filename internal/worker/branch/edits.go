@@ -171,11 +171,24 @@ func (b *Branch) findToEdit(path string) (*file, error) {
 }
 
 // Append implements agent.Calls.
-func (b *Branch) Append(path string, data []byte) error {
+func (b *Branch) Append(path string, data []byte) error { return b.append(path, data, false) }
+
+// AppendLines is Append, after ending the file's last line if that is open. It then depends on the whole file.
+func (b *Branch) AppendLines(path string, data []byte) error { return b.append(path, data, true) }
+
+func (b *Branch) append(path string, data []byte, newLine bool) error {
 	return b.change("append to", []string{path}, func() error {
 		f, err := b.findToEdit(path)
 		if err != nil {
 			return err
+		}
+		if last := []byte{0}; newLine && f.size() > 0 {
+			if _, err := b.readAt(f, last, f.size()-1); err != nil {
+				return err
+			} else if last[0] != '\n' {
+				b.dependOn(f.entry, nil)
+				data = append([]byte{'\n'}, data...)
+			}
 		}
 		defer b.edited(f)
 		if kind := b.guess(path).Rule.Kind; kind != merge.Append && kind != merge.Changelog {

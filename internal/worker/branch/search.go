@@ -43,6 +43,9 @@ type ownPath struct {
 // differs returns a path at which the result, with the branch's changes, is no longer what was given, or "".
 func (s *recordedSearch) differs() string {
 	first := s.Differs()
+	if s.Portable && first == "" {
+		first = s.Linked
+	}
 	for p, kept := range s.own {
 		if (first == "" || p.path < first) && s.Keeps(p.path, p.kind) != kept {
 			first = p.path
@@ -92,11 +95,20 @@ func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error)
 		return nil, nil, err
 	}
 	for _, e := range b.entries {
-		if !e.changed || !compiled.ObeysFile(e.path) {
+		if !e.changed {
 			continue
 		}
 		own := &pb.Search_IgnoreFile{Path: e.path}
-		if e.file != nil && !e.file.isLink() {
+		if file, isRepository := compiled.RepositoryIgnores(e.path); isRepository && e.exists() {
+			e = b.paths[file]
+		} else if !compiled.ObeysFile(e.path) {
+			continue
+		}
+		switch {
+		case e == nil || e.file == nil:
+		case e.file.isLink() && query.Portable:
+			return nil, nil, errLinked(e.path)
+		case !e.file.isLink():
 			if own.Content, err = b.readOwn(e, uint64(min(e.file.size(), gitignore.MaxFileSize))); err != nil {
 				return nil, nil, err
 			}
@@ -112,6 +124,10 @@ func (b *Branch) describe(query agent.Query) (*search.Search, *pb.Search, error)
 		limits.Check("the size of a search", int64(spec.SizeVT()), search.MaxSize),
 		limits.Check("the number of one attempt's searches", int64(len(b.searches)+1), maxSearches),
 		limits.Check("the size of one attempt's searches", int64(size), maxSearchBytes)), syscall.EFBIG)
+}
+
+func errLinked(path string) error {
+	return withErrno(fmt.Errorf("the ignore file %q is a link, which rg follows and a search does not", path), syscall.EINVAL)
 }
 
 // readOwn returns the first bytes of a file that the branch has changed.
@@ -150,6 +166,8 @@ func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*reco
 		return nil, nil, err
 	} else if err != nil {
 		return nil, nil, b.fail(err)
+	} else if s.Portable && s.Linked != "" {
+		return nil, nil, errLinked(s.Linked)
 	}
 	if i := slices.IndexFunc(b.searches, func(earlier *recordedSearch) bool { return earlier.key == s.key }); i >= 0 {
 		s.own = b.searches[i].own

@@ -33,6 +33,9 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	if err := j.claim(appliedMarker(end), "applied the changes of run "+apply.Run); err != nil {
 		return err
 	}
+	if err := j.checkUnmarked(ctx, end); err != nil {
+		return err
+	}
 	kept, err := j.kept(ctx, end)
 	if err != nil {
 		return err

@@ -97,6 +97,9 @@ func (j *Job) effect(effect *api.Effect) error {
 	}
 	switch effect.Kind {
 	case api.Effect_KIND_APPEND:
+		if effect.NewLine {
+			return j.Branch.AppendLines(key, effect.Value)
+		}
 		return j.Branch.Append(key, effect.Value)
 	case api.Effect_KIND_COUNTER_ADD:
 		return j.Branch.CounterAdd(key, effect.Amount)

@@ -1,10 +1,12 @@
 package builtin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -37,4 +39,30 @@ func (j *Job) claim(marker, done string) error {
 		return fmt.Errorf("run %s has %s already, so %w", by, done, ErrAlreadyDone)
 	}
 	return j.Branch.SetMarker(marker, j.Run)
+}
+
+// checkUnmarked looks in the history for an apply that left no marker. Only changes that were kept before there were
+// markers can have had one, and those are the ones for which nobody was charged.
+func (j *Job) checkUnmarked(ctx context.Context, kept *pb.End) error {
+	if kept.KeptChanges == nil || kept.Collected || kept.ChargedBytes > 0 || kept.Head >= j.Branch.Version() {
+		return nil
+	}
+	var apply *api.Receipt
+	for end, err := range j.History.Commits(ctx, j.Tenant.Name, kept.Head+1, j.Branch.Version()) {
+		switch {
+		case err != nil:
+			return err
+		case end.Receipt.AppliedFrom == kept.Receipt.Id:
+			apply = end.Receipt
+		case apply != nil && end.Receipt.Summary == "revert "+apply.Id:
+			apply = nil
+		}
+	}
+	if apply == nil {
+		return nil
+	}
+	if undoneBy, err := j.Branch.Marker(revertedMarker(apply.Version)); err != nil || undoneBy != "" {
+		return err
+	}
+	return fmt.Errorf("run %s has applied the changes of run %s already, so %w", apply.Id, kept.Receipt.Id, ErrAlreadyDone)
 }

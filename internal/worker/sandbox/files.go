@@ -18,3 +18,23 @@ var files = sync.OnceValue(func() int {
 
 // Capacity is how many commands the limit on open files lets this process run at once, with an idle sandbox for every five.
 func Capacity() int { return max(1, 5*files()/(5*filesInUse+filesIdle)) }
+
+// borrow takes descriptors for one more connection than a sandbox is budgeted. A tenant may have as many as are then still free.
+func (p *pool) borrow(tenant string, count int) bool {
+	p.mu.Lock()
+	granted := p.borrowed[tenant]+count <= files()-p.leased*filesInUse-p.allBorrowed-count
+	if granted {
+		p.borrowed[tenant], p.allBorrowed = p.borrowed[tenant]+count, p.allBorrowed+count
+	}
+	p.mu.Unlock()
+	if granted {
+		p.trim()
+	}
+	return granted
+}
+
+func (p *pool) repay(tenant string, count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.borrowed[tenant], p.allBorrowed = p.borrowed[tenant]-count, p.allBorrowed-count
+}

@@ -6,9 +6,11 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -39,12 +41,15 @@ func openListeningSocket(fd int) (listeningSocket, error) {
 // listener serves a socket for one command.
 type listener struct {
 	socket  listeningSocket
-	cancel  context.CancelFunc
-	serving sync.WaitGroup
+	sandbox *sandbox
+	// budgeted is set while a connection has the place that every sandbox is sure of.
+	budgeted atomic.Bool
+	cancel   context.CancelFunc
+	serving  sync.WaitGroup
 }
 
-func startListener(ctx context.Context, socket listeningSocket, handle func(context.Context, net.Conn)) *listener {
-	l := &listener{socket: socket}
+func (s *sandbox) startListener(ctx context.Context, socket listeningSocket, handle func(context.Context, net.Conn)) *listener {
+	l := &listener{socket: socket, sandbox: s}
 	ctx, l.cancel = context.WithCancel(ctx)
 	l.serving.Go(func() { l.accept(ctx, handle) })
 	return l
@@ -62,12 +67,30 @@ func (l *listener) accept(ctx context.Context, handle func(context.Context, net.
 			continue
 		}
 		places <- struct{}{}
+		release := l.awaitFiles(ctx)
 		l.serving.Go(func() {
 			defer func() { <-places }()
+			defer release()
 			defer conn.Close()
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			handle(ctx, conn)
 		})
+	}
+}
+
+// awaitFiles waits until the worker has descriptors for a connection, or the command is over.
+func (l *listener) awaitFiles(ctx context.Context) (release func()) {
+	const count = 2 // a connection to the proxy takes another to its host
+	files, tenant := l.sandbox.files, l.sandbox.shape.tenant
+	for {
+		switch {
+		case l.budgeted.CompareAndSwap(false, true):
+			return func() { l.budgeted.Store(false) }
+		case files.borrow(tenant, count):
+			return func() { files.repay(tenant, count) }
+		case !sleep.For(ctx, acceptPause):
+			return func() {}
+		}
 	}
 }
 

@@ -5,8 +5,11 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // An output copies a pipe to a writer.
@@ -27,9 +30,12 @@ func newOutput(pipe *os.File, to io.Writer) *output {
 	return &output{pipe: raw, to: to, buffer: make([]byte, smallestBuffer)}
 }
 
+// floodRest follows each read once a pipe has carried more than a run keeps. The worker's time has no tenant's weight.
+const floodRest = 2 * time.Millisecond
+
 // drain copies until the pipe ends or is closed.
 func (o *output) drain() {
-	count := 0
+	count, total := 0, 0
 	read := func(fd uintptr) bool {
 		o.mutex.Lock()
 		defer o.mutex.Unlock()
@@ -38,7 +44,9 @@ func (o *output) drain() {
 		return err != syscall.EAGAIN //nolint:errorlint // it comes straight from the system call
 	}
 	for o.pipe.Read(read) == nil && count > 0 {
-		continue
+		if total += count; total > limits.OutputSize {
+			time.Sleep(floodRest)
+		}
 	}
 }
 

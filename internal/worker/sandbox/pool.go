@@ -36,6 +36,9 @@ type pool struct {
 	queues map[shape]*queue
 	// weight is that of all the queues.
 	weight int
+	// The descriptors that connections have borrowed, by tenant and in all.
+	borrowed    map[string]int
+	allBorrowed int
 }
 
 // queue holds the commands of one shape that wait for a sandbox. It exists while it has any, or one is on its way.
@@ -144,7 +147,7 @@ func (p *pool) trim() {
 	p.mu.Lock()
 	p.lately = max(p.lately, p.leased)
 	room := max(leastIdleLimit, p.lately*3/2-p.leased)
-	room = min(room, max(0, (files()-p.leased*filesInUse)/filesIdle))
+	room = min(room, max(0, (files()-p.leased*filesInUse-p.allBorrowed)/filesIdle))
 	surplus := slices.Clone(p.idle[:max(0, len(p.idle)-room)])
 	p.idle = slices.Delete(p.idle, 0, len(surplus))
 	p.mu.Unlock()

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -80,7 +81,7 @@ func NewRunner(options Options) (*Runner, error) {
 			r.groups = groups
 		}
 	}
-	r.pool.create, r.pool.discard, r.pool.queues = r.create, r.discard, map[shape]*queue{}
+	r.pool.create, r.pool.discard, r.pool.queues, r.pool.borrowed = r.create, r.discard, map[shape]*queue{}, map[string]int{}
 	r.ctx, r.close = context.WithCancel(context.Background())
 	r.sweeper.Go(r.sweep)
 	return r, nil
@@ -109,7 +110,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 		return Result{}, fmt.Errorf("%w: no sandbox: %w", ErrCannotStart, err)
 	}
 
-	if command.Started != nil {
+	if s.cpuBefore = s.group.Used(); command.Started != nil {
 		command.Started(s.group.Runnable)
 	}
 	if command.Limited != nil {
@@ -152,7 +153,9 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 	r.mu.Unlock()
 	for {
 		s, err := r.pool.take(ctx, shapeOf(command), int(max(1, command.Weight)))
-		if err != nil {
+		if errors.Is(err, syscall.EMFILE) && sleep.For(ctx, acceptPause) {
+			continue // others' connections have the descriptors for now
+		} else if err != nil {
 			r.pool.busy.Done()
 			return nil, err
 		}

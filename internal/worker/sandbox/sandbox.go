@@ -54,6 +54,11 @@ type sandbox struct {
 	// sockets are in the order of the Ready message.
 	sockets   []listeningSocket
 	createdAt time.Time
+	// cache is the folder that it has mounted, and cpuBefore what its group had used when the command began.
+	cache     os.FileInfo
+	cpuBefore time.Duration
+	// files lends descriptors to its connections.
+	files *pool
 	// exited is how the last command ended.
 	exited confine.Report
 }
@@ -78,7 +83,10 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 	if setup.Cache, err = r.caches.folder(shape.tenant); err != nil {
 		return nil, err
 	}
-	s := &sandbox{shape: shape, setup: setup, pace: r.caches.pace(shape.tenant), createdAt: time.Now()}
+	s := &sandbox{shape: shape, setup: setup, pace: r.caches.pace(shape.tenant), createdAt: time.Now(), files: &r.pool}
+	if s.cache, err = os.Stat(setup.Cache); err != nil {
+		return nil, err
+	}
 	if s.tenant, err = r.groups.Tenant(shape.tenant); err != nil {
 		return nil, err
 	}
@@ -215,10 +223,11 @@ func (s *sandbox) closeSockets() {
 
 func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
 
-// alive reports whether an idle sandbox's init is still there.
+// alive reports whether an idle sandbox's init is still there, and its cache, which an operator may have removed.
 func (s *sandbox) alive() bool {
 	ended, err := s.init.poll(0)
-	return !ended && err == nil
+	cache, cacheErr := os.Stat(s.setup.Cache)
+	return !ended && err == nil && cacheErr == nil && os.SameFile(cache, s.cache)
 }
 
 // program names a process, given its id in the sandbox.

@@ -25,7 +25,7 @@ func (s *sandbox) serve(ctx context.Context, command *Command) *services {
 	}
 	running := &services{}
 	for i, handle := range handlers {
-		running.listeners = append(running.listeners, startListener(ctx, s.sockets[i], handle))
+		running.listeners = append(running.listeners, s.startListener(ctx, s.sockets[i], handle))
 	}
 	if s.device != nil {
 		running.mount = s.device.Serve(command.Branch)

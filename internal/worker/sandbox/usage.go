@@ -12,8 +12,14 @@ import (
 // clockTick is the unit of times in /proc, which Linux fixes for every architecture that Go supports.
 const clockTick = 10 * time.Millisecond
 
-// cpuSoFar returns the CPU time of the command's live processes, and of those that they have waited for.
+// groupCPU returns the command's CPU time as its cgroup has counted it, or zero. Only that includes children that nobody waited for.
+func (s *sandbox) groupCPU() time.Duration { return max(s.group.Used()-s.cpuBefore, 0) }
+
+// cpuSoFar returns the CPU time of the command. Without cgroups, that is of its live processes and of those that they have waited for.
 func (s *sandbox) cpuSoFar() (used time.Duration) {
+	if used = s.groupCPU(); used > 0 {
+		return used
+	}
 	proc := fmt.Sprintf("/proc/%d/root/proc/", s.initPID)
 	entries, _ := os.ReadDir(proc) // whatever is gone has no time to add
 	for _, entry := range entries {

@@ -13,6 +13,14 @@ import (
 // ignoreNames are in rg's order: any verdict of a file with an earlier name outranks those of all later ones.
 var ignoreNames = [...]string{".rgignore", ".ignore", ".gitignore"}
 
+// RepositoryIgnores returns the file of ignore patterns that goes with a path, if that is a .git which the search must respect.
+// A search has it under the .git's own path.
+func (s *Search) RepositoryIgnores(path string) (file string, isRepository bool) {
+	return path + "/info/exclude", baseName(path) == gitDir && s.ObeysFile(keys.Child(keys.Parent(path), ".gitignore"))
+}
+
+const gitDir = ".git"
+
 func baseName(path string) string { return path[strings.LastIndexByte(path, '/')+1:] }
 
 // ObeysFile reports whether a file at path would be one of the search's ignore files.
@@ -70,6 +78,9 @@ func (f filter) dir(path string) *filteredDir {
 	if path != "" {
 		d.applying = f.dir(keys.Parent(path)).applying
 		d.left = len(path) > len(f.Path) && f.leavesOut(path, agent.HitDirectory)
+	}
+	if rules, isRepository := f.files[keys.Child(path, gitDir)]; isRepository { // no .gitignore reaches into another repository
+		d.applying[len(ignoreNames)-1] = []ignoreFile{{path, rules}}
 	}
 	for i, name := range ignoreNames {
 		if rules := f.files[keys.Child(path, name)]; len(rules) > 0 {

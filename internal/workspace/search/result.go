@@ -65,6 +65,8 @@ type Result struct {
 	Spec *pb.Search
 	// Version is how far it has followed.
 	Version uint64
+	// Linked is an ignore file that is a link, if it has met one. It counts as empty, where rg would follow it.
+	Linked string
 
 	hits      map[string]fingerprint
 	differing map[string]bool
@@ -190,6 +192,8 @@ func (r *Result) take(ctx context.Context, source Source, file File) (agent.Hit,
 			if content, err = read(min(file.Entry.Size, gitignore.MaxFileSize)); err != nil {
 				return agent.Hit{}, err
 			}
+		} else if KindOf(file.Entry) == agent.HitLink {
+			r.Linked = file.Path
 		}
 		r.setFile(file.Path, content)
 	}

@@ -25,6 +25,8 @@ const (
 type Branch interface {
 	agent.Calls
 	agent.Repairer
+	// AppendLines is agent.Client's.
+	AppendLines(path string, data []byte) error
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
 	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.

@@ -40,7 +40,8 @@ var verbs = map[string]struct {
 	"remove": {1, func(b Branch, f fields) (fields, error) { return nil, b.Remove(string(f[0])) }},
 	"rename": {2, func(b Branch, f fields) (fields, error) { return nil, b.Rename(string(f[0]), string(f[1])) }},
 
-	"append": {2, func(b Branch, f fields) (fields, error) { return nil, b.Append(string(f[0]), f[1]) }},
+	"append":       {2, func(b Branch, f fields) (fields, error) { return nil, b.Append(string(f[0]), f[1]) }},
+	"append_lines": {2, func(b Branch, f fields) (fields, error) { return nil, b.AppendLines(string(f[0]), f[1]) }},
 	"line": {2, numbered(func(b Branch, f fields, number int64) (fields, error) {
 		return optional(b.Line(string(f[0]), int(number)))
 	})},

@@ -78,6 +78,7 @@ func (s *shim) rg(args []string) (code int, err error) {
 
 func (r *ripgrep) chooseFiles() error {
 	q := &r.query
+	q.Portable = true
 	q.NoIgnore, q.Hidden = q.NoIgnore || r.unrestricted > 0, q.Hidden || r.unrestricted > 1
 	q.Times = r.sort == "modified" || r.reverseSort == "modified"
 	if r.unrestricted > 2 || r.unrestricted > 1 && r.seen["--no-hidden"] || r.sort != "" && r.reverseSort != "" ||

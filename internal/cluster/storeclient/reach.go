@@ -1,0 +1,39 @@
+package storeclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/storeapi"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// cutOffLooks is how many looks, a second apart, must agree. The leader takes less time to report a store that is really down.
+const cutOffLooks = 8
+
+// WatchReach reports each second, until ctx ends, whether this node is cut off from a shard that the leader still hears from.
+func (c *Client) WatchReach(ctx context.Context, report func(cutOff bool)) {
+	for look, agreeing := c.phase, 0; sleep.For(ctx, time.Second); look++ {
+		r := c.currentRoutes()
+		if len(r.groups) == 0 {
+			continue
+		}
+		for _, s := range r.groups[look%len(r.groups)].stores { // only a call shows silence, and an idle node makes none
+			storeapi.State.Go(s.wire, &pb.StateRequest{}, func(*pb.ShardState, error) {})
+		}
+		if agreeing++; !slices.ContainsFunc(r.groups, r.outOfReach) {
+			agreeing = 0
+		}
+		report(agreeing >= cutOffLooks)
+	}
+}
+
+func (r *routes) outOfReach(g *group) bool {
+	answers := func(s *store) bool { return s.wire.Silence() <= longSilence }
+	isUp := func(node *pb.Node) bool {
+		return !node.Lost && slices.ContainsFunc(g.stores, func(s *store) bool { return s.name == node.Name })
+	}
+	return !slices.ContainsFunc(g.stores, answers) && slices.ContainsFunc(r.config.Nodes, isUp)
+}
