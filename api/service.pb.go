@@ -3385,9 +3385,11 @@ func (x *CounterList) GetNext() string {
 }
 
 type ContextEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// In a listing: the commit that last changed it.
+	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3434,6 +3436,13 @@ func (x *ContextEntry) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *ContextEntry) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type ContextList struct {
@@ -5072,10 +5081,11 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\vCounterList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x122\n" +
 	"\bcounters\x18\x02 \x03(\v2\x16.branchyard.v1.CounterR\bcounters\x12\x12\n" +
-	"\x04next\x18\x03 \x01(\tR\x04next\"6\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\"P\n" +
 	"\fContextEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"r\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"r\n" +
 	"\vContextList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\aentries\x18\x02 \x03(\v2\x1b.branchyard.v1.ContextEntryR\aentries\x12\x12\n" +

@@ -68,7 +68,7 @@ func (g *gateway) ListCounters(ctx context.Context, request *api.KeyRequest) (pa
 func (g *gateway) ListContext(ctx context.Context, request *api.KeyRequest) (page *api.ContextList, err error) {
 	page = &api.ContextList{}
 	page.Version, page.Next, err = g.pageOfKeys(ctx, pb.Space_CONTEXT, request, func(key string, entry *pb.Entry) {
-		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: entry.Content})
+		page.Entries = append(page.Entries, &api.ContextEntry{Key: key, Value: entry.Content, Version: entry.Version})
 	})
 	return page, err
 }

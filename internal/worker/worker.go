@@ -16,6 +16,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
@@ -45,8 +46,9 @@ type worker struct {
 	crew      workpool.Crew
 
 	branchMemory *memorypool.Pool
-	behind       atomic.Bool // new runs have to wait
-	cutOff       atomic.Bool // from some shard
+	behind       atomic.Bool            // new runs have to wait
+	cutOff       atomic.Bool            // from some shard
+	diskError    atomic.Pointer[string] // why it takes no new files
 	diskFull     atomic.Bool
 
 	mu       sync.Mutex
@@ -109,6 +111,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	go w.follow(linked)
 	go w.shareMemory(linked)
 	go w.tickAdmission(linked)
+	go w.watchDisk(linked)
 	go files.WatchReach(linked, w.cutOff.Store)
 
 	<-ctx.Done()
@@ -125,12 +128,12 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
 	beat.Demands = w.admission.Report(beat.Use)
 	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
-	unusable := disk.TakesFiles(w.node.Dir)
+	unusable := w.diskError.Load()
 	if w.diskFull.Store(level == disk.Full || unusable != nil); level != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
 	}
 	if unusable != nil {
-		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+unusable.Error()
+		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+*unusable
 	}
 	select {
 	case <-serving:
@@ -143,6 +146,19 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
 	} else if w.cutOff.Load() {
 		beat.Ready, beat.Note = false, errCutOff
+	}
+}
+
+// watchDisk is apart from the heartbeats, which a slow disk must not delay.
+func (w *worker) watchDisk(ctx context.Context) {
+	for more := true; more; more = sleep.For(ctx, time.Second) {
+		var why *string
+		if err := disk.TakesFiles(w.node.Dir); err != nil {
+			why = new(err.Error())
+		}
+		if (w.diskError.Swap(why) == nil) != (why == nil) {
+			w.link.Poke()
+		}
 	}
 }
 

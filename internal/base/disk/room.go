@@ -4,6 +4,8 @@ package disk
 
 import (
 	"errors"
+	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -49,5 +51,6 @@ func TakesFiles(dir string) error {
 	case stat.Files > 0 && stat.Ffree < fewestInodes: // some file systems have no fixed number
 		return errors.New("it has no inodes left")
 	}
-	return unix.Access(dir, unix.W_OK)
+	// Only a change shows that a file system has stopped taking them after an error. Ext4 does not then say that it is read-only.
+	return os.Chtimes(dir, time.Time{}, time.Now())
 }

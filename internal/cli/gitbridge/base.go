@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // An ancestry is what a workspace has of a repository's history.
@@ -16,6 +17,10 @@ type ancestry struct {
 	// These are as from readLastImported.
 	lastImported   string
 	importedBefore bool
+	// aside has the revisions that are whole, but vouch only for their own commits here.
+	aside map[string]bool
+	// broughtBy has the commits since the bases that other imports have brought, with the revision of each.
+	broughtBy map[string]string
 }
 
 // findBases returns the merge bases of a revision and the workspace. The workspace counts as a merge of
@@ -80,10 +85,12 @@ func (i *importer) findHeads() (heads []string, err error) {
 	return slices.Sorted(slices.Values(slices.Concat(heads, found, standIns, aside))), err
 }
 
-// setAsideOtherExports removes the revisions that were built on an export which this one lacks, and returns their own commits that it has.
+// setAsideOtherExports removes the revisions that were built on an export which this one lacks, and notes them in aside.
+// If one has too many commits to list, it returns those of them that this one has.
 // An export descends from every import, the reverted ones too, so such a revision cannot vouch for all of its history.
 func (i *importer) setAsideOtherExports(revisions map[string]bool) (shared []string, err error) {
 	var history map[string]bool
+	i.aside = map[string]bool{}
 	for revision := range revisions {
 		n := i.notes[revision]
 		if n.Export == "" || n.Export == i.export {
@@ -99,8 +106,12 @@ func (i *importer) setAsideOtherExports(revisions map[string]bool) (shared []str
 				history[id] = true
 			}
 		}
-		if !history[n.Export] {
-			delete(revisions, revision)
+		if history[n.Export] {
+			continue
+		}
+		if delete(revisions, revision); n.listsAll() {
+			i.aside[revision] = true
+		} else {
 			shared = append(shared, slices.DeleteFunc(slices.Clone(n.Commits), func(id string) bool { return !history[id] })...)
 		}
 	}
@@ -122,11 +133,8 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 	if err != nil || i.options.Base != "" {
 		return base, err
 	}
-	partial := false
-	for revision := range i.notes {
-		partial = partial || !i.whole[revision]
-	}
-	if !partial {
+	partial := slices.DeleteFunc(slices.Sorted(maps.Keys(i.notes)), func(revision string) bool { return i.whole[revision] && !i.aside[revision] })
+	if len(partial) == 0 {
 		return base, nil
 	}
 	// An import that built on one since reverted has still left its own changes.
@@ -134,21 +142,53 @@ func (i *importer) baseTree(bases []string) (tree, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, commit := range arriving {
-		if n, noted := i.notes[commit]; noted {
-			if n.Tenant != "" && n.Tenant != i.rules.Tenant.Name && !i.whole[commit] {
-				return nil, fmt.Errorf("only the tenant %q can tell how much of commit %.12s the workspace has: name the revision's base with --base", n.Tenant, commit)
+	// One whose tip is arriving counts at once, unless others brought some of what lies under that. The rest count commit by commit.
+	atOnce := func(revision string) bool {
+		n, noted := i.notes[revision]
+		return noted && (len(n.Uses) == 0 || !n.listsAll()) && slices.Contains(arriving, revision)
+	}
+	singly := map[string]bool{}
+	i.broughtBy = map[string]string{}
+	for _, revision := range partial {
+		n, whole := i.notes[revision], atOnce(revision)
+		for _, commit := range n.Commits {
+			if _, borrowed := n.Uses[commit]; borrowed {
+				continue
 			}
-			from, err := i.repo.present(n.Bases...)
-			if err != nil {
-				return nil, err
+			if singly[commit] = !whole; revision != i.revision {
+				i.broughtBy[commit] = revision
 			}
-			if err := i.addChanges(base, from, commit); err != nil {
-				return nil, err
+			if !whole && !i.whole[revision] && n.Tenant != "" && n.Tenant != i.rules.Tenant.Name && slices.Contains(arriving, commit) {
+				return nil, errOnlyTenantKnows(n.Tenant, commit)
 			}
 		}
 	}
+	for _, commit := range arriving {
+		from := i.notes[commit].Bases
+		switch n := i.notes[commit]; {
+		case atOnce(commit) && n.Tenant != "" && n.Tenant != i.rules.Tenant.Name && !i.whole[commit]:
+			return nil, errOnlyTenantKnows(n.Tenant, commit)
+		case atOnce(commit):
+			from, err = i.repo.present(from...)
+		case singly[commit]:
+			var parents string
+			parents, err = i.repo.run("rev-parse", commit+"^@")
+			from = strings.Fields(parents)
+		default:
+			continue
+		}
+		if err == nil {
+			err = i.addChanges(base, from, commit)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	return base, nil
+}
+
+func errOnlyTenantKnows(tenant, commit string) error {
+	return fmt.Errorf("only the tenant %q can tell how much of commit %.12s the workspace has: name the revision's base with --base", tenant, commit)
 }
 
 // joinBases merges several merge bases into one tree, as git does. A path on which they conflict is disputed.
@@ -202,6 +242,17 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 		}
 	}
 	n.Commits, err = i.repo.revList(i.revision, bases, fmt.Sprint("--max-count=", notedCommits))
+	if earlier, noted := i.notes[i.revision]; noted {
+		n.Repeat = earlier.Repeat + 1
+	}
+	n.Uses = map[string]used{}
+	for _, commit := range n.Commits {
+		if other, brought := i.broughtBy[commit]; brought {
+			if n.Uses[commit] = (used{other, i.notes[other].Repeat}); i.notes[other].private {
+				n.Tenant = i.rules.Tenant.Name
+			}
+		}
+	}
 	return n, err
 }
 
@@ -209,11 +260,11 @@ func (i *importer) newNote(bases []string) (n note, err error) {
 func (i *importer) importThatBrought(commit string) (string, error) {
 	var cutShort []string
 	for _, revision := range slices.Sorted(maps.Keys(i.notes)) {
-		switch commits := i.notes[revision].Commits; {
+		switch n := i.notes[revision]; {
 		case !i.whole[revision] || revision == i.revision:
-		case revision == commit || slices.Contains(commits, commit):
+		case revision == commit || slices.Contains(n.Commits, commit):
 			return revision, nil
-		case len(commits) == notedCommits:
+		case !n.listsAll():
 			cutShort = append(cutShort, revision)
 		}
 	}

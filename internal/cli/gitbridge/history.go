@@ -65,7 +65,7 @@ func (s *stream) apply(change *api.FileChange) error {
 		if isAttributes(path) && !s.submodules.inTheWayOf(path) {
 			s.attributes.set(path, gitMode(change.Mode), change.Data)
 		}
-		return s.putWhole(path, change.Mode, change.Data, s.isImported(path))
+		return s.putWhole(path, change.Mode, change.Data, s.imported.tookFromGit(path))
 	}
 	if !s.submodules.inTheWayOf(path) {
 		s.attributes.set(path, 0, nil)
@@ -91,9 +91,9 @@ func (s *stream) applyNote(key string, value []byte) error {
 	return s.join(revision)
 }
 
-// isImported reports whether a path's content in the commit under way came from git.
-func (s *stream) isImported(path string) bool {
-	return s.imported != nil && !slices.Contains(s.imported.Local, api.QuotePath(path))
+// tookFromGit reports whether what a commit wrote to a path came from git. The note is nil if the commit was no import.
+func (n *note) tookFromGit(path string) bool {
+	return n != nil && !slices.Contains(n.Local, api.QuotePath(path))
 }
 
 // join makes a revision a parent of the commit under way, if the repository has it and the branch does not.
@@ -159,11 +159,21 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	}
 	s.attributes.close()
 	s.attributes = attributes
-	if err := s.applyAllNotes(commit.Version); err != nil {
+	imported, err := readNotes(s.ctx, s.Client, commit.Version, "")
+	if err == nil {
+		err = s.applyAllNotes(commit.Version, imported)
+	}
+	if err != nil {
 		return err
 	}
+	imports := map[uint64]*note{}
+	for _, all := range imported {
+		for _, n := range all {
+			imports[n.version] = &n
+		}
+	}
 	if _, err := s.Walk(s.ctx, &api.ExportRequest{At: &commit.Version}, func(path string, file *api.File) error {
-		return s.putWhole(path, file.Entry.Mode, file.Data, false)
+		return s.putWhole(path, file.Entry.Mode, file.Data, imports[file.Entry.Version].tookFromGit(path))
 	}); err != nil {
 		return err
 	}
@@ -171,11 +181,10 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 }
 
 // applyAllNotes gives the commit under way a version's submodules, and as parents the newest revisions that it has imported.
-func (s *stream) applyAllNotes(version uint64) error {
-	imported, notesErr := readNotes(s.ctx, s.Client, version, "")
+func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error {
 	last, _, lastErr := readLastImported(s.repo, s.Client, version, s.caller.Tenant, "")
 	commits, err := readSubmodules(s.ctx, s.Client, version, "")
-	if err := errors.Join(notesErr, lastErr, err); err != nil {
+	if err := errors.Join(lastErr, err); err != nil {
 		return err
 	}
 	if len(imported[""]) == 0 {

@@ -74,7 +74,7 @@ func (s *stream) putSpliced(path string, file *mergedFile) error {
 	how, err := s.attributes.treatment(path)
 	if err == nil && how != asItIs {
 		var blob []byte
-		if blob, err = s.blobOf(path, content.Bytes(), s.isImported(path)); int64(len(blob)) != content.Len() || how == asLFS {
+		if blob, err = s.blobOf(path, content.Bytes(), s.imported.tookFromGit(path)); int64(len(blob)) != content.Len() || how == asLFS {
 			content, s.merged.bytes = rope.New(blob), s.merged.bytes+len(blob)
 		}
 	}

@@ -20,6 +20,10 @@ type note struct {
 	Bases []string `json:"bases,omitempty"`
 	// Needs are the notes that vouched for the bases. If one is gone, the workspace has only this import's part of the revision.
 	Needs []string `json:"needs,omitempty"`
+	// Uses has those of Commits that other imports had brought already, with the import of each. This one relied on them.
+	Uses map[string]used `json:"uses,omitempty"`
+	// Repeat counts the notes of the same revision that this one replaced. A revert brings the one before back.
+	Repeat int `json:"repeat,omitempty"`
 	// Commits are the newest notedCommits that came with the revision. They stand in for it in a clone that lacks it.
 	Commits []string `json:"commits,omitempty"`
 	// Export is the newest export that the revision descends from.
@@ -30,9 +34,19 @@ type note struct {
 	Tenant string `json:"tenant,omitempty"`
 
 	private bool
+	version uint64 // of the import, as far as the gateway says
+}
+
+// used names one import of a revision.
+type used struct {
+	Revision string `json:"revision"`
+	Repeat   int    `json:"repeat,omitempty"`
 }
 
 const notedCommits = 256
+
+// listsAll reports whether Commits has every commit that the import brought.
+func (n note) listsAll() bool { return len(n.Commits) < notedCommits }
 
 // notes are those about one directory, by revision.
 type notes map[string]note
@@ -53,16 +67,17 @@ func parseNote(key string, value []byte) (revision, dir string, n note, isNote b
 func readNotes(ctx context.Context, cluster *client.Client, at uint64, spaces ...string) (map[string]notes, error) {
 	all := map[string]notes{}
 	for _, space := range spaces {
-		values, err := listContext(ctx, cluster, at, space+access.GitImports)
+		entries, err := cluster.ListContext(ctx, space+access.GitImports, &at)
 		if err != nil {
 			return nil, err
 		}
-		for key, value := range values {
-			if revision, dir, n, isNote := parseNote(key, []byte(value)); isNote {
+		for _, entry := range entries {
+			key, _ := api.UnquotePath(entry.Key) // the gateway quoted it
+			if revision, dir, n, isNote := parseNote(strings.TrimPrefix(key, space+access.GitImports), entry.Value); isNote {
 				if all[dir] == nil {
 					all[dir] = notes{}
 				}
-				n.private = space != ""
+				n.private, n.version = space != "", entry.Version
 				all[dir][revision] = n
 			}
 		}
@@ -104,7 +119,8 @@ func (all notes) whole(unnoted string) map[string]bool {
 		}
 		n, noted := all[revision]
 		known[revision] = false // until its needs are known, in case they lead back to it
-		known[revision] = noted && !slices.ContainsFunc(n.Needs, func(need string) bool { return !check(need) })
+		known[revision] = noted && !slices.ContainsFunc(n.Needs, func(need string) bool { return !check(need) }) &&
+			!slices.ContainsFunc(slices.Collect(maps.Values(n.Uses)), all.isReverted)
 		return known[revision]
 	}
 	for revision := range all {
@@ -112,4 +128,9 @@ func (all notes) whole(unnoted string) map[string]bool {
 	}
 	maps.DeleteFunc(known, func(_ string, whole bool) bool { return !whole })
 	return known
+}
+
+func (all notes) isReverted(u used) bool {
+	n, noted := all[u.Revision]
+	return !noted || n.Repeat < u.Repeat
 }

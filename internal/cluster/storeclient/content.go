@@ -51,12 +51,13 @@ func (c *Client) page(ctx context.Context, request *pb.ReadRequest, size, number
 	return reply.GetData(), err
 }
 
-// filePage reads one page of a file. If it has no edits the page may come from the cache, and with keep set goes there.
+// filePage reads one page of a file. It may come from the cache, and with keep set goes there.
 func (s Snapshot) filePage(ctx context.Context, path string, file *pb.Entry, number uint64, keep bool) (data []byte, err error) {
 	body, key := file.Body, block{string(file.Body.GetSha256()), number}
 	if file.Edits > 0 {
-		body, keep = nil, false
-	} else if data = s.client.blocks.get(key); data != nil {
+		body, key.sha256 = nil, fmt.Sprintf("%32d %s", file.Version, path) // longer than any hash
+	}
+	if data = s.client.blocks.get(key); data != nil {
 		return data, nil
 	}
 	shard, err := s.client.shardOf(ctx, pb.Space_PATHS, path)
@@ -154,7 +155,7 @@ func (s Snapshot) ReadRange(ctx context.Context, path string, file *pb.Entry, of
 	end := start + min(uint64(max(length, 0)), file.Size-start)
 	if file.HasContent || start == end {
 		return file.Content[min(start, uint64(len(file.Content))):min(end, uint64(len(file.Content)))], nil
-	} else if file.Edits > 0 {
+	} else if file.Edits > 0 && (start == 0 || s.client.hasRopes(path, file)) { // one that has left the cache since would only do so again
 		content, err := s.Rope(ctx, path, file)
 		if err != nil {
 			return nil, err

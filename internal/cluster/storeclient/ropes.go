@@ -71,6 +71,13 @@ func (s Snapshot) Rope(ctx context.Context, path string, file *pb.Entry) (rope.R
 	return fresh[len(fresh)-1].content, nil
 }
 
+func (c *Client) hasRopes(path string, file *pb.Entry) bool {
+	part := c.ropes.lock(path)
+	defer part.Unlock()
+	known, _ := part.Get(path)
+	return known != nil && known.base == file.BaseVersion
+}
+
 func (c *Client) ropesOf(path string, file *pb.Entry) *ropes {
 	part := c.ropes.lock(path)
 	defer part.Unlock()
