@@ -94,8 +94,8 @@ def main() -> int:
 
     background.phase, started = "landing", time.monotonic()
     # Each check reads all the code that the others change. Reserving it makes them take turns instead of losing.
-    runs = [cluster.apply(receipt.id, tenant="coders", depends=["go.mod"], check="go build ./...", reserve=["*.go"],
-                          message=f"Land {receipt.id}") for receipt in passed]
+    runs = [cluster.apply(receipt.id, tenant="coders", depends=["go.mod"], check="go build -o /dev/null ./...",
+                          reserve=["**/*.go"], message=f"Land {receipt.id}") for receipt in passed]
     applied = [run.wait() for run in runs]
     landed = [receipt for receipt in applied if receipt.committed]
     summarize("landed", started, applied, landed)

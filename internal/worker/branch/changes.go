@@ -24,7 +24,7 @@ func (b *Branch) Origin() uint64 {
 func (b *Branch) DependOnPast(path string) error {
 	return b.do(nil, "read the history of", path, func() error {
 		if b.checkPath(path) != nil || !b.rules.CanRead(path) {
-			return nil //nolint:nilerr // nothing of it is shown
+			return nil // nothing of it is shown
 		}
 		defer b.liftQuota()()
 		e, err := b.find(path, excusable)
