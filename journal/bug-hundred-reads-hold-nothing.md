@@ -1,0 +1,7 @@
+# A run with 110 reads did not reserve
+
+- **Found by.** A tester of the whole cluster under load and faults, a model that wrote none of the code, found it at 9887434.
+- **How it showed.** The manual says that a hundred are enough.
+- **Cause.** The threshold was 128.
+- **Fix.** It is 100.
+- **Test.** [faults/load/hundred-reads-hold-nothing.sh](../faults/load/hundred-reads-hold-nothing.sh), which fails at 9887434.
