@@ -141,6 +141,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Clients gave up in a rolling restart](bug-rolling-restart-gives-up.md) | clients | fixed |
 | [`exec` into `head` froze its command](bug-exec-closed-pipe.md) | clients | fixed |
 | [`branch close` hung behind a reservation](bug-close-waits-for-reservation.md) | clients | fixed |
+| [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
+| ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [A store said `up` before it had rebuilt](bug-store-up-before-rebuilt.md) | disks | fixed |
 | [A log that nobody needed was never trimmed](bug-log-never-trimmed.md) | disks | fixed |
 | [Removing a sequencer beside a full one stopped all commits](bug-removal-beside-full-disk-stops-commits.md) | disks | fixed |

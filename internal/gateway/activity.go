@@ -104,7 +104,8 @@ func activityOf(samples []useSample, tenants []*api.Tenant, shown func(tenant st
 				activity.Steps[i].Commits += commits
 			}
 		}
-		if worked || did.Commits+did.Refused > 0 || did.CpuShare > 0 {
+		// A sandbox that waits in the pool takes a little CPU too, and under a thousandth of a core is no work.
+		if worked || did.Commits+did.Refused > 0 || did.CpuShare > float64(activity.SpanMs) {
 			did.Entitlement = float64(max(tenant.Weight, 1))
 		}
 		if cost, cpu, weight = cost+did.CommitShare, cpu+did.CpuShare, weight+did.Entitlement; shown(tenant.Name) {

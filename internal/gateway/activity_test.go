@@ -29,3 +29,14 @@ func TestActivityCoversTheLastMinuteAndTheWholeCluster(t *testing.T) {
 		t.Errorf("got %v, want %v", activity, want)
 	}
 }
+
+func TestAPooledSandboxDoesNotEntitleAnIdleTenant(t *testing.T) {
+	samples := []useSample{
+		{at: time.Unix(0, 0), settled: true},
+		{at: time.Unix(60, 0), settled: true, tenants: map[string]*pb.TenantUse{"busy": {Commits: 1}, "idle": {CpuUs: 1000}}},
+	}
+	activity := activityOf(samples, []*api.Tenant{{Name: "busy"}, {Name: "idle"}}, func(string) bool { return true })
+	if got := activity.Tenants[0].Entitlement; got != 1 {
+		t.Errorf("the only tenant with work is entitled to %v", got)
+	}
+}

@@ -74,15 +74,22 @@ func adviceFor(path string, races []race, has policy.Match, settled bool) advice
 	var best merge.Rule
 	var spared []race
 	// Of equally good rules, the earlier knows more about the file.
-	for _, rule := range []merge.Rule{has.RuleWithoutChecks(), policy.Suggest(path), {Kind: merge.Append}, {Kind: merge.Keys, Format: merge.KeyValue}, {Kind: merge.Lines}} {
-		if rule.Kind == merge.None {
-			continue
-		}
-		if those := slices.DeleteFunc(slices.Clone(races), func(r race) bool { return !r.spares(rule) }); len(those) > len(spared) {
+	suggested := policy.Suggest(path)
+	rules := []merge.Rule{has.RuleWithoutChecks(), suggested}
+	if suggested.Kind != merge.Keys { // a rule that does not know a manifest or lockfile would merge what must conflict
+		rules = append(rules, merge.Rule{Kind: merge.Append}, merge.Rule{Kind: merge.Keys, Format: merge.KeyValue}, merge.Rule{Kind: merge.Lines})
+	}
+	sparedBy := func(rule merge.Rule) []race {
+		return slices.DeleteFunc(slices.Clone(races), func(r race) bool { return rule.Kind == merge.None || !r.spares(rule) })
+	}
+	for _, rule := range rules {
+		if those := sparedBy(rule); len(those) > len(spared) {
 			best, spared = rule, those
 		}
 	}
-	if 2*len(spared) < len(races) {
+	if suggested.Checked = true; 2*len(spared) < len(races) && has.Check == "" && 2*len(sparedBy(suggested)) >= len(races) {
+		return advice{Text: "The file cannot tell whether these changes agree. Give its rule a check, such as the one that `branchyard policy suggest` offers."}
+	} else if 2*len(spared) < len(races) {
 		return advice{Text: whyNoRule(races)}
 	}
 	readers := slices.ContainsFunc(spared, func(r race) bool { return r.loser == nil && !r.loserUnknown })
@@ -101,7 +108,7 @@ func adviceFor(path string, races []race, has policy.Match, settled bool) advice
 	}
 	text := fmt.Sprintf("The rule %q spares %d of %d conflicts tried", best.Kind, len(spared), len(races))
 	if readers {
-		declaration.Readers, text = "tolerate", text+", if readers may see an older copy"
+		declaration.Readers, text = "tolerate", text+", if readers may see an older copy. It does not spare a run that would have written the file, and found no need to once it had lost"
 	}
 	return advice{text + ".", policy.Render([]policy.Declaration{declaration})}
 }

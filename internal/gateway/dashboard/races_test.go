@@ -80,3 +80,18 @@ func TestAdviceForRunsThatOnlyRead(t *testing.T) {
 		t.Errorf("the advised policy gives %+v, %v", match, err)
 	}
 }
+
+func TestAdviceForDependencyFilesIsACheckAndNeverAnotherRule(t *testing.T) {
+	for path, sides := range map[string][3]string{
+		"go.mod":           {"module m\n\nrequire (\n\ta.com/a v1.0.0\n)\n", "module m\n\nrequire (\n\ta.com/a v1.0.0\n\tb.com/b v1.0.0\n)\n", "module m\n\nrequire (\n\ta.com/a v1.0.0\n\tb.com/b v1.0.0\n\tc.com/c v1.0.0\n)\n"},
+		"requirements.txt": {"a==1\n", "a==1\nb==1\n", "a==1\nb==1\nc==1\n"},
+	} {
+		diff := func(i int) *api.FileDiff {
+			return &api.FileDiff{Before: &api.File{Data: []byte(sides[i])}, After: &api.File{Data: []byte(sides[i+1])}}
+		}
+		got := adviceFor(path, []race{{winner: diff(0), loser: diff(1)}}, policy.Match{Rule: policy.Suggest(path)}, false)
+		if got.Policy != "" || !strings.Contains(got.Text, "check") {
+			t.Errorf("the advice for %s is %+v", path, got)
+		}
+	}
+}
