@@ -12,6 +12,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
 | [side-by-side](side-by-side.md) | How does today's version compare with those two? |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 9887434 cost? |
 | **Ordering** | |
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
 | [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
@@ -199,7 +200,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Long runs were killed for a flood](bug-long-runs-killed-beside-flood.md) | load | fixed |
 | [A jam with idle workers starved long readers](bug-jam-with-idle-workers.md) | load | fixed |
 | [A pause killed a holder that could be aborted](bug-pause-kills-abortable-holder.md) | load | fixed |
-| [A run with 110 reads did not reserve](bug-hundred-reads-hold-nothing.md) | load | fixed |
+| [A run with 110 reads did not reserve](bug-hundred-reads-hold-nothing.md) | load | open |
 | [The read quota is counted for each attempt](bug-read-quota-per-attempt.md) | load | open |
 | [A detached run is not restarted after the gateways have been](bug-no-restart-after-gateway-restart.md) | load | open |
 | [An import dies with its gateway](bug-import-dies-with-gateway.md) | load | open |

@@ -34,7 +34,7 @@ type Policy struct {
 }
 
 // A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
-const manyReads, readsPerWrite = 100, 8
+const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
