@@ -198,7 +198,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A hung run came to reserve](bug-hung-run-reserves.md) | load | fixed |
 | [A tenant's only run was refused](bug-lone-run-refused.md) | load | fixed |
 | [Long runs were killed for a flood](bug-long-runs-killed-beside-flood.md) | load | fixed |
-| [A jam with idle workers starved long readers](bug-jam-with-idle-workers.md) | load | fixed |
+| [A jam with idle workers starved long readers](bug-jam-with-idle-workers.md) | load | open |
 | [A pause killed a holder that could be aborted](bug-pause-kills-abortable-holder.md) | load | fixed |
 | [A run with 110 reads did not reserve](bug-hundred-reads-hold-nothing.md) | load | open |
 | [The read quota is counted for each attempt](bug-read-quota-per-attempt.md) | load | open |
