@@ -157,7 +157,12 @@ func (s *server) setAside(cause error) error {
 	aside := filepath.Join(s.node.Dir, fmt.Sprint(damagedPrefix, time.Now().UnixNano()))
 	s.node.Log.Error("setting damaged data aside, and rebuilding it", "folder", aside, "error", cause)
 	s.metrics.setAside.Inc()
-	return vfs.Default.Rename(filepath.Join(s.node.Dir, dataDir), aside)
+	dir := filepath.Join(s.node.Dir, dataDir)
+	if err := vfs.Default.Rename(dir, aside); err != nil {
+		return err
+	}
+	s.complain("keeping the bodies that were set aside", replica.InheritSegments(vfs.Default, aside, dir))
+	return nil
 }
 
 func (s *server) config() *pb.Config { return s.link.Load().Config() }

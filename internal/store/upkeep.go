@@ -188,6 +188,7 @@ func (s *server) collect(ctx context.Context, r *replica.Replica) {
 		}
 		collection, err := r.NewCollection(shard.Shard)
 		if err == nil {
+			collection.MayWrite = func() bool { return s.room() != disk.Full }
 			err = s.pace(ctx, r, false, collection.Step)
 		}
 		s.complain("collecting garbage", err)

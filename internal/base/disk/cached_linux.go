@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"syscall"
 	"unsafe"
 
@@ -21,4 +22,13 @@ func ReadCached(file vfs.File, p []byte, offset int64) bool {
 	vector.SetLen(len(p))
 	read, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(read) == len(p)
+}
+
+// Uncache has a file that was just synced read from the disk from now on. After a sync has failed, in this process
+// or an earlier one, Linux keeps pages readable that the disk never got.
+func Uncache(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return os.NewSyscallError("fadvise", unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 }

@@ -55,6 +55,7 @@ func (l *Leader) end(r *run, end *pb.End, e effects) {
 	if l.logged += excess; !r.Operators {
 		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
 	}
+	end.MarksReverts = true
 	l.state.applyEnd(end, e)
 	kind := l.slabs.endKinds.next()
 	kind.End = end

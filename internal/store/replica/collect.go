@@ -23,6 +23,9 @@ const receiptSteps = 64
 // Each name keeps its newest change at the horizon, even if that is a deletion. A rebuild only adds rows,
 // so without it an older change on the receiving replica would come back to life.
 type Collection struct {
+	// MayWrite reports whether the disk has room for more bodies.
+	MayWrite func() bool
+
 	replica *Replica
 	shard   *shard
 	at      position
@@ -34,6 +37,9 @@ type Collection struct {
 	passed   bool
 	// A staged body outlives its own row while later ones have deltas against it, and goes with the last of them.
 	kept, freed delta.Base
+	// keptDelta is that of the newest change at the horizon, until what it removed from its base has been erased.
+	keptDelta []byte
+	erasures  []erasure
 
 	// Runs that ended below this version lose their output and kept changes. It is the horizon of the pass
 	// before, which leaves a caller time to read what its run printed, however little is retained.
@@ -41,6 +47,9 @@ type Collection struct {
 	walked       bool // only receipts are left
 	receiptSteps int
 }
+
+// An erasure is a base to blank, and an older row that uses it. The row goes afterwards, so a pass that fails leaves the task to the next.
+type erasure struct{ delta, row []byte }
 
 // NewCollection starts a pass. From now on, peers that are copying the shard from before its horizon fail.
 func (r *Replica) NewCollection(number uint32) (*Collection, error) {
@@ -63,7 +72,7 @@ func (r *Replica) NewCollection(number uint32) (*Collection, error) {
 	if err := r.settle(s); err != nil {
 		return nil, err
 	}
-	c, batch := &Collection{replica: r, shard: s, at: *at, expired: expired}, r.db.NewBatch()
+	c, batch := &Collection{MayWrite: func() bool { return true }, replica: r, shard: s, at: *at, expired: expired}, r.db.NewBatch()
 	return c, c.commit(batch, cmp.Or(
 		c.deleteRange(batch, tableKey(number, tableStaged), serialKey(number, tableStaged, at.oldestLive)),
 		c.deleteRange(batch, historyKey(number, 0), historyKey(number, at.horizon))))
@@ -146,7 +155,32 @@ func (c *Collection) stepRows() (done bool, err error) {
 			return true, nil
 		})
 	}
+	if err == nil {
+		c.erase(batch)
+	}
 	return done, c.commit(batch, err)
+}
+
+// erase writes bases again without the bytes that only collected versions had. A disk that is too full for that must still be freed.
+func (c *Collection) erase(batch *pebble.Batch) {
+	var pieces []*pb.Piece
+	var rows [][]byte
+	for _, e := range c.erasures {
+		base := delta.BaseOf(e.delta)
+		id := pieceID{base.Serial, c.shard.number, uint32(base.Ordinal), 0}
+		data, err := c.replica.readPiece(id)
+		if err != nil {
+			continue
+		} else if blanked, err := delta.Blank(data, e.delta); err == nil && !bytes.Equal(blanked, data) {
+			pieces = append(pieces, id.piece(blanked))
+		}
+		rows = append(rows, e.row)
+	}
+	if c.erasures = nil; len(pieces) == 0 || c.MayWrite() && c.replica.Restore(pieces) == nil {
+		for _, row := range rows {
+			_ = batch.Delete(row, nil)
+		}
+	}
 }
 
 func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
@@ -167,8 +201,13 @@ func (c *Collection) visitName(batch *pebble.Batch, key, value []byte) error {
 	} else if visible && version >= c.keepFrom {
 		return nil
 	}
+	base := delta.Under(row.Entry)
+	if visible && base.Is(c.kept) && len(c.keptDelta) > 0 {
+		c.erasures, c.keptDelta = append(c.erasures, erasure{c.keptDelta, bytes.Clone(key)}), nil
+		return nil
+	}
 	_ = batch.Delete(key, nil)
-	if base := delta.Under(row.Entry); !base.Is(c.kept) && !base.Is(c.freed) {
+	if !base.Is(c.kept) && !base.Is(c.freed) {
 		c.freed = base
 		piecesOf(c.shard.number, base.Body(), func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
 	}
@@ -181,6 +220,7 @@ func (c *Collection) keepNewest(batch *pebble.Batch, entry *pb.Entry) error {
 		c.keepFrom = entry.BaseVersion
 	}
 	number := c.shard.number
+	c.keptDelta = bytes.Clone(entry.Body.GetDelta())
 	switch space, text := parseGroup(c.group); {
 	case space == pb.Space_MAILBOXES:
 		return c.deleteRange(batch, messageKey(number, text, 0), messageKey(number, text, entry.Oldest))

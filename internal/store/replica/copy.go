@@ -83,7 +83,7 @@ func (b *Rebuild) Target() uint64 {
 	return b.target.index
 }
 
-// Missing returns the page's pieces that the store lacks. Restore them before Add.
+// Missing returns the page's pieces that the store lacks. Restore them before Add. It takes those that lie staged as they are.
 func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
 	if len(page.Pieces) == 0 {
 		return nil, nil
@@ -100,7 +100,10 @@ func (b *Rebuild) Missing(page *pb.CopyReply) (missing []*pb.Piece, err error) {
 			missing = append(missing, piece)
 		}
 	}
-	return missing, rows.Close()
+	if err := rows.Close(); err != nil {
+		return nil, err
+	}
+	return b.adoptStaged(missing)
 }
 
 // Add merges in a page, and reports whether it was the last. After an error, the rebuild is where it was.
@@ -167,4 +170,35 @@ func (b *Rebuild) dropCollected(batch *pebble.Batch, key, value []byte) error {
 		piecesOf(b.shard.number, body, func(id pieceID) { _ = batch.Delete(id.key(tablePieces), nil) })
 	}
 	return err
+}
+
+// adoptStaged gives committed rows to the pieces that are staged and sound, and returns the others.
+func (b *Rebuild) adoptStaged(pieces []*pb.Piece) (others []*pb.Piece, err error) {
+	r, sound := b.replica, map[pieceID]bool{}
+	for _, piece := range pieces {
+		at, found, err := r.locate(idOf(piece))
+		if err != nil {
+			return nil, err
+		} else if found {
+			_, sound[idOf(piece)] = r.segments.read(idOf(piece), at, nil)
+		}
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if len(sound) == 0 || !b.shard.at.Load().sameTenure(b.began) {
+		return pieces, nil
+	}
+	batch := r.db.NewBatch()
+	for _, piece := range pieces {
+		// A scrub may have moved it meanwhile, or a collection have deleted it.
+		at, found, err := r.locate(idOf(piece))
+		if err != nil {
+			return nil, errors.Join(err, batch.Close())
+		} else if found && sound[idOf(piece)] {
+			_ = batch.Set(idOf(piece).key(tablePieces), at.encode(), nil)
+		} else {
+			others = append(others, piece)
+		}
+	}
+	return others, r.commit(batch)
 }

@@ -90,6 +90,20 @@ func openSegments(fs vfs.FS, dir string, limit uint32) (*segments, error) {
 	return s, nil
 }
 
+// InheritSegments gives a new replica's folder the segments of a damaged one, as second names that take no room.
+// No replica writes to an old segment. The new one finds their sound records as staged pieces, and need not fetch those.
+func InheritSegments(fs vfs.FS, damaged, dir string) error {
+	from, to := fs.PathJoin(damaged, "bodies"), fs.PathJoin(dir, "bodies")
+	names, err := fs.List(from)
+	err = cmp.Or(err, disk.MakeDir(fs, to))
+	for _, name := range names {
+		if err == nil {
+			err = fs.Link(fs.PathJoin(from, name), fs.PathJoin(to, name))
+		}
+	}
+	return cmp.Or(err, disk.SyncDir(fs, to))
+}
+
 func (s *segments) path(number uint32) string {
 	return s.fs.PathJoin(s.dir, fmt.Sprintf("%010d.segment", number))
 }
@@ -234,7 +248,7 @@ func (s *segments) recover(from location, yield func(pieceID, location)) error {
 		if number == from.segment {
 			at.offset = from.offset
 		}
-		if err := s.file(number).SyncData(); err != nil {
+		if err := cmp.Or(s.file(number).SyncData(), disk.Uncache(s.file(number))); err != nil {
 			return err
 		}
 		reader := bufio.NewReaderSize(io.NewSectionReader(s.file(number), int64(at.offset), math.MaxUint32), 256<<10)

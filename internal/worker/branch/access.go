@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -85,10 +86,21 @@ func (b *Branch) spend(count int, name string) error {
 	if b.canSpend(count) {
 		return nil
 	}
+	return b.passQuota(name)
+}
+
+// count notes a key that the attempt has read. Over a run's attempts, each uses up the quota once.
+func (b *Branch) count(key keys.Key) {
+	if b.readCount++; b.options.Counted != nil && b.options.MaxReads > 0 {
+		b.options.Counted[key] = struct{}{}
+	}
+}
+
+func (b *Branch) passQuota(name string) error {
 	reader := "the agent"
 	if b.program != nil {
 		reader = fmt.Sprintf("%q", b.program())
 	}
-	return b.fail(withErrno(fmt.Errorf("%w: %s read %q, which passes the %d keys that one attempt of tenant %s may read",
+	return b.fail(withErrno(fmt.Errorf("%w: %s read %q, which passes the %d keys that one run of tenant %s may read",
 		ErrReadQuota, reader, name, b.options.MaxReads, b.options.Tenant.GetName()), syscall.EDQUOT))
 }

@@ -77,9 +77,11 @@ type Options struct {
 	RunsChecks bool
 	// Oversize lets the effects pass the limits of one commit, for a caller that will Split them.
 	Oversize bool
-	// MaxReads is how many keys the attempt may read. Zero means no quota.
+	// MaxReads is how many keys the run may read. Zero means no quota.
 	MaxReads int
-	Guard    Guard
+	// Counted, if set, has the keys that the run's attempts have read so far. The branch adds its own.
+	Counted map[keys.Key]struct{}
+	Guard   Guard
 	// Memory bounds what all the tenant's branches hold together.
 	Memory memorypool.Share
 	// Charge, if set, hears of the CPU time spent parsing, diffing and merging.
@@ -129,6 +131,7 @@ type Branch struct {
 	space space
 	guard guardState
 	pause pause
+	times times
 
 	// What a repair has yet to read again, and the names whose writes it dropped.
 	owed, dropped map[string]bool
@@ -217,7 +220,11 @@ func (b *Branch) leave() {
 func call[T any](b *Branch, program func() string, verb, name string, body func() (T, error)) (result T, err error) {
 	defer b.leave()
 	if err = b.enter(program); err == nil {
+		counted := len(b.options.Counted)
 		result, err = body()
+		if total := len(b.options.Counted); total > counted && total > b.options.MaxReads {
+			result, err = *new(T), b.passQuota(name)
+		}
 	}
 	if err != nil {
 		err = &fs.PathError{Op: verb, Path: name, Err: err}

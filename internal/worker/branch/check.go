@@ -47,7 +47,7 @@ func (b *Branch) inherit(from *Branch) error {
 	b.moveTo(from.version)
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
-	b.excused = map[string]bool{}
+	b.excused, b.times.builds = map[string]bool{}, from.times.builds
 	for _, path := range from.sealed.Excused {
 		b.excused[path] = true
 	}
@@ -82,6 +82,7 @@ func (b *Branch) inherit(from *Branch) error {
 			return err
 		}
 	}
+	b.times.lastWritten, b.times.latestNs = from.times.lastWritten, from.times.latestNs
 	return nil
 }
 

@@ -111,7 +111,7 @@ func (b *Branch) record(key keys.Key, name string) {
 		b.otherNames = map[keys.Key]string{}
 	}
 	b.otherReads, b.otherNames[key] = append(b.otherReads, key), name
-	b.readCount++
+	b.count(key)
 }
 
 // stored passes on the result of a store read, and fails the branch on an error.

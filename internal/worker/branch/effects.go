@@ -27,6 +27,9 @@ type Effects struct {
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64
 
+	// Builds says that a file may have been built from others, so that its time matters.
+	Builds bool
+
 	// WritePrefixes are the tenant's, as they were when the changes were held against them.
 	WritePrefixes []string
 
@@ -82,6 +85,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	s.gatherReads()
 	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
 	effects.WritePrefixes = b.rules.Tenant.GetWritePrefixes()
+	effects.Builds = b.times.builds && len(effects.Contents)+len(effects.Merged) > 0
 	effects.LoggedBytes += b.space.values
 	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
 		return nil, err

@@ -116,7 +116,7 @@ func (b *Branch) checkRoomFor(entries, bytes int) error {
 // rely records a read of File(path).
 func (b *Branch) rely(e *entry, level reliance) {
 	if e.reliance == unread {
-		b.readCount++
+		b.count(keys.File(e.path))
 	}
 	e.reliance = max(e.reliance, b.raised(level))
 }
@@ -143,7 +143,7 @@ func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 	}
 	if !e.dirRead {
 		e.dirRead = true
-		b.readCount++
+		b.count(keys.Dir(path))
 	}
 }
 
@@ -335,7 +335,7 @@ func (b *Branch) names(dir string) ([]Entry, error) {
 			return nil, b.fail(err)
 		}
 		e.listing, e.listedAt, e.namesRead = listing, b.version, true
-		b.readCount++
+		b.count(keys.Names(dir))
 	}
 	delete(b.owed, dir+"/")
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"syscall"
-	"time"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/base/rope"
@@ -66,21 +65,6 @@ func (f *file) info() agent.Info {
 	return info
 }
 
-// commitTime is the time that the file is committed with. Build tools take an equal size and time to mean
-// equal content, and some count in whole seconds. So it is later than the time of the file that it
-// replaces, whatever the clocks or the agent say, and in a later second if the size is the same.
-func (f *file) commitTime() int64 {
-	if f.entry == nil || !f.entry.wasFile() {
-		return f.writtenNs
-	}
-	base := f.entry.base
-	earliest := base.MtimeNs + 1
-	if int64(base.Size) == f.size() {
-		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano()
-	}
-	return max(f.writtenNs, earliest)
-}
-
 // touch records that the branch changed a file's content.
 func (b *Branch) touch(f *file) {
 	f.mtimeNs = 0
@@ -88,7 +72,7 @@ func (b *Branch) touch(f *file) {
 }
 
 func (b *Branch) markChanged(f *file) {
-	f.writtenNs = max(b.world.Now().UnixNano(), f.writtenNs+1)
+	f.writtenNs = b.times.stamp(f, b.world.Now())
 	f.edit = nil
 	if f.entry != nil {
 		f.entry.changed = true

@@ -28,6 +28,7 @@ func (f FS) Stat(path string) (agent.Info, error) {
 		if err != nil {
 			return agent.Info{}, err
 		}
+		f.Branch.times.noteShown(e)
 		return f.Branch.info(e)
 	})
 }
@@ -44,6 +45,7 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 		if err != nil {
 			return err
 		}
+		f.Branch.times.noteShown(found.entry)
 		return body(found)
 	})
 }

@@ -36,7 +36,7 @@ func (j *Job) claim(marker, done string) error {
 	case err != nil:
 		return err
 	case by != "":
-		return fmt.Errorf("run %s has %s already, so %w", by, done, ErrAlreadyDone)
+		return alreadyDone(by, done)
 	}
 	return j.Branch.SetMarker(marker, j.Run)
 }
@@ -64,5 +64,58 @@ func (j *Job) checkUnmarked(ctx context.Context, kept *pb.End) error {
 	if undoneBy, err := j.Branch.Marker(revertedMarker(apply.Version)); err != nil || undoneBy != "" {
 		return err
 	}
-	return fmt.Errorf("run %s has applied the changes of run %s already, so %w", apply.Id, kept.Receipt.Id, ErrAlreadyDone)
+	return alreadyDone(apply.Id, "applied the changes of run "+kept.Receipt.Id)
+}
+
+// unmarkedReverts returns, for each version from first on, the later commits that undid it before there were markers.
+// Only their summaries tell. It reads no further than the first commit that is known to be from a time with markers.
+func (j *Job) unmarkedReverts(ctx context.Context, first uint64) (map[uint64][]*api.Receipt, error) {
+	reverts := map[uint64][]*api.Receipt{}
+	byID, byTenant := map[string]uint64{}, map[string][]uint64{}
+	for end, err := range j.History.Commits(ctx, j.Tenant.Name, first, j.Branch.Version()) {
+		if err != nil {
+			return nil, err
+		} else if end.MarksReverts || end.ChargedBytes > 0 {
+			break
+		}
+		receipt := end.Receipt
+		var tenant string
+		var since uint64
+		if _, err := fmt.Sscanf(receipt.Summary, "revert tenant %s since version %d", &tenant, &since); err == nil {
+			for _, version := range byTenant[tenant] {
+				if since < version && version <= receipt.Fork {
+					reverts[version] = append(reverts[version], receipt)
+				}
+			}
+		} else if id, ok := strings.CutPrefix(receipt.Summary, "revert "); ok && byID[id] != 0 {
+			reverts[byID[id]] = append(reverts[byID[id]], receipt)
+		}
+		byID[receipt.Id], byTenant[receipt.Tenant] = receipt.Version, append(byTenant[receipt.Tenant], receipt.Version)
+	}
+	return reverts, nil
+}
+
+// claimRevert is claim for undoing a version.
+func (j *Job) claimRevert(version uint64, unmarked map[uint64][]*api.Receipt) error {
+	done := fmt.Sprintf("reverted version %d", version)
+	if by, err := j.revertedBy(version, unmarked); err != nil {
+		return err
+	} else if by != "" {
+		return alreadyDone(by, done)
+	}
+	return j.claim(revertedMarker(version), done)
+}
+
+// revertedBy returns the run whose undoing of a version still stands, if there is one.
+func (j *Job) revertedBy(version uint64, unmarked map[uint64][]*api.Receipt) (string, error) {
+	for _, revert := range unmarked[version] {
+		if by, err := j.revertedBy(revert.Version, unmarked); err != nil || by == "" {
+			return revert.Id, err
+		}
+	}
+	return j.Branch.Marker(revertedMarker(version))
+}
+
+func alreadyDone(by, done string) error {
+	return fmt.Errorf("run %s has %s already, so %w", by, done, ErrAlreadyDone)
 }

@@ -25,10 +25,14 @@ func (j *Job) Revert(ctx context.Context, revert *api.Revert) error {
 	}
 	u := &undoer{Job: j, ctx: ctx}
 	u.bulk = bulk{undoer: u, start: j.History.At(j.Tenant.Name, versions[0]-1), head: j.Branch.Version(), chosen: map[uint64]map[int][]bool{}}
+	unmarked, err := j.unmarkedReverts(ctx, versions[0])
+	if err != nil {
+		return err
+	}
 	var skipped error
 	undone := false
 	for _, version := range slices.Backward(versions) {
-		switch err := j.claim(revertedMarker(version), fmt.Sprintf("reverted version %d", version)); {
+		switch err := j.claimRevert(version, unmarked); {
 		case errors.Is(err, ErrAlreadyDone):
 			skipped = err
 			continue

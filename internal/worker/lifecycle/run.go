@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
@@ -26,6 +27,8 @@ type Run struct {
 	request *pb.Execute
 	spec    *api.RunSpec
 	script  *script.Script
+	// counted has the keys on which the read quota has been spent.
+	counted map[keys.Key]struct{}
 
 	// lease ends when the worker is given up for lost. ctx also ends when the run is killed.
 	lease, ctx  context.Context

@@ -61,7 +61,10 @@ func (r *Run) play() error {
 		return s.because(err)
 	}
 	options := r.branchOptions(version)
-	options.Guard = s.guard()
+	if r.counted == nil {
+		r.counted = map[keys.Key]struct{}{}
+	}
+	options.Guard, options.Counted = s.guard(), r.counted
 	s.branch = branch.New(s.ctx, world{r, s.stop}, options)
 	defer s.branch.Close()
 	s.watch.start(s)

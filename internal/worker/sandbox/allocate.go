@@ -40,7 +40,9 @@ func (p *allocationPace) admit(bytes uint64, allow func() error) {
 type (
 	heldCall struct {
 		id        uint64
-		_         [3]uint64
+		_         uint64
+		number    int32
+		_         [3]uint32
 		arguments [6]uint64
 	}
 	verdict struct {
@@ -67,7 +69,9 @@ func paceAllocations(listener int, pace *allocationPace) (*os.File, error) {
 	calls.raw, _ = calls.SyscallConn() // fails only for a nil file
 	go func() {
 		for call, ok := calls.next(); ok; call, ok = calls.next() {
-			if bytes := call.arguments[3]; int64(bytes) > largestAllocation {
+			if bytes := call.arguments[3]; call.number != unix.SYS_FALLOCATE {
+				_ = calls.answer(verdict{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE})
+			} else if int64(bytes) > largestAllocation {
 				_ = calls.answer(verdict{id: call.id, errno: -int32(unix.EOPNOTSUPP)})
 			} else {
 				pace.admit(uint64(max(int64(bytes), 0)), func() error {

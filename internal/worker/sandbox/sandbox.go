@@ -48,7 +48,7 @@ type sandbox struct {
 	// device is nil in a sandbox that has no mount.
 	device    *mount.Device
 	arguments arguments
-	// heldCalls is nil until a program has called fallocate.
+	// heldCalls is nil until a program has called fallocate or sendmsg.
 	heldCalls *os.File
 	pace      *allocationPace
 	// sockets are in the order of the Ready message.
@@ -183,6 +183,9 @@ func (s *sandbox) setUp() (err error) {
 func (s *sandbox) clean() (err error) {
 	if s.exited.UsedNamespaces {
 		return errors.New("the sandbox's network or IPC namespace was used")
+	}
+	if s.heldCalls != nil || !s.setup.HoldAllocations {
+		return errors.New("another sandbox may have been sent a descriptor that leads into this one")
 	}
 	if s.device != nil {
 		if err := s.device.Sweep(); err != nil {

@@ -128,6 +128,16 @@ func Apply(content, base, delta []byte) ([]byte, error) {
 	return content, err
 }
 
+// Blank returns a base with zeros in place of the bytes that a delta skips. It and every later delta make the same of that.
+func Blank(base, delta []byte) ([]byte, error) {
+	if BaseOf(delta).Size != uint64(len(base)) {
+		return nil, ErrInvalid
+	}
+	blanked := make([]byte, len(base))
+	_, err := walk(delta, func(kept span, _ []byte) { copy(blanked[kept.from:], base[kept.from:][:kept.length]) })
+	return blanked, err
+}
+
 // Advance is Apply for a caller that has, in place of the base, an earlier version of the file with its content.
 func Advance(earlier *pb.Entry, delta []byte) ([]byte, error) {
 	base, had, err := spansOf(make([]span, 0, usualSpans), earlier)

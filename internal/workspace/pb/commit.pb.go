@@ -434,7 +434,9 @@ type End struct {
 	// Whatever the run printed never reached the stores.
 	OutputLost bool `protobuf:"varint,11,opt,name=output_lost,json=outputLost,proto3" json:"output_lost,omitempty"`
 	// Never logged. A store sets it in place of the output and kept changes, once the horizon has passed head.
-	Collected     bool `protobuf:"varint,12,opt,name=collected,proto3" json:"collected,omitempty"`
+	Collected bool `protobuf:"varint,12,opt,name=collected,proto3" json:"collected,omitempty"`
+	// Always set. From the first record that has it, every revert has left a marker.
+	MarksReverts  bool `protobuf:"varint,13,opt,name=marks_reverts,json=marksReverts,proto3" json:"marks_reverts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -528,6 +530,13 @@ func (x *End) GetOutputLost() bool {
 func (x *End) GetCollected() bool {
 	if x != nil {
 		return x.Collected
+	}
+	return false
+}
+
+func (x *End) GetMarksReverts() bool {
+	if x != nil {
+		return x.MarksReverts
 	}
 	return false
 }
@@ -649,7 +658,7 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x01(\rR\x06chunks\x12\x1b\n" +
 	"\x06policy\x18\a \x01(\tH\x00R\x06policy\x88\x01\x01\x126\n" +
 	"\bsearches\x18\x14 \x03(\v2\x1a.branchyard.cluster.SearchR\bsearchesB\t\n" +
-	"\a_policy\"\xea\x02\n" +
+	"\a_policy\"\x8f\x03\n" +
 	"\x03End\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x122\n" +
@@ -661,7 +670,8 @@ const file_branchyard_cluster_commit_proto_rawDesc = "" +
 	" \x01(\x04R\fchargedBytes\x12\x1f\n" +
 	"\voutput_lost\x18\v \x01(\bR\n" +
 	"outputLost\x12\x1c\n" +
-	"\tcollected\x18\f \x01(\bR\tcollected\"\x87\x01\n" +
+	"\tcollected\x18\f \x01(\bR\tcollected\x12#\n" +
+	"\rmarks_reverts\x18\r \x01(\bR\fmarksReverts\"\x87\x01\n" +
 	"\x05Chunk\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +

@@ -146,6 +146,7 @@ func (m *End) CloneVT() *End {
 	r.ChargedBytes = m.ChargedBytes
 	r.OutputLost = m.OutputLost
 	r.Collected = m.Collected
+	r.MarksReverts = m.MarksReverts
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
@@ -379,6 +380,9 @@ func (this *End) EqualVT(that *End) bool {
 		return false
 	}
 	if this.Collected != that.Collected {
+		return false
+	}
+	if this.MarksReverts != that.MarksReverts {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -736,6 +740,16 @@ func (m *End) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarksReverts {
+		i--
+		if m.MarksReverts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Collected {
 		i--
 		if m.Collected {
@@ -1044,6 +1058,9 @@ func (m *End) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Collected {
+		n += 2
+	}
+	if m.MarksReverts {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2165,6 +2182,26 @@ func (m *End) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Collected = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksReverts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksReverts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3412,6 +3449,26 @@ func (m *End) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Collected = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksReverts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksReverts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

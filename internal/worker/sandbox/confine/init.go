@@ -28,6 +28,8 @@ type initProcess struct {
 	// start is a buffer for Start messages.
 	start            []uintptr
 	arena, pageBytes uintptr
+	// password is what the seccomp filter knows init's calls by.
+	password uintptr
 
 	// Init carries out detach, setUp and open once, furnish for new scratch space, and clear to be rid of it.
 	// Each program's process carries out enter.
@@ -317,7 +319,7 @@ func (n *initProcess) send(count int, failure string) {
 func (n *initProcess) exchange(number, pieceCount, rightsBytes, flags uintptr) int {
 	n.header.pieces, n.header.pieceCount = uintptr(unsafe.Pointer(&n.pieces)), pieceCount
 	n.header.rights, n.header.rightsBytes = uintptr(unsafe.Pointer(&n.rights)), rightsBytes
-	return call(number, uintptr(n.waiting[0].Fd), uintptr(unsafe.Pointer(&n.header)), flags, 0, 0, 0)
+	return call(number, uintptr(n.waiting[0].Fd), uintptr(unsafe.Pointer(&n.header)), flags, 0, 0, n.password)
 }
 
 //go:nosplit

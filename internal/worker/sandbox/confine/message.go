@@ -28,7 +28,7 @@ type Setup struct {
 // Features is the part of a Setup that names no path.
 type Features struct {
 	Mount, Proxy bool
-	// HoldAllocations has each fallocate wait for the worker. Otherwise it is not supported.
+	// HoldAllocations has each fallocate and sendmsg wait for the worker. Otherwise fallocate is not supported.
 	HoldAllocations bool
 	ScratchBytes    uint64
 	FileBytes       uint64

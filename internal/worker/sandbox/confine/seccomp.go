@@ -75,10 +75,11 @@ func buildFilter(password uint64, holdAllocations bool) filter {
 		unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP
 	allow := verdict(unix.SECCOMP_RET_ALLOW)
 
-	allocate := fail(unix.EOPNOTSUPP) // C libraries fall back on writing
+	allocate, send := fail(unix.EOPNOTSUPP), allow // C libraries fall back on writing
 	if holdAllocations {
-		allocate = verdict(unix.SECCOMP_RET_USER_NOTIF)
+		allocate, send = verdict(unix.SECCOMP_RET_USER_NOTIF), verdict(unix.SECCOMP_RET_USER_NOTIF)
 	}
+	ifInit := join(load(sixthArgument), ifEqual(uint32(password), load(sixthArgument+4), ifEqual(uint32(password>>32), allow)))
 
 	socket := load(firstArgument)
 	for _, family := range socketFamilies {
@@ -101,13 +102,15 @@ func buildFilter(password uint64, holdAllocations bool) filter {
 		ifEqual(unix.SYS_FALLOCATE, allocate),
 		ifEqual(unix.SYS_IOCTL, load(secondArgument), ifEqual(reserveSpace, fail(unix.EOPNOTSUPP)),
 			ifEqual(reserveSpace64, fail(unix.EOPNOTSUPP)), ifEqual(zeroRange, fail(unix.EOPNOTSUPP)), allow),
+		// These can pass a descriptor to another sandbox, through a socket in the cache. The worker has to know.
+		ifEqual(unix.SYS_SENDMSG, ifInit, send),
+		ifEqual(unix.SYS_SENDMMSG, send),
 		// These would flush the host's disks. Nothing that a sandbox writes needs it, so they just succeed.
 		ifEqual(unix.SYS_SYNC, fail(0)),
 		ifEqual(unix.SYS_SYNCFS, fail(0)),
 	)
 	for _, call := range initsCalls {
-		secondHalf := join(load(sixthArgument+4), ifEqual(uint32(password>>32), allow))
-		calls = append(calls, ifEqual(call, load(sixthArgument), ifEqual(uint32(password), secondHalf), fail(unix.EPERM))...)
+		calls = append(calls, ifEqual(call, ifInit, fail(unix.EPERM))...)
 	}
 	for _, call := range forbidden {
 		calls = append(calls, ifEqual(call, fail(unix.EPERM))...)

@@ -76,7 +76,7 @@ func planInit(a *arena, features *Features, inherited *inheritance, start []uint
 
 	// What an init writes comes first and together, so that it has few pages of its own.
 	n := &keep(a, []initProcess{{}})[0]
-	n.scratch, n.namespaces = probeScratch(a), probeNamespaces(a, own)
+	n.scratch, n.namespaces, n.password = probeScratch(a), probeNamespaces(a, own), uintptr(password)
 	for i, fd := range []int{inherited.socket, own.children, listener} {
 		n.waiting[i] = unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}
 	}
