@@ -95,6 +95,27 @@ type comparison struct {
 	asserted []string
 	// named is about the size of all the names so far. It can grow as the square of a file's.
 	named int
+	// lost has, once an item has been asked about, how many fewer times each occurs after than before.
+	lost map[string]int
+}
+
+// moved reports whether an item that has left its place is still in the file, as under a new release.
+func (c *comparison) moved(item *format.Node) bool {
+	if c.lost == nil {
+		c.lost = map[string]int{}
+		countItems(c.lost, c.before.root, 1)
+		countItems(c.lost, c.after.root, -1)
+	}
+	return c.lost[item.Key] <= 0
+}
+
+func countItems(counts map[string]int, node *format.Node, each int) {
+	if isItem(node) {
+		counts[node.Key] += each
+	}
+	for _, child := range node.Children {
+		countItems(counts, child, each)
+	}
 }
 
 // spend counts some names, and reports whether the edit could still be small enough to merge.
@@ -300,7 +321,7 @@ func (c *comparison) exchange(path []string, before, after *format.Node, h hunk)
 	for len(gone)+len(added) > 0 && c.spend() {
 		s := &pb.Splice{Offset: uint64(offset)}
 		switch {
-		case len(gone) == 1 && len(added) > 0 && isItem(gone[0]) && isItem(added[0]):
+		case len(gone) == 1 && len(added) > 0 && isItem(gone[0]) && isItem(added[0]) && !c.moved(gone[0]):
 			// An item that is reworded keeps its place before whatever another edit puts after it.
 			s.Remove, s.Insert = uint64(len(c.before.of(gone[0]))), []byte(c.after.of(added[0]))
 			c.add(path, gone[0], added[0], s)

@@ -68,6 +68,16 @@ func TestCases(t *testing.T) {
 	}
 }
 
+// A release that adds an item has not reworded the one that it moves.
+func TestAReleasesOwnItemFollowsThoseCommittedBefore(t *testing.T) {
+	const base, old = "## Unreleased\n\n- a\n", "\n## 1.0.0\n\n- old\n"
+	merged, err := merge.Files(merge.Rule{Kind: merge.Changelog}, []byte(base+old),
+		[]byte("## Unreleased\n\n- second\n\n## 1.1.0\n\n- a\n"+old), []byte(base+"- first\n"+old))
+	if string(merged) != "## Unreleased\n\n- first\n- second\n\n## 1.1.0\n\n- a\n"+old {
+		t.Errorf("got %q, %v", merged, err)
+	}
+}
+
 func TestFilesWithNoFinalLineFeed(t *testing.T) {
 	rule := merge.Rule{Kind: merge.Keys}
 	merged, err := merge.Files(rule, []byte("a=1\nc=1"), []byte("a=1\nc=2"), []byte("a=1\nb=1\nc=1"))
