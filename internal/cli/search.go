@@ -24,7 +24,7 @@ func newSearch() *cobra.Command {
 		Short: "Search a run's branch, and depend only on the result",
 		Long: `Search a run's branch for the lines that match an RE2 pattern. With no pattern, or an empty one, list its files.
 The run conflicts only with commits that change the result. Paths start at the root of the workspace.
-It exits 1 if it finds nothing. From outside a run, use: branchyard run --dry-run -- branchyard search PATTERN`,
+It exits 1 if it finds nothing, and 2 if it could not search. From outside a run, use: branchyard run --dry-run -- branchyard search PATTERN`,
 		Example: "  branchyard search -l 'func Parse' --glob '*.go'",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -41,12 +41,12 @@ It exits 1 if it finds nothing. From outside a run, use: branchyard run --dry-ru
 			query.Path, query.Before, query.After = strings.TrimPrefix(path.Clean("/"+args[1]), "/"), context, context
 			branch, err := agent.Connect()
 			if err != nil {
-				return err
+				return exitError{exitUsage, err}
 			}
 			defer branch.Close()
 			hits, err := branch.Search(query)
 			if err != nil {
-				return err
+				return exitError{exitUsage, err}
 			}
 			return printHits(command, hits, query.Counts)
 		},
@@ -88,5 +88,8 @@ func printHits(command *cobra.Command, hits []agent.Hit, counts bool) error {
 	if len(hits) == 0 {
 		return exitError{code: exitFailed}
 	}
-	return errors.Join(out.Flush(), undecided)
+	if err := errors.Join(out.Flush(), undecided); err != nil {
+		return exitError{exitUsage, err}
+	}
+	return nil
 }

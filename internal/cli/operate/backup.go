@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/internal/base/disk"
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/backup"
@@ -34,6 +38,9 @@ while the cluster serves. History, receipts, tokens and secrets are not saved. F
 				return err
 			}
 			if err := file.CloseAtomicallyReplace(); err != nil {
+				return err
+			}
+			if err := disk.SyncDir(vfs.Default, filepath.Dir(c.Operands[0])); err != nil {
 				return err
 			}
 			return reportBackup(c, "saved", summary)

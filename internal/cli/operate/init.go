@@ -90,6 +90,8 @@ func addMember(cluster *identity.Cluster, role, address string) (identity.Member
 			return identity.Member{}, cli.UsageError("%q does not end in a port from 1 to 65534", address)
 		}
 		host = bare
+	} else if bare, _, err := net.SplitHostPort(address + ":"); err == nil {
+		host = bare // it may be in brackets
 	}
 	if host == "" {
 		return identity.Member{}, cli.UsageError("the address %q has no host", address)

@@ -14,6 +14,8 @@ import (
 // That would hold a busy file to one commit a second, so it is done only where one file can have been built from
 // another: in a branch whose mount has shown several. Any other file may run ahead of the clock, as may a merged one.
 
+const mostFraction = 100 * time.Millisecond
+
 // times is what a branch knows of the order of its writes.
 type times struct {
 	lastWritten *file
@@ -42,7 +44,7 @@ func (t *times) stamp(f *file, now time.Time) int64 {
 }
 
 // isNear reports whether a time is not ahead of the clock by more than one rewrite puts it.
-func isNear(ns int64, now time.Time) bool { return ns <= now.Add(time.Second).UnixNano() }
+func isNear(ns int64, now time.Time) bool { return ns <= now.Add(time.Second+mostFraction).UnixNano() }
 
 // commitTime is the time that the file is committed with. It is later than the time of the file that it
 // replaces, whatever the clocks or the agent say, and in a later second if the size is the same.
@@ -53,7 +55,8 @@ func (f *file) commitTime() int64 {
 	base := f.entry.base
 	earliest := base.MtimeNs + 1
 	if int64(base.Size) == f.size() {
-		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano()
+		// The fraction tells this write from others of the same size, in this branch and in those that share its cache.
+		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano() + f.writtenNs/1000%int64(mostFraction)
 	}
 	return max(f.writtenNs, earliest)
 }

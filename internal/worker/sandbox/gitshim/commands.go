@@ -37,8 +37,16 @@ func (s *shim) diff(args []string) error {
 	if len(ends) > 2 {
 		return errors.New("git diff compares at most two revisions")
 	}
-	if len(ends) == 2 && ends[0] > ends[1] {
-		ends[0], ends[1], a.options = ends[1], ends[0], append(a.options, "-R")
+	switch reversed := slices.Contains(a.options, "-R"); {
+	case len(ends) < 2 || ends[0] <= ends[1]:
+	case strings.Contains(a.revisions[0], "..."): // from their merge base, which is the older
+		ends[0] = ends[1]
+	default:
+		turned := []string{"--src-prefix=b/", "--dst-prefix=a/"}
+		if !reversed {
+			turned = append(turned, "-R")
+		}
+		ends[0], ends[1], a.options = ends[1], ends[0], append(turned, slices.DeleteFunc(a.options, func(option string) bool { return option == "-R" })...)
 	}
 	if len(ends) < 2 {
 		ends = append(ends, agent.Uncommitted)

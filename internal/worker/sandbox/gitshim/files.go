@@ -19,17 +19,24 @@ import (
 // The commands in this file need more than the changed files, and so work on the workspace itself.
 
 // listed returns the files that pathspecs match, less those that are scratch, relative to the workspace. Changed must have been called.
-func (s *shim) listed(pathspecs ...string) (paths []string, err error) {
-	list := func(options ...string) (paths []string, err error) {
-		var printed bytes.Buffer
-		err = s.withScratch(func(r scratch) error {
-			return r.printTo(&printed, confine.Workspace, slices.Concat([]string{"ls-files", "-z", "--full-name", "--others", "--exclude-standard"}, options, []string{"--"}, pathspecs))
-		})
-		return strings.FieldsFunc(printed.String(), func(r rune) bool { return r == 0 }), err
-	}
-	paths, err = list()
-	ignored, ignoredErr := list("--ignored")
-	if err := cmp.Or(err, ignoredErr); err != nil {
+func (s *shim) listed(pathspecs ...string) ([]string, error) {
+	paths, err := s.walk(nil, pathspecs)
+	ignored, ignoredErr := s.trackedIgnored(pathspecs)
+	return slices.Sorted(slices.Values(append(paths, ignored...))), cmp.Or(err, ignoredErr)
+}
+
+func (s *shim) walk(options, pathspecs []string) ([]string, error) {
+	var printed bytes.Buffer
+	err := s.withScratch(func(r scratch) error {
+		return r.printTo(&printed, confine.Workspace, slices.Concat([]string{"ls-files", "-z", "--full-name", "--others", "--exclude-standard"}, options, []string{"--"}, pathspecs))
+	})
+	return strings.FieldsFunc(printed.String(), func(r rune) bool { return r == 0 }), err
+}
+
+// trackedIgnored returns the files that are in the workspace although an ignore file names them.
+func (s *shim) trackedIgnored(pathspecs []string) (paths []string, err error) {
+	ignored, err := s.walk([]string{"--ignored"}, pathspecs)
+	if err != nil {
 		return nil, err
 	}
 	for _, path := range ignored {
@@ -39,8 +46,51 @@ func (s *shim) listed(pathspecs ...string) (paths []string, err error) {
 			paths = append(paths, path)
 		}
 	}
-	slices.Sort(paths)
 	return paths, nil
+}
+
+// printIndexed runs a command on the workspace, with an index that names the files which pathspecs match.
+func (s *shim) printIndexed(args, pathspecs []string) error {
+	const emptyBlob = "e69de29bb2d1d6434b8b29ae775ad8c2e48c5391"
+	paths, err := s.listed(pathspecs...)
+	if err != nil {
+		return err
+	}
+	var entries strings.Builder
+	for _, path := range paths {
+		fmt.Fprintf(&entries, "100644 %s\t%s\x00", emptyBlob, strings.TrimSuffix(path, "/"))
+	}
+	return s.withScratch(func(r scratch) error {
+		index := r.command(r.root, "update-index", "-z", "--index-info")
+		index.Stdin, index.Stderr = strings.NewReader(entries.String()), os.Stderr
+		if err := index.Run(); err != nil {
+			return fmt.Errorf("git update-index: %w", err)
+		}
+		return r.print(confine.Workspace, args)
+	})
+}
+
+// grep walks only where it is told to, unless it would then pass over a file that is tracked and ignored.
+func (s *shim) grep(args []string) error {
+	first := slices.Index(args, "--") + 1
+	if pattern := slices.IndexFunc(args, func(word string) bool { return !strings.HasPrefix(word, "-") }); first == 0 {
+		for first = len(args); first > pattern+1; first-- {
+			if _, err := os.Lstat(resolve(filepath.Join(confine.Workspace, s.dir), args[first-1])); err != nil {
+				break
+			}
+		}
+	}
+	if _, err := s.local.Changed(agent.Uncommitted); err != nil {
+		return err
+	}
+	if ignored, err := s.trackedIgnored(args[first:]); err != nil {
+		return err
+	} else if len(ignored) > 0 && !slices.Contains(args, "--cached") {
+		return s.printIndexed(append([]string{"grep"}, args...), []string{":/"})
+	}
+	return s.withScratch(func(r scratch) error {
+		return r.print(confine.Workspace, append([]string{"grep", "--untracked"}, args...))
+	})
 }
 
 // stageAll stages whatever has happened to some paths.
@@ -57,8 +107,8 @@ func (s *shim) stageAll(paths []string) error {
 
 func (s *shim) add(args []string) error {
 	forced := slices.Contains(args, "-f") || slices.Contains(args, "--force")
-	if !forced {
-		return edits("add")(s, args)
+	if slices.ContainsFunc(args, func(word string) bool { return strings.HasPrefix(word, "--chmod") }) {
+		return errors.New("git add --chmod would change nothing: what lands is the files as they are. Use chmod")
 	}
 	changed, err := s.local.Changed(agent.Uncommitted)
 	if err != nil {
@@ -68,6 +118,9 @@ func (s *shim) add(args []string) error {
 		path, err := s.workspacePath(word)
 		if err != nil || strings.HasPrefix(word, "-") || slices.ContainsFunc(changed, arguments{paths: []string{path}}.mayMatch) {
 			continue
+		}
+		if info, err := os.Lstat(filepath.Join(confine.Workspace, path)); !forced && (err != nil || info.IsDir()) {
+			continue // git reports what is missing, and listing a directory would read all of it
 		}
 		if listed, err := s.listed(word); err == nil && len(listed) == 0 {
 			return fmt.Errorf("%q is ignored or missing. An ignored file never lands, even with --force: except it in .gitignore", word)
@@ -230,16 +283,17 @@ func (s *shim) listFiles(args []string) error {
 	if !*cached && (*others || *modified || *deleted) {
 		return s.edit(append([]string{"ls-files"}, args...), nil)
 	}
-	all := []string{"ls-files", "--others", "--exclude-standard"}
+	all := []string{"ls-files"}
 	if *zero {
 		all = append(all, "-z")
 	}
 	if *full {
 		all = append(all, "--full-name")
 	}
-	return s.withScratch(func(r scratch) error {
-		return r.print(confine.Workspace, slices.Concat(all, []string{"--"}, flags.Args()))
-	})
+	if _, err := s.local.Changed(agent.Uncommitted); err != nil {
+		return err
+	}
+	return s.printIndexed(slices.Concat(all, []string{"--"}, flags.Args()), flags.Args())
 }
 
 // checkout takes files back. There are no branches to switch between.

@@ -66,10 +66,6 @@ func run(args []string) error {
 		return become(args...)
 	case name == "grep" && slices.Contains(rest, "--no-index"):
 		return become(slices.Concat(args[:len(args)-len(rest)], []string{"--exclude-standard"}, rest)...)
-	case name == "grep":
-		return s.withScratch(func(r scratch) error {
-			return r.print(confine.Workspace, append([]string{name, "--untracked"}, rest...))
-		})
 	}
 	answer, known := commands[name]
 	if !known {
@@ -93,6 +89,7 @@ var commands = map[string]func(*shim, []string) error{
 	"show":      (*shim).show,
 	"apply":     (*shim).apply,
 	"ls-files":  (*shim).listFiles,
+	"grep":      (*shim).grep,
 	"rev-parse": (*shim).revParse,
 	"branch":    (*shim).branch,
 	"add":       (*shim).add,

@@ -52,7 +52,7 @@ func (m *Mount) invalidateName(dir *node, name, path string, paused bool) *node 
 		if n.kind == agent.ModeLink {
 			m.kernel.dropContent(n)
 		} else if paused {
-			m.resize(n, path)
+			m.resize(dir, name, n, path)
 		}
 		return nil
 	}

@@ -23,11 +23,12 @@ import (
 const aliasName = "resized"
 
 // resize drops the content of a file that is in use, and tells the kernel its size. Programs must be paused.
-func (m *Mount) resize(n *node, path string) {
+func (m *Mount) resize(dir *node, name string, n *node, path string) {
 	m.kernel.dropContent(n)
 	info, err := m.fs.Restat(path)
 	if err != nil || info.Mode&agent.ModeType != n.kind {
-		return // with its pages gone, the file no longer works
+		m.nodes.remove(dir, name, nil) // or its descriptors would lead to the next file at that path
+		return
 	}
 	m.alias.Store(&alias{n, fuse.EntryOut{NodeId: n.kernelID(), Attr: m.attributes(n, info)}})
 	if err := m.device.listTop(); err != nil || m.alias.Swap(nil) != nil {

@@ -39,6 +39,7 @@ var (
 	releaseLine   = lazy.Regexp(`(?i)^\W*(\S+\s+){0,2}\W*(v?\d+\.\d+|\d{4}-\d\d|unreleased\b)`)
 	sentence      = lazy.Regexp(`\pL[.!]\s*$`)
 	versionNumber = lazy.Regexp(`\d+\.\d+(\.\d+(-[0-9A-Za-z.]+)?)?`)
+	leadingZeros  = lazy.Regexp(`\b0+(\d)`)
 	linkTarget    = lazy.Regexp(`^(\[[^\]]+\]|\.\. _[^:]+):`)
 	placeholder   = lazy.Regexp(`(?i)^[\W_]*(none|nothing|no( \w+){0,2} changes|n/a|tbd|empty)( \w+){0,3}[\W_]*$`)
 )
@@ -125,7 +126,7 @@ func (p *changelogParser) orderReleases() {
 		if version == "" {
 			release.Claims, release.Rank = []string{"the release that has no number"}, "\xff"
 		} else {
-			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+version)
+			release.Claims, release.Rank = []string{"the release " + version}, versionOrder("v"+leadingZeros().ReplaceAllString(version, "$1"))
 			numbered = append(numbered, release.Rank)
 		}
 		if linked && (version != "" || strings.Contains(release.title, "[") || strings.Contains(p.text[release.Start:release.End], compareLink)) {
