@@ -4271,7 +4271,9 @@ type ReplicaStatus struct {
 	// As of the node's last heartbeat.
 	AppliedVersion uint64 `protobuf:"varint,3,opt,name=applied_version,json=appliedVersion,proto3" json:"applied_version,omitempty"`
 	// Versions behind the head.
-	Lag           uint64 `protobuf:"varint,4,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag uint64 `protobuf:"varint,4,opt,name=lag,proto3" json:"lag,omitempty"`
+	// The leader has had no heartbeat from the node, so applied_version and lag say nothing.
+	LagUnknown    bool `protobuf:"varint,5,opt,name=lag_unknown,json=lagUnknown,proto3" json:"lag_unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4332,6 +4334,13 @@ func (x *ReplicaStatus) GetLag() uint64 {
 		return x.Lag
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetLagUnknown() bool {
+	if x != nil {
+		return x.LagUnknown
+	}
+	return false
 }
 
 // TenantStatus holds running totals and current counts.
@@ -5145,12 +5154,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bdisk_low\x18\t \x01(\bR\adiskLow\"]\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
-	"\breplicas\x18\x02 \x03(\v2\x1c.branchyard.v1.ReplicaStatusR\breplicas\"t\n" +
+	"\breplicas\x18\x02 \x03(\v2\x1c.branchyard.v1.ReplicaStatusR\breplicas\"\x95\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12\x10\n" +
-	"\x03lag\x18\x04 \x01(\x04R\x03lag\"\xf1\x01\n" +
+	"\x03lag\x18\x04 \x01(\x04R\x03lag\x12\x1f\n" +
+	"\vlag_unknown\x18\x05 \x01(\bR\n" +
+	"lagUnknown\"\xf1\x01\n" +
 	"\fTenantStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +

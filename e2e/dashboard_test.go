@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -295,6 +296,34 @@ func TestDashboardShowsOutagesAndRecovers(t *testing.T) {
 	if b.evaluate("window.neverReloaded") != "true" {
 		t.Error("the page was reloaded")
 	}
+}
+
+func TestDashboardKeepsNoOldFacts(t *testing.T) {
+	c := up(t, "--workers", "1", "--slots", "1")
+	c.ok("tenant", "set", "red")
+	c.put(".gitignore", "*.log\n")
+	c.sh("touch kept left-out.log", "--id", "ignoring")
+	c.ok("retain", "1000")
+	c.ok("run", "--detach", "--id", "first", "--", "sh", "-c", "echo ready; sleep 600")
+	c.awaitOutput("first", "ready")
+	b := c.dashboard()
+	contains(t, b.visit("/run?id=ignoring"), "left-out.log", "ended at 2")
+	contains(t, b.visit("/login"), "1000 versions that are retained")
+
+	b.visit("/runs?state=live")
+	b.evaluate(`document.querySelector("#run-first a").focus()`)
+	c.ok("kill", "first")
+	eventually(t, "the row with the focus stops saying that its run is running", func() bool { return !strings.Contains(b.text("main"), "running") })
+
+	other := url.Values{"token": {c.ok("tenant", "token", "red")}}.Encode()
+	b.evaluate(fmt.Sprintf(`void fetch("/login", {method: "POST", body: new URLSearchParams(%q)})`, other))
+	b.await("header", "tenant red")
+
+	c.ok("node", "stop", "gateway-1")
+	b.await("body", "out of date")
+	b.evaluate(`[document.querySelector("#live").click(), setTimeout(() => document.body.append("two rounds later"), 4500)]`)
+	b.await("body", "two rounds later")
+	contains(t, b.text("body"), "out of date")
 }
 
 func TestDashboardOverTLS(t *testing.T) {

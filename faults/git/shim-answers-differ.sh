@@ -7,7 +7,7 @@ for step in 'mkdir d; echo needle 1 >file; echo needle >d/kept.log; echo needle 
 done
 questions=('git ls-files' 'git grep needle')
 [ -n "${CONTROL:-}" ] || questions+=('git ls-files --full-name d' 'git ls-files -c "*.log"' 'git grep -W needle' 'git grep -W needle d' 'cd d; git grep -W needle -- ..'
-	'git diff HEAD...HEAD~1' 'git diff HEAD~1...HEAD' 'git diff -R HEAD HEAD~1' 'git diff HEAD HEAD~1' 'git log --format=tformat:x HEAD...HEAD~2' 'git log --format=tformat:x HEAD..HEAD~2'
+	'git diff HEAD...HEAD~1' 'git diff HEAD~1...HEAD' 'git diff -R HEAD HEAD~1' 'git diff HEAD HEAD~1' 'git log --oneline HEAD...HEAD~2 | wc -l' 'git log --oneline HEAD..HEAD~2 | wc -l'
 	'echo >new.log; git add new.log' 'git add --chmod=+x file && git diff HEAD --summary | grep -c mode; git diff --cached --summary | grep -c mode')
 for question in "${questions[@]}"; do
 	ask="($question) 2>/tmp/err\$\$; echo exit \$?; grep -q 'fatal: .*\(ignored\|chmod\)' /tmp/err\$\$ && echo refused; rm /tmp/err\$\$"

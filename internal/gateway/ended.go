@@ -53,7 +53,7 @@ func newRunFilter(request *api.ListRunsRequest, tenant string) (*runFilter, erro
 }
 
 func (f *runFilter) lost(conflicts []*api.Conflict) bool {
-	within := strings.TrimSuffix(f.request.LostOn, "/")
+	within := cmp.Or(strings.TrimSuffix(f.request.LostOn, "/"), "/") // the root's listing, since every path is under the root
 	return f.request.LostOn == "" || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return access.Within(c.Path, within) })
 }
 

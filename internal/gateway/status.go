@@ -88,7 +88,9 @@ func shardStatus(number uint32, shard *pb.Shard, beats map[string]*pb.Heartbeat,
 					replica.AppliedVersion = progress.AppliedVersion
 				}
 			}
-			replica.Lag = head - min(head, replica.AppliedVersion)
+			if replica.LagUnknown = beats[name] == nil; !replica.LagUnknown {
+				replica.Lag = head - min(head, replica.AppliedVersion)
+			}
 			status.Replicas = append(status.Replicas, replica)
 		}
 	}

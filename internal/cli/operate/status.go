@@ -127,10 +127,13 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 }
 
 func printShards(out io.Writer, shards []*api.ShardStatus) {
-	var replicas, moving int
+	var replicas, moving, unheard int
 	var lag uint64
 	for _, shard := range shards {
 		for _, replica := range shard.Replicas {
+			if replica.LagUnknown {
+				unheard++
+			}
 			if replica.State == "joining" {
 				moving++
 			} else {
@@ -140,5 +143,8 @@ func printShards(out io.Writer, shards []*api.ShardStatus) {
 	}
 	if len(shards) > 0 {
 		fmt.Fprintf(out, "%s with %s, %d being copied; the slowest was %s behind\n", cli.Count(len(shards), "shard"), cli.Count(replicas, "replica"), moving, cli.Count(lag, "version"))
+	}
+	if unheard > 0 {
+		fmt.Fprintf(out, "the lag of %s is unknown\n", cli.Count(unheard, "replica"))
 	}
 }

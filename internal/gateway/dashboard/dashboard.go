@@ -66,6 +66,7 @@ func Mount(mux *http.ServeMux, gateway string) {
 	mux.Handle("GET /{$}", d.page("overview.html", overviewOf))
 	mux.Handle("GET /runs", d.page("runs.html", runsOf))
 	mux.Handle("GET /run", d.page("run.html", runOf))
+	mux.Handle("GET /login", http.RedirectHandler("/", http.StatusSeeOther))
 	sameOrigin := http.NewCrossOriginProtection()
 	mux.Handle("POST /login", sameOrigin.Handler(http.HandlerFunc(d.login)))
 	mux.Handle("POST /logout", sameOrigin.Handler(http.HandlerFunc(d.logout)))

@@ -19,6 +19,7 @@ var formats = template.FuncMap{
 	"span":     span,
 	"micros":   func(us uint64) string { return brief(time.Duration(us) * time.Microsecond) },
 	"age":      func(unixNs int64) string { return brief(max(0, time.Since(time.Unix(0, unixNs)))) },
+	"when":     func(unixNs int64) string { return time.Unix(0, unixNs).UTC().Format(time.DateTime + " MST") },
 	"bytes":    humanize.IBytes,
 	"plain":    plain,
 	"fold":     fold,

@@ -3,6 +3,7 @@ package dashboard
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
@@ -43,8 +44,12 @@ type recent struct {
 	Span        time.Duration
 	Median, P99 time.Duration
 	Contended   []contention
-	Live        []*api.LiveRun
-	Ended       []*api.Receipt
+	// MorePaths have conflicts too.
+	MorePaths int
+	// Queued counts up to recentRuns.
+	Queued int
+	Live   []*api.LiveRun
+	Ended  []*api.Receipt
 }
 
 type contention struct {
@@ -58,6 +63,16 @@ type nodeRow struct {
 	*api.NodeStatus
 	Shards int
 	Lag    uint64
+	// Unheard says that not even a last lag is known.
+	Unheard bool
+}
+
+// QueuedRuns says how many runs wait for their turn.
+func (r *recent) QueuedRuns() string {
+	if r.Queued >= recentRuns {
+		return fmt.Sprint(recentRuns, " or more")
+	}
+	return fmt.Sprint(r.Queued)
 }
 
 // Reports says whether the node's lag is known.
@@ -98,7 +113,9 @@ func recentOf(ctx context.Context, v *viewer) (*recent, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &recent{Span: recentSpan, Contended: contended(runs), Live: runs.Live[:min(len(runs.Live), rowsShown/2)]}
+	paths := contended(runs)
+	r := &recent{Span: recentSpan, Contended: first(paths), Queued: len(runs.Queued), Live: runs.Live[:min(len(runs.Live), rowsShown/2)]}
+	r.MorePaths = len(paths) - len(r.Contended)
 	r.Ended = runs.Ended[:min(len(runs.Ended), rowsShown-len(r.Live))]
 	if runs.Next != "" {
 		r.Span = max(0, time.Since(time.Unix(0, runs.ReachedUnixNs)))
@@ -116,7 +133,7 @@ func recentOf(ctx context.Context, v *viewer) (*recent, error) {
 
 func first[T any](rows []T) []T { return rows[:min(len(rows), rowsShown)] }
 
-// contended returns the paths that lost the most attempts.
+// contended returns the paths that lost attempts, the most first.
 func contended(runs *api.RunList) []contention {
 	byPath := map[string]contention{}
 	tally := func(conflicts []*api.Conflict, loser *api.Receipt) {
@@ -131,9 +148,9 @@ func contended(runs *api.RunList) []contention {
 	for _, run := range runs.Live {
 		tally(run.Conflicts, nil)
 	}
-	return first(slices.SortedFunc(maps.Values(byPath), func(a, b contention) int {
+	return slices.SortedFunc(maps.Values(byPath), func(a, b contention) int {
 		return cmp.Or(len(b.Conflicts)-len(a.Conflicts), cmp.Compare(a.Path, b.Path))
-	}))
+	})
 }
 
 // addNodes leaves out healthy workers past the first few, since there may be a thousand.
@@ -152,7 +169,7 @@ func (o *overview) addNodes() {
 		for _, shard := range o.Status.Shards {
 			for _, replica := range shard.Replicas {
 				if replica.Node == node.Name {
-					row.Shards, row.Lag = row.Shards+1, max(row.Lag, replica.Lag)
+					row.Shards, row.Lag, row.Unheard = row.Shards+1, max(row.Lag, replica.Lag), replica.LagUnknown
 				}
 			}
 		}

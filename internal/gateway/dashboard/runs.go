@@ -7,7 +7,6 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
@@ -20,6 +19,9 @@ type runsPage struct {
 	Tenants               []*api.TenantStatus
 	States                []string
 
+	// KeepVersions is 0 unless older runs are left out.
+	KeepVersions uint64
+
 	Problem string
 	Live    []*api.LiveRun
 	Ended   []*api.Receipt
@@ -29,7 +31,7 @@ type runsPage struct {
 
 func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	page := &runsPage{
-		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: strings.TrimSpace(r.FormValue("lost_on")),
+		Tenant: r.FormValue("tenant"), State: r.FormValue("state"), LostOn: r.FormValue("lost_on"),
 		States: []string{"live", api.Committed, "failed", api.Aborted, api.Killed},
 	}
 	skipped, _ := strconv.ParseUint(r.FormValue("skip"), 10, 20) // anything else is the first page
@@ -46,7 +48,7 @@ func runsOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), 2*patience)
 	defer cancel()
 	runs, err := v.cluster.Runs(ctx, request)
-	if page.Tenants = status.Tenants; errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+	if page.Tenants, page.KeepVersions = status.Tenants, status.KeepVersions; errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		page.Problem = problem(client.ErrUnavailable) // and the filters stay
 		return page, nil
 	} else if err != nil {

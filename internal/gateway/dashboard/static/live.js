@@ -48,6 +48,7 @@ function updateChildren(parent, fresh) {
   });
   for (const child of [...spare.values()].flat()) {
     if (child !== focused || !(child instanceof HTMLTableRowElement)) child.remove();
+    else for (const cell of [...child.cells]) if (!cell.contains(document.activeElement)) cell.textContent = ""; // Its facts are old.
   }
   let place = parent.firstChild;
   for (const child of wanted) {
@@ -59,18 +60,21 @@ function updateChildren(parent, fresh) {
 /** @returns {Promise<void>} */
 async function refresh() {
   const main = document.querySelector("main[data-live]");
-  if (!main || document.hidden || !document.querySelector("#live:checked")) return;
+  if (!main) return;
   const response = await fetch(location.href, { signal: AbortSignal.timeout(timeoutMs) });
   if (response.status === 401) return location.reload();
   const page = new DOMParser().parseFromString(await response.text(), "text/html");
   const fresh = page.querySelector("main");
   if (!fresh) throw new Error(`the gateway answered ${response.status}`);
   update(main, fresh);
+  const [caller, freshCaller] = [document, page].map((root) => root.querySelector("#caller"));
+  if (caller && freshCaller) update(caller, freshCaller);
   document.title = page.title;
 }
 
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, intervalMs));
+  if (document.hidden || !document.querySelector("#live:checked")) continue;
   const failed = await refresh().then(() => false, () => true);
   document.body.classList.toggle("stale", failed);
 }
