@@ -47,7 +47,7 @@ type gateway struct {
 	pins    pins
 
 	lifetime   context.Context
-	standingBy sync.Map     // of standByKey
+	standingBy sync.Map     // of standByKey to *pb.Execute
 	ownRuns    sync.RWMutex // each holds it shared
 }
 
@@ -67,6 +67,7 @@ func Serve(stop context.Context, n *node.Node) error {
 
 	go g.followUse(ctx)
 	g.serveInvalidations(ctx)
+	g.takeOver(stop)
 	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
 		g.link.Relay(request, reply)
@@ -91,6 +92,7 @@ func Serve(stop context.Context, n *node.Node) error {
 		case <-changed:
 		case <-stop.Done():
 			g.finishOwnRuns()
+			g.handOverAll()
 			return nil
 		}
 	}

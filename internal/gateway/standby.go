@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -15,6 +18,7 @@ const (
 	standByDelay = 250 * time.Millisecond
 	// latestAcceptance is how long a silent worker keeps its lease. An orphan waits for longer than that.
 	latestAcceptance = 10 * time.Second
+	handOverPatience = time.Second
 )
 
 // A standByKey names a request that the gateway keeps.
@@ -23,12 +27,43 @@ type standByKey struct {
 	digest uint64
 }
 
+// handOver gives a gateway a request that another can keep no longer.
+var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}}
+
+// takeOver serves handOver until the gateway stops.
+func (g *gateway) takeOver(stop context.Context) {
+	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
+		e := &execution{gateway: g, caller: &caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}}
+		e.Run = dispatch.Run{Finder: g.Finder, Sender: e, Request: pb.Execute{Spec: request.Spec.CloneVT(), Operator: request.Operator, Digest: request.Digest}}
+		e.standBy()
+		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
+	})
+}
+
+// handOverAll passes on the requests that the gateway keeps, so that an orderly stop costs no run its restart.
+func (g *gateway) handOverAll() {
+	peers := slices.DeleteFunc(slices.Clone(g.link.Config().GetNodes()), func(peer *pb.Node) bool {
+		return peer.Role != identity.Gateway || peer.Name == g.node.Name || peer.Lost
+	})
+	give := func(to *pb.Node, request *pb.Execute) error {
+		ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
+		defer cancel()
+		_, err := handOver.Call(ctx, g.node.Peers.To(to.Address), request)
+		return err
+	}
+	for _, request := range g.standingBy.Range {
+		for len(peers) > 0 && give(peers[0], request.(*pb.Execute)) != nil {
+			peers = peers[1:]
+		}
+	}
+}
+
 // standBy keeps a request whose caller no longer waits, until its run can need no restart.
 func (e *execution) standBy() {
 	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
 	if key.digest == 0 {
 		return
-	} else if _, kept := g.standingBy.LoadOrStore(key, true); kept {
+	} else if _, kept := g.standingBy.LoadOrStore(key, &pb.Execute{Spec: e.Request.Spec, Operator: e.Request.Operator, Digest: key.digest}); kept {
 		return
 	}
 	go func() {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cli/backup"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -19,6 +20,11 @@ import (
 func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
 	if err := s.recallUnnoted(after); err != nil {
 		return err
+	}
+	if after == 0 {
+		if err := s.recallRestored(); err != nil {
+			return err
+		}
 	}
 	return s.ReplayWith(s.ctx, &api.ReplayRequest{After: after, Last: last, ForGit: true}, func(change *api.FileChange) error {
 		if err := s.apply(change); err != nil || change.Commit == nil {
@@ -159,6 +165,9 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	}
 	s.attributes.close()
 	s.attributes = attributes
+	if err := s.recallRestored(); err != nil {
+		return err
+	}
 	imported, err := readNotes(s.ctx, s.Client, commit.Version, "")
 	if err == nil {
 		err = s.applyAllNotes(commit.Version, imported)
@@ -180,6 +189,47 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	return s.writeCommit(commit, message, true)
 }
 
+// recallRestored adds the imported revisions to the sources, if the workspace began with a backup. That gave all
+// files one version, so only the repository can tell which of them came from git.
+func (s *stream) recallRestored() error {
+	if s.recalled {
+		return nil
+	}
+	s.recalled = true
+	if origins, err := backup.Origins(s.ctx, s.Client); err != nil || len(origins) == 0 {
+		return err
+	}
+	imported, err := readNotes(s.ctx, s.Client, s.head, "")
+	for dir, all := range imported {
+		revisions, err := s.newestOf(slices.Sorted(maps.Keys(all)))
+		if err != nil {
+			return err
+		}
+		for _, revision := range revisions {
+			files, err := s.repo.readTree(revision)
+			if err != nil {
+				return err
+			}
+			source := tree{}
+			for path, e := range files {
+				source[within(dir, path)] = e
+			}
+			s.sources = append(s.sources, source)
+		}
+	}
+	return err
+}
+
+// newestOf returns those of some revisions that the repository has, and that no other of them descends from.
+func (s *stream) newestOf(revisions []string) ([]string, error) {
+	revisions, err := s.repo.present(revisions...)
+	if err != nil || len(revisions) == 0 {
+		return nil, err
+	}
+	newest, err := s.repo.run(append([]string{"merge-base", "--independent"}, revisions...)...)
+	return strings.Fields(newest), err
+}
+
 // applyAllNotes gives the commit under way a version's submodules, and as parents the newest revisions that it has imported.
 func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error {
 	last, _, lastErr := readLastImported(s.repo, s.Client, version, s.caller.Tenant, "")
@@ -195,12 +245,8 @@ func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error 
 		maps.Copy(commits, unnoted.submodules())
 	}
 	s.putSubmodules(commits)
-	revisions, err := s.repo.present(slices.Sorted(maps.Keys(imported[""].whole(last)))...)
-	if err != nil || len(revisions) == 0 {
-		return err
-	}
-	newest, err := s.repo.run(append([]string{"merge-base", "--independent"}, revisions...)...)
-	for _, revision := range strings.Fields(newest) {
+	newest, err := s.newestOf(slices.Sorted(maps.Keys(imported[""].whole(last))))
+	for _, revision := range newest {
 		_, sourceErr := s.addSource(revision)
 		err = cmp.Or(err, sourceErr, s.join(revision))
 	}

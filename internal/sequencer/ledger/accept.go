@@ -74,7 +74,7 @@ func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
 	if l.state.leases[leaseOf(accept.Node, accept.Incarnation)] {
 		return nil
 	}
-	l.refusals.add(accept, nil)
+	l.refusals.add(accept, nil, l.state.index)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
 

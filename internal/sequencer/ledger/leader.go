@@ -285,7 +285,7 @@ func (l *Leader) answer(c *call, response *pb.Response) {
 		l.advise(start)
 	}
 	if accept := c.request.GetAccept(); accept != nil && response.Status == pb.Response_REFUSED {
-		l.refusals.add(accept, response.Refusal)
+		l.refusals.add(accept, response.Refusal, l.state.index)
 	}
 	timeless := c.request.GetCheck() != nil && response.Status == pb.Response_OK || c.request.GetGetChanges() != nil
 	l.replies = append(l.replies, Reply{c.reply, response, timeless})

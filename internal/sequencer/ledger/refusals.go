@@ -10,14 +10,16 @@ import (
 // a run that the other copy started. The same goes for a caller that was told that its lease had run out, which may be mended.
 // So a leader remembers what it refused. Refusals are not logged, and a call
 // that is old enough for an earlier leader to have refused it is sent back once: only a caller that still waits repeats it.
+// So is one that is old enough for this leader to have forgotten its refusal.
 
 // keptRefusals is how many refusals a leader remembers at least.
 const keptRefusals = 1 << 16
 
 type refusals struct {
 	newer, older map[acceptance]*pb.Refusal // nil for FENCED
-	firstIndex   uint64                     // of the log, when the term began
-	challenge    uint64                     // differs from term to term
+	firstIndex   uint64                     // of the log, at the last refusal that may have been forgotten
+	olderIndex   uint64                     // likewise, at the last of the older ones
+	challenge    uint64                     // changes whenever any are forgotten
 }
 
 // An acceptance is the same in every copy of one call.
@@ -26,9 +28,12 @@ type acceptance struct {
 	nonce uint64
 }
 
-func (r *refusals) add(accept *pb.Accept, refusal *pb.Refusal) {
+func (r *refusals) add(accept *pb.Accept, refusal *pb.Refusal, index uint64) {
 	if r.newer == nil || len(r.newer) == keptRefusals {
-		r.newer, r.older = map[acceptance]*pb.Refusal{}, r.newer
+		if r.older != nil {
+			r.firstIndex, r.challenge = r.olderIndex, r.challenge+1
+		}
+		r.newer, r.older, r.olderIndex = map[acceptance]*pb.Refusal{}, r.newer, index
 	}
 	r.newer[acceptance{accept.Run, accept.Nonce}] = refusal
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -25,6 +26,21 @@ func TestALateCopyOfARefusedCallStartsNoRun(t *testing.T) {
 
 	request.GetAccept().Challenge = challenge
 	c.send(request).ok()
+}
+
+func TestALateCopyStartsNoRunOnceItsRefusalIsForgotten(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.setTenant(&api.Tenant{Name: "t", Paused: true})
+	request := c.acceptance("t", "late")
+	request.GetAccept().Challenge = 1
+	c.send(request).is(pb.Response_REFUSED)
+	for i := range 2 * keptRefusals {
+		c.send(c.acceptance("t", fmt.Sprint(i))).is(pb.Response_REFUSED)
+	}
+	c.setTenant(&api.Tenant{Name: "t"})
+	request.GetAccept().Challenge = c.send(request).is(pb.Response_WAITING).Challenge
+	same(t, c.follower.runs.count, 0)
+	c.send(request).ok() // as a caller does that still waits
 }
 
 func TestARefusedIDMayBeOfferedAgain(t *testing.T) {

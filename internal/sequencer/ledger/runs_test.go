@@ -180,6 +180,18 @@ func TestRefusalsNameTheQuota(t *testing.T) {
 	refused("disk")
 }
 
+func TestRunsAreRefusedWithOneStoreFullAndAnotherDown(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.boot("s1", roleStore, 11).DiskLow = true
+	c.boot("s2", roleStore, 12)
+	c.boot("s3", roleStore, 13)
+	c.pass(2 * time.Second)
+	c.start("before")
+	c.stop("s2")
+	c.pass(10 * time.Second)
+	same(t, c.send(c.acceptance("", "after")).is(pb.Response_REFUSED).Refusal.Quota, "disk")
+}
+
 func TestTheHorizonDoesNotWaitForARunThatIsInLineToStartAfresh(t *testing.T) {
 	c := newCluster(t, Options{})
 	c.configure(&pb.Configure{KeepVersions: new(uint64(1))}).ok()

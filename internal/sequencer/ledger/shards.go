@@ -103,10 +103,16 @@ func (l *Leader) cramped() bool {
 	return slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool { return node.Role == roleSequencer && l.isLow(node.Name) })
 }
 
-// lowMajority returns the members of a group whose disks are low, unless a majority has room.
+// lowMajority returns the members of a group whose disks are low, unless a majority has room. One that is down has none.
 func (l *Leader) lowMajority(group []string) []string {
 	low := slices.DeleteFunc(slices.Clone(group), func(name string) bool { return !l.isLow(name) })
-	if len(group)-len(low) > len(group)/2 {
+	if len(low) == 0 {
+		return nil
+	}
+	roomy := slices.DeleteFunc(slices.Clone(group), func(name string) bool {
+		return l.isLow(name) || slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool { return node.Name == name && node.Lost })
+	})
+	if len(roomy) > len(group)/2 {
 		return nil
 	}
 	return low

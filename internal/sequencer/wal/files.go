@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -100,14 +101,19 @@ func (l *Log) unseal(name string, data []byte) ([]byte, error) {
 	return data[len(magic)+4 : end], nil
 }
 
-func readAll(file vfs.File) ([]byte, error) {
+// readAll takes a file that the disk twice fails to read for damaged.
+func (l *Log) readAll(name string, file vfs.File) ([]byte, error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
-	return data, err
+	for range 2 {
+		if _, err = io.ReadFull(io.NewSectionReader(file, 0, info.Size()), data); !errors.Is(err, syscall.EIO) {
+			return data, err
+		}
+	}
+	return nil, l.damaged(name, err.Error())
 }
 
 func (l *Log) syncDir() error {

@@ -79,7 +79,7 @@ func (l *Log) replaySegment(number uint64, newest bool) (s *segment, previousSiz
 		return nil, 0, err
 	}
 	defer file.Close()
-	data, err := readAll(file)
+	data, err := l.readAll(name, file)
 	if err != nil {
 		return nil, 0, err
 	}

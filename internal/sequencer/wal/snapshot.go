@@ -43,7 +43,7 @@ func (l *Log) ReadSnapshot() (*pb.SnapshotHead, []byte, error) {
 		return nil, nil, err
 	}
 	defer file.Close()
-	data, err := readAll(file)
+	data, err := l.readAll(name, file)
 	if err != nil {
 		return nil, nil, err
 	}

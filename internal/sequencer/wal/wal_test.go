@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/branchyard/branchyard/internal/base/disk/disktest"
@@ -174,6 +176,25 @@ func TestEveryFlippedByteIsDamageOrLosesOnlyTheLastSave(t *testing.T) {
 			if !errors.Is(err, wal.ErrDamaged) && (err != nil || !read(t, log).equal(previous)) {
 				t.Fatalf("byte %d of %s went unnoticed: %v", offset, name, err)
 			}
+		}
+	}
+}
+
+func TestABadSectorIsDamageAndOneFailedReadIsNot(t *testing.T) {
+	for failures, want := range map[int]error{1: nil, 1000: wal.ErrDamaged} {
+		fs := vfs.NewMem()
+		if _, err := wal.Open(fs, "log", small); err != nil {
+			t.Fatal(err)
+		}
+		_, err := wal.Open(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failures > 0 && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+				failures--
+				return syscall.EIO
+			}
+			return nil
+		})), "log", small)
+		if !errors.Is(err, want) {
+			t.Errorf("got %v, and wanted %v", err, want)
 		}
 	}
 }
