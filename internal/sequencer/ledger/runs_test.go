@@ -181,10 +181,12 @@ func TestRefusalsNameTheQuota(t *testing.T) {
 }
 
 func TestRunsAreRefusedWithOneStoreFullAndAnotherDown(t *testing.T) {
-	c := newCluster(t, Options{})
-	c.boot("s1", roleStore, 11).DiskLow = true
+	c := newCluster(t, Options{Stores: 3})
+	first := c.boot("s1", roleStore, 11)
 	c.boot("s2", roleStore, 12)
 	c.boot("s3", roleStore, 13)
+	c.pass(5 * time.Second)
+	first.DiskLow = true
 	c.pass(2 * time.Second)
 	c.start("before")
 	c.stop("s2")
