@@ -107,6 +107,15 @@ func TestRandomMixesLand(t *testing.T) {
 	}
 }
 
+// Long runs hold what many short ones write. Those that come to a last attempt have cost nobody a share.
+func TestNoLastAttemptIsKilledForAJam(t *testing.T) {
+	t.Parallel()
+	s := newTrial(defaults(), 93039).settings
+	if !playChecked(t, s, generate(t, s)).allLanded() {
+		t.Error("some run did not land")
+	}
+}
+
 // Runs that hang read a file that everyone reads, and that keeps changing.
 func TestHungRunsDoNotComeToReserve(t *testing.T) {
 	t.Parallel()

@@ -293,6 +293,69 @@ func TestACommittedRunMightAsWellHaveRunAlone(t *testing.T) {
 	})
 }
 
+// A check that writes nothing changes neither what lands nor what the receipt says of it.
+func TestAPassingCheckChangesNothing(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		files, steps := someFiles(r), someSteps(allVerbs, 8).Draw(r, "steps")
+		rival, looks := someSteps(typedVerbs, 2).Draw(r, "rival"), someSteps([]string{"stat", "ls", "pread", "Count", "Keys", "Messages"}, 6).Draw(r, "looks")
+		var results [2]string
+		for i := range results {
+			w := branchtest.New(t, files)
+			b, other := doAll(w.Branch(branch.Options{}), steps), doAll(w.Branch(branch.Options{}), rival)
+			w.Commit(other)
+			if i == 1 {
+				_, err := b.Seal()
+				must(t, err)
+				if b, err = forCheck(t, w, b); err != nil {
+					results[i] = "lost"
+					continue
+				}
+				doAll(b, looks)
+			}
+			if results[i] = "lost"; w.Commit(b) == nil {
+				results[i] = everything(w)
+			}
+		}
+		if results[0] != results[1] {
+			r.Fatalf("it left\n%s\nand with a check\n%s", results[0], results[1])
+		}
+	})
+}
+
+func doAll(b *branch.Branch, steps []step) *branch.Branch {
+	for _, s := range steps {
+		s.on(b)
+	}
+	return b
+}
+
+// An agent whose work can be done twice, and which redoes all of it in a repair, leaves what a fresh run would.
+func TestRedoingEverythingInARepairIsAFreshRun(t *testing.T) {
+	rapid.Check(t, func(r *rapid.T) {
+		files, steps := someFiles(r), someSteps([]string{"Read", "List", "Write", "Remove", "Get", "Keys", "Put", "Delete"}, 8).Draw(r, "steps")
+		for i := range steps {
+			steps[i].Path = (steps[i].Path + "/a/a")[:len("a/a/a")] // so that none is under another
+		}
+		rival := someSteps([]string{"Write", "Remove", "Rename", "Put", "Delete"}, 3).Draw(r, "rival")
+		live, twin := branchtest.New(t, files), branchtest.New(t, files)
+		b := doAll(live.Branch(branch.Options{}), steps)
+		for _, w := range []*branchtest.Workspace{live, twin} {
+			w.Commit(doAll(w.Branch(branch.Options{}), rival))
+		}
+		if live.Commit(b) != nil {
+			if _, err := b.Repair(branch.Guard{Judge: live}); errors.Is(err, branch.ErrCannotRepair) {
+				return
+			} else if conflicts := live.Commit(doAll(b, steps)); err != nil || conflicts != nil {
+				r.Fatalf("the repair gave %v, and lost %q", err, conflicts)
+			}
+		}
+		twin.Commit(doAll(twin.Branch(branch.Options{}), steps))
+		if got, want := everything(live), everything(twin); got != want {
+			r.Fatalf("it left\n%s\nand a fresh run leaves\n%s", got, want)
+		}
+	})
+}
+
 // After a repair the branch shows the head and its own remaining changes, which is what it then commits.
 func TestARepairedBranchShowsWhatItCommits(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {

@@ -2,6 +2,7 @@
 package policy
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"path"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
@@ -62,7 +64,7 @@ func Parse(text string) (*Policy, error) {
 		return nil, err
 	}
 	var parsed document
-	decoder := toml.NewDecoder(strings.NewReader(strings.TrimPrefix(text, "\ufeff"))).DisallowUnknownFields()
+	decoder := toml.NewDecoder(bytes.NewReader(untilUnknownKey([]byte(strings.TrimPrefix(text, "\ufeff"))))).DisallowUnknownFields()
 	if err := decoder.Decode(&parsed); err != nil {
 		return nil, explain(err)
 	}
@@ -133,4 +135,19 @@ func (p *Policy) Lookup(file string) Match {
 func Render(declarations []Declaration) string {
 	text, _ := toml.Marshal(document{declarations}) // Strings always encode.
 	return string(text)
+}
+
+// untilUnknownKey cuts a text after its first unknown key and value. The decoder would go through all of it again for each.
+func untilUnknownKey(text []byte) []byte {
+	var parser unstable.Parser
+	parser.Reset(text)
+	for unknown := false; parser.NextExpression(); {
+		key := parser.Expression().Key()
+		if key.Next(); unknown {
+			return text[:bytes.LastIndexByte(text[:key.Node().Raw.Offset], '\n')+1]
+		}
+		name := strings.ToLower(string(key.Node().Data))
+		unknown = !key.IsLast() || !slices.Contains([]string{"merge", "path", "rule", "format", "readers", "check"}, name)
+	}
+	return text
 }
