@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -33,6 +35,21 @@ func (g *gateway) killQueued(ctx context.Context, fence *pb.Fence, id, tenant st
 
 // askQueues asks every worker, since a run may have come through any gateway.
 func (g *gateway) askQueues(ctx context.Context, patience time.Duration, request *pb.Queued) (oldest []*api.LiveRun, err error) {
+	err = askWorkers(ctx, g, patience, workerapi.Queued, request, func(list *api.RunList) {
+		if len(list.Queued) > 0 {
+			oldest = append(oldest, list.Queued...)
+			slices.SortFunc(oldest, func(a, b *api.LiveRun) int { return cmp.Compare(a.AcceptedUnixNs, b.AcceptedUnixNs) })
+			oldest = oldest[:min(len(oldest), int(request.Limit))]
+		}
+	})
+	if err != nil {
+		err = unavailable("a worker may still have such a run in its queue: %v", err)
+	}
+	return oldest, err
+}
+
+// askWorkers passes on the answer of each worker that is not lost, one at a time.
+func askWorkers[Request, Reply any](ctx context.Context, g *gateway, patience time.Duration, method rpc.Method[Request, Reply], request *Request, take func(*Reply)) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var workers errgroup.Group
@@ -42,20 +59,15 @@ func (g *gateway) askQueues(ctx context.Context, patience time.Duration, request
 			continue
 		}
 		workers.Go(func() error {
-			list, err := workerapi.Queued.Call(ctx, g.node.Peers.To(n.Address), request)
+			reply, err := method.Call(ctx, g.node.Peers.To(n.Address), request)
 			if err != nil {
-				return unavailable("%s may still have such a run in its queue: %v", n.Name, err)
+				return fmt.Errorf("%s: %w", n.Name, err)
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if len(list.Queued) > 0 {
-				oldest = append(oldest, list.Queued...)
-				slices.SortFunc(oldest, func(a, b *api.LiveRun) int { return cmp.Compare(a.AcceptedUnixNs, b.AcceptedUnixNs) })
-				oldest = oldest[:min(len(oldest), int(request.Limit))]
-			}
+			take(reply)
 			return nil
 		})
 	}
-	err = workers.Wait()
-	return oldest, err
+	return workers.Wait()
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -100,13 +101,24 @@ func (g *gateway) noteShadows(ctx context.Context, tenant *api.Tenant) (*uint64,
 	if err != nil {
 		return nil, err
 	}
+	shadow := func(owner string) {
+		if owner != tenant.Name && !slices.Contains(tenant.ShadowedFor, owner) {
+			tenant.ShadowedFor = append(tenant.ShadowedFor, owner)
+		}
+	}
+	// The leader knows the same unless it is new, so a worker that is silent does not hold this up.
+	_ = askWorkers(ctx, g, listPatience, workerapi.MailboxUsers, &pb.MailboxUsers{Name: tenant.Name}, func(users *pb.MailboxUsers) {
+		for _, owner := range users.Tenants {
+			shadow(owner)
+		}
+	})
 	mailboxes := func(ctx context.Context) iter.Seq2[*pb.Entry, error] {
 		return v.Keys(ctx, pb.Space_MAILBOXES, "", "", false)
 	}
 	return &v.Version, patientlyEach(ctx, mailboxes, func(mailbox *pb.Entry) error {
 		owner, short, _ := strings.Cut(mailbox.Name, "/")
-		if access.Within(short, tenant.Name) && owner != tenant.Name && !slices.Contains(tenant.ShadowedFor, owner) {
-			tenant.ShadowedFor = append(tenant.ShadowedFor, owner)
+		if access.Within(short, tenant.Name) {
+			shadow(owner)
 		}
 		return nil
 	})

@@ -174,6 +174,18 @@ func (w *worker) unlist(run *liveRun, result *pb.Executed) {
 	}
 }
 
+func (w *worker) mailboxUsers(_ context.Context, request *pb.MailboxUsers) (*pb.MailboxUsers, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	users := &pb.MailboxUsers{}
+	for _, run := range w.runs {
+		if run.UsesMailbox(request.Name) {
+			users.Tenants = append(users.Tenants, run.spec.Tenant)
+		}
+	}
+	return users, nil
+}
+
 func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error) {
 	w.mu.Lock()
 	run := w.runs[request.Run]

@@ -102,6 +102,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	workerapi.Stop.Handle(n.Server, w.stop)
 	workerapi.Await.Handle(n.Server, w.await)
 	workerapi.Queued.Handle(n.Server, w.queued)
+	workerapi.MailboxUsers.Handle(n.Server, w.mailboxUsers)
 	workerapi.Latencies.Handle(n.Server, w.latencies)
 	if err := n.Listen(); err != nil {
 		return err

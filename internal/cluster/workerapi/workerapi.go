@@ -25,6 +25,8 @@ var (
 	Drive = rpc.Method[pb.Drive, pb.Driven]{ID: 67, Name: "worker.drive"}
 	// Queued lists or kills the runs that wait for their turn.
 	Queued = rpc.Method[pb.Queued, api.RunList]{ID: 69, Name: "worker.queued"}
+	// MailboxUsers tells what a new leader has forgotten.
+	MailboxUsers = rpc.Method[pb.MailboxUsers, pb.MailboxUsers]{ID: 70, Name: "worker.mailbox_users"}
 	// Latencies covers the commits of the last LatencyWindow.
 	Latencies = rpc.Method[pb.GetLatencies, pb.Latencies]{ID: 79, Name: "worker.latencies"}
 )

@@ -11,7 +11,7 @@ import (
 
 // Making a tenant takes no mailbox from those that use its name for their own. The gateway finds them in a snapshot.
 // The leader adds those whose first message commits after that, be it before the tenant is made or later, and those
-// whose programs have told it that they use the name. A new leader has forgotten those, until they commit.
+// whose programs have told it that they use the name. A new leader has forgotten those, so the gateway asks the workers too.
 
 // rememberedNames bounds ownNames.
 const rememberedNames = 1 << 16

@@ -3,8 +3,6 @@ package branch
 import (
 	"cmp"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // Build tools ask two things of a file's time. An equal size and time must mean equal content, and some count in whole
@@ -12,7 +10,7 @@ import (
 // whichever file it is to. So a branch's later writes follow that stamp, and its commit waits until the stamp is past.
 //
 // That would hold a busy file to one commit a second, so it is done only where one file can have been built from
-// another: in a branch whose mount has shown several. Any other file may run ahead of the clock, as may a merged one.
+// another: in a branch whose mount has shown several. Any other file may run ahead of the clock, as may one in which edits merge at once.
 
 const mostFraction = 100 * time.Millisecond
 
@@ -53,10 +51,11 @@ func (f *file) commitTime() int64 {
 		return f.writtenNs
 	}
 	base := f.entry.base
-	earliest := base.MtimeNs + 1
+	// The fraction tells this write from others of its size, in this branch and in those that share its cache.
+	fraction := f.writtenNs / 1000 % int64(mostFraction)
+	earliest := base.MtimeNs + 1 + fraction%int64(100*time.Microsecond) // so little that a busy file does not run ahead by it
 	if int64(base.Size) == f.size() {
-		// The fraction tells this write from others of the same size, in this branch and in those that share its cache.
-		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano() + f.writtenNs/1000%int64(mostFraction)
+		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano() + fraction
 	}
 	return max(f.writtenNs, earliest)
 }
@@ -64,7 +63,7 @@ func (f *file) commitTime() int64 {
 // Lead returns how long the commit has to wait, so that whatever is written after it has a later time.
 func (e *Effects) Lead(now time.Time) (lead time.Duration) {
 	for _, m := range e.Mutations {
-		if e.Builds && m.Op == pb.Mutation_PUT_FILE && isNear(m.MtimeNs, now) {
+		if e.Builds && isNear(m.MtimeNs, now) {
 			lead = max(lead, time.Unix(0, m.MtimeNs).Sub(now))
 		}
 	}

@@ -27,6 +27,8 @@ type Run struct {
 	request *pb.Execute
 	spec    *api.RunSpec
 	script  *script.Script
+	// mailboxes has the names that were given to announceMailbox.
+	mailboxes sync.Map
 	// counted has the keys on which the read quota has been spent.
 	counted map[keys.Key]struct{}
 

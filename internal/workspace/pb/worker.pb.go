@@ -872,6 +872,59 @@ func (x *Latencies) GetCounts() map[uint64]uint64 {
 	return nil
 }
 
+// MailboxUsers asks which tenants' live runs use a short name for a mailbox of their own, and answers.
+type MailboxUsers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenants       []string               `protobuf:"bytes,2,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MailboxUsers) Reset() {
+	*x = MailboxUsers{}
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MailboxUsers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MailboxUsers) ProtoMessage() {}
+
+func (x *MailboxUsers) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MailboxUsers.ProtoReflect.Descriptor instead.
+func (*MailboxUsers) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_worker_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MailboxUsers) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MailboxUsers) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 type Output_Frame struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stderr        bool                   `protobuf:"varint,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
@@ -883,7 +936,7 @@ type Output_Frame struct {
 
 func (x *Output_Frame) Reset() {
 	*x = Output_Frame{}
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +948,7 @@ func (x *Output_Frame) String() string {
 func (*Output_Frame) ProtoMessage() {}
 
 func (x *Output_Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_worker_proto_msgTypes[12]
+	mi := &file_branchyard_cluster_worker_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1052,10 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x06counts\x18\x01 \x03(\v2).branchyard.cluster.Latencies.CountsEntryR\x06counts\x1a9\n" +
 	"\vCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"<\n" +
+	"\fMailboxUsers\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\atenants\x18\x02 \x03(\tR\atenantsB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_worker_proto_rawDescOnce sync.Once
@@ -1013,7 +1069,7 @@ func file_branchyard_cluster_worker_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_worker_proto_rawDescData
 }
 
-var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_branchyard_cluster_worker_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Execute)(nil),              // 0: branchyard.cluster.Execute
 	(*Executed)(nil),             // 1: branchyard.cluster.Executed
@@ -1027,35 +1083,36 @@ var file_branchyard_cluster_worker_proto_goTypes = []any{
 	(*Driven)(nil),               // 9: branchyard.cluster.Driven
 	(*GetLatencies)(nil),         // 10: branchyard.cluster.GetLatencies
 	(*Latencies)(nil),            // 11: branchyard.cluster.Latencies
-	(*Output_Frame)(nil),         // 12: branchyard.cluster.Output.Frame
-	nil,                          // 13: branchyard.cluster.Latencies.CountsEntry
-	(*api.RunSpec)(nil),          // 14: branchyard.v1.RunSpec
-	(Response_Status)(0),         // 15: branchyard.cluster.Response.Status
-	(*api.Receipt)(nil),          // 16: branchyard.v1.Receipt
-	(*Refusal)(nil),              // 17: branchyard.cluster.Refusal
-	(*Fence)(nil),                // 18: branchyard.cluster.Fence
-	(*Mutation)(nil),             // 19: branchyard.cluster.Mutation
-	(*api.ExecRequest)(nil),      // 20: branchyard.v1.ExecRequest
-	(*api.ExecInputRequest)(nil), // 21: branchyard.v1.ExecInputRequest
-	(*api.CommitRequest)(nil),    // 22: branchyard.v1.CommitRequest
-	(*api.CloseRequest)(nil),     // 23: branchyard.v1.CloseRequest
-	(*api.BranchReply)(nil),      // 24: branchyard.v1.BranchReply
+	(*MailboxUsers)(nil),         // 12: branchyard.cluster.MailboxUsers
+	(*Output_Frame)(nil),         // 13: branchyard.cluster.Output.Frame
+	nil,                          // 14: branchyard.cluster.Latencies.CountsEntry
+	(*api.RunSpec)(nil),          // 15: branchyard.v1.RunSpec
+	(Response_Status)(0),         // 16: branchyard.cluster.Response.Status
+	(*api.Receipt)(nil),          // 17: branchyard.v1.Receipt
+	(*Refusal)(nil),              // 18: branchyard.cluster.Refusal
+	(*Fence)(nil),                // 19: branchyard.cluster.Fence
+	(*Mutation)(nil),             // 20: branchyard.cluster.Mutation
+	(*api.ExecRequest)(nil),      // 21: branchyard.v1.ExecRequest
+	(*api.ExecInputRequest)(nil), // 22: branchyard.v1.ExecInputRequest
+	(*api.CommitRequest)(nil),    // 23: branchyard.v1.CommitRequest
+	(*api.CloseRequest)(nil),     // 24: branchyard.v1.CloseRequest
+	(*api.BranchReply)(nil),      // 25: branchyard.v1.BranchReply
 }
 var file_branchyard_cluster_worker_proto_depIdxs = []int32{
-	14, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
-	15, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
-	16, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
-	17, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
+	15, // 0: branchyard.cluster.Execute.spec:type_name -> branchyard.v1.RunSpec
+	16, // 1: branchyard.cluster.Executed.status:type_name -> branchyard.cluster.Response.Status
+	17, // 2: branchyard.cluster.Executed.receipt:type_name -> branchyard.v1.Receipt
+	18, // 3: branchyard.cluster.Executed.refusal:type_name -> branchyard.cluster.Refusal
 	3,  // 4: branchyard.cluster.Executed.output:type_name -> branchyard.cluster.Output
-	12, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
-	18, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
-	19, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
-	20, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
-	21, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
-	22, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
-	23, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
-	24, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
-	13, // 13: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
+	13, // 5: branchyard.cluster.Output.frames:type_name -> branchyard.cluster.Output.Frame
+	19, // 6: branchyard.cluster.Queued.fence:type_name -> branchyard.cluster.Fence
+	20, // 7: branchyard.cluster.Kept.mutations:type_name -> branchyard.cluster.Mutation
+	21, // 8: branchyard.cluster.Drive.exec:type_name -> branchyard.v1.ExecRequest
+	22, // 9: branchyard.cluster.Drive.input:type_name -> branchyard.v1.ExecInputRequest
+	23, // 10: branchyard.cluster.Drive.commit:type_name -> branchyard.v1.CommitRequest
+	24, // 11: branchyard.cluster.Drive.close:type_name -> branchyard.v1.CloseRequest
+	25, // 12: branchyard.cluster.Driven.reply:type_name -> branchyard.v1.BranchReply
+	14, // 13: branchyard.cluster.Latencies.counts:type_name -> branchyard.cluster.Latencies.CountsEntry
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -1082,7 +1139,7 @@ func file_branchyard_cluster_worker_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_worker_proto_rawDesc), len(file_branchyard_cluster_worker_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
