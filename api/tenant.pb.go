@@ -32,7 +32,7 @@ type Tenant struct {
 	MaxLiveRuns uint32                 `protobuf:"varint,4,opt,name=max_live_runs,json=maxLiveRuns,proto3" json:"max_live_runs,omitempty"`
 	// Bytes that its commits may add to the history, together with its runs' retained output and kept changes.
 	MaxBytes uint64 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// Keys that one attempt may read.
+	// Different keys that one run may read.
 	MaxReads uint32 `protobuf:"varint,6,opt,name=max_reads,json=maxReads,proto3" json:"max_reads,omitempty"`
 	// Empty means everywhere.
 	ReadPrefixes  []string `protobuf:"bytes,7,rep,name=read_prefixes,json=readPrefixes,proto3" json:"read_prefixes,omitempty"`

@@ -121,7 +121,10 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`append` in a run went to another file](bug-append-lands-in-another-file.md) | branch | fixed |
 | [Small files filled a branch](bug-small-files-fill-the-branch.md) | branch | fixed |
 | [Puts to one key counted as many changes](bug-overwritten-puts-count.md) | branch | fixed |
-| [`make` commits a stale output](bug-make-commits-stale-output.md) | branch | open |
+| [`make` commits a stale output](bug-make-commits-stale-output.md) | branch | partly fixed |
+| [A slow run's source looked older than the output](bug-make-misses-a-later-write.md) | branch | fixed |
+| [Different contents had one size and time](bug-branches-share-size-and-time.md) | branch | fixed |
+| [A removed file's descriptor wrote to the next file](bug-descriptor-leads-to-next-file.md) | branch | fixed |
 | [An open branch committed empty after a conflict that nobody heard of](bug-unheard-conflict-commits.md) | clients | fixed |
 | [An import that deleted and put one path lost it](bug-import-delete-then-put.md) | clients | fixed |
 | [`message receive` masked the message](bug-receive-masks-secret.md) | clients | fixed |
@@ -144,12 +147,14 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`branch close` hung behind a reservation](bug-close-waits-for-reservation.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
+| [The dashboard kept old facts, and left others out](bug-dashboard-keeps-old-facts.md) | dashboard | fixed |
 | [A store said `up` before it had rebuilt](bug-store-up-before-rebuilt.md) | disks | fixed |
 | [A log that nobody needed was never trimmed](bug-log-never-trimmed.md) | disks | fixed |
 | [Removing a sequencer beside a full one stopped all commits](bug-removal-beside-full-disk-stops-commits.md) | disks | fixed |
 | [A bad sector was never healed](bug-bad-sector-never-healed.md) | disks | fixed |
 | [A store stayed behind for good](bug-store-never-copies-past-trim.md) | disks | fixed |
 | [A full follower stopped shards from moving](bug-full-follower-stops-shard-moves.md) | disks | fixed |
+| [A sequencer with a bad sector exited at each start](bug-sequencer-with-bad-sector.md) | disks | fixed |
 | [A one-line pull request deleted the rest of the workspace](bug-partial-export-deletes-rest.md) | git | fixed |
 | [`import --tenant` undid an agent's commit](bug-import-as-tenant-forgets-exports.md) | git | fixed |
 | [After `restore` and `retain`, an import undid commits](bug-restored-import-forgets-exports.md) | git | fixed |
@@ -164,7 +169,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Part of a reverted import never came back](bug-reverted-import-stays-out.md) | git | fixed |
 | [A revert in a stack of imports stayed out](bug-revert-in-a-stack-stays-out.md) | git | fixed |
 | [An export skipped files for good](bug-export-skips-for-good.md) | git | fixed |
-| [A squashed export rewrote imported blobs](bug-squash-rewrites-imported-blob.md) | git | fixed |
+| [A squashed export rewrote imported blobs](bug-squash-rewrites-imported-blob.md) | git | partly fixed |
 | [An export wiped a submodule's folder](bug-export-wipes-submodule.md) | git | fixed |
 | [An import took what a submodule ignores](bug-subfolder-takes-submodule-ignored.md) | git | fixed |
 | [Exporting a collected version exited 0](bug-export-at-collected-exits-0.md) | git | fixed |
@@ -183,6 +188,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`git log`, `diff` and `show` answered wrongly](bug-history-answers-wrongly.md) | git | fixed |
 | [Git's edits refused ids and full paths](bug-edits-refuse-ids-and-full-paths.md) | git | fixed |
 | [`git checkout` changed a file's mode](bug-checkout-changes-mode.md) | git | fixed |
+| [git in a run gave other answers than the real one](bug-shim-answers-differ.md) | git | fixed |
 | [Parked commits became one entry that could not be sent](bug-parked-commits-one-entry.md) | ledger | fixed |
 | [A deep import grew three sequencers to 116 GB](bug-deep-import-stops-cluster.md) | ledger | fixed |
 | [A large commit deposed each leader on a slow link](bug-large-commit-topples-leaders.md) | ledger | fixed |
@@ -191,6 +197,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A holder with no sandbox deadlocked a worker](bug-holder-without-sandbox-deadlocks.md) | ledger | fixed |
 | [Waiting for a sandbox used the time limit](bug-sandbox-wait-uses-time-limit.md) | ledger | fixed |
 | [A paused tenant blocked another's reader](bug-paused-tenant-blocks-batch.md) | ledger | fixed |
+| [A refused run could be accepted later](bug-late-copy-after-forgotten-refusal.md) | ledger | fixed |
+| [A store that was down counted as having room](bug-dead-store-counts-as-room.md) | ledger | fixed |
 | [A check hid excused reads](bug-check-hides-excused-read.md) | load | fixed |
 | [A waiting receiver blocked its sender](bug-waiting-receiver-blocks-sender.md) | load | fixed |
 | [A worker with no stores took runs and killed them](bug-worker-without-stores-kills-runs.md) | load | fixed |
@@ -201,11 +209,13 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A jam with idle workers starved long readers](bug-jam-with-idle-workers.md) | load | open |
 | [A pause killed a holder that could be aborted](bug-pause-kills-abortable-holder.md) | load | fixed |
 | [A run with 110 reads did not reserve](bug-hundred-reads-hold-nothing.md) | load | open |
-| [The read quota is counted for each attempt](bug-read-quota-per-attempt.md) | load | open |
-| [A detached run is not restarted after the gateways have been](bug-no-restart-after-gateway-restart.md) | load | open |
+| [The read quota is counted for each attempt](bug-read-quota-per-attempt.md) | load | fixed |
+| [A detached run is not restarted after the gateways have been](bug-no-restart-after-gateway-restart.md) | load | fixed |
 | [An import dies with its gateway](bug-import-dies-with-gateway.md) | load | open |
 | [An import starves](bug-import-starves.md) | load | open |
 | [Sleeping runs fall short of their share](bug-sleeping-runs-short-share.md) | load | open |
+| [A reservation stopped a tenant for ten seconds after a burst](bug-squatter-after-a-burst.md) | load | fixed |
+| [Last attempts were killed for a jam](bug-last-attempt-killed-for-a-jam.md) | load | fixed |
 | [The manual's repair command dropped a dependency](bug-repair-example-drops-dependency.md) | lockfiles | fixed |
 | [One run's entries swapped places](bug-own-entries-swap.md) | lockfiles | fixed |
 | [Merged pins lacked a package](bug-pins-lose-a-dependency.md) | lockfiles | fixed |
@@ -232,6 +242,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A restore was charged to `default`](bug-restore-charges-default.md) | operator | fixed |
 | [Changes of membership hung after a port had moved](bug-moved-sequencer-membership-hangs.md) | operator | fixed |
 | [A second drain hung](bug-drain-two-stores-hangs.md) | operator | fixed |
+| [`init` bracketed an IPv6 address twice](bug-init-brackets-twice.md) | operator | fixed |
+| [A backup's name was not synced](bug-backup-name-not-synced.md) | operator | fixed |
+| [`status` invented a lag](bug-status-invents-a-lag.md) | operator | fixed |
 | [A repair kept half of a rename](bug-repair-halves-a-rename.md) | other | fixed |
 | [`apply` overwrote a context key](bug-apply-overwrites-context.md) | other | fixed |
 | [A message that could not be written looked like none](bug-receive-to-full-disk.md) | other | fixed |
@@ -246,7 +259,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`git apply` refused a diff](bug-diff-of-link-not-applicable.md) | other | fixed |
 | [`diff` of kept changes ignored read prefixes](bug-kept-diff-ignores-read-prefix.md) | other | fixed |
 | [Three sequencers stall with two up](bug-majority-stalls.md) | other | open |
-| [A `revert` of eb55a06 takes effect twice](bug-old-revert-twice.md) | other | open |
+| [A `revert` of eb55a06 takes effect twice](bug-old-revert-twice.md) | other | fixed |
 | [An import replaces a file without its rule's check](bug-import-skips-rule-check.md) | other | open |
 | [`apply` glued appends to a replaced log](bug-apply-merges-replaced-log.md) | rules | fixed |
 | [An edit that another run had also made was lost](bug-shared-edit-lost.md) | rules | fixed |
@@ -264,6 +277,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`set_entry` added a final line feed](bug-set-entry-adds-line-feed.md) | rules | fixed |
 | [A dotted key took a worker's memory](bug-toml-key-exhausts-worker.md) | rules | fixed |
 | [A long TOML array hung a run](bug-toml-array-hangs-worker.md) | rules | fixed |
+| [Releases with leading zeros were not sorted](bug-changelog-calendar-releases-unsorted.md) | rules | fixed |
+| [A release's own item jumped the queue](bug-release-item-out-of-order.md) | rules | fixed |
+| [A policy with many unknown keys took quadratic memory](bug-policy-with-many-unknown-keys.md) | rules | fixed |
 | [A search of the run's own files missed a changed ignore file](bug-own-hit-ignores-ignore-files.md) | search | fixed |
 | [Another search paid for a stale one](bug-repair-other-search-same-name.md) | search | fixed |
 | [`git grep` from a subfolder missed the rest](bug-git-grep-from-a-subfolder.md) | search | fixed |
@@ -281,6 +297,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A parked searcher lost its turn](bug-parked-searcher-loses-its-turn.md) | search | fixed |
 | [A search conflicts with a merged edit](bug-search-conflicts-with-merged-edit.md) | search | open |
 | [An old gateway's `verify` raises a false alarm](bug-old-gateway-verify-false-alarm.md) | search | open |
+| [A failed search read as no match](bug-error-reads-as-no-match.md) | search | fixed |
+| [An unreadable file is searched](bug-unreadable-file-is-searched.md) | search | open |
 | [`retain` filled the disks that it should free](bug-retain-fills-the-disk.md) | store | fixed |
 | [A failed import's bodies were never freed](bug-failed-import-fills-the-disk.md) | store | fixed |
 | [Adding stores freed nothing](bug-adding-stores-frees-nothing.md) | store | fixed |
@@ -289,8 +307,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Large merged files were fetched again and again](bug-large-merged-files-thrash.md) | store | fixed |
 | [A full joiner blocked repair](bug-full-joiner-blocks-repair.md) | store | fixed |
 | [Collected output stayed after a copy](bug-outputs-leak-after-a-copy.md) | store | fixed |
-| [A store has no room to heal](bug-no-room-to-heal.md) | store | open |
-| [Removed bytes stay on the stores' disks](bug-removed-bytes-stay.md) | store | open |
+| [A store has no room to heal](bug-no-room-to-heal.md) | store | fixed |
+| [Removed bytes stay on the stores' disks](bug-removed-bytes-stay.md) | store | fixed |
+| [A restart could trust pages that the disk never got](bug-failed-sync-is-trusted.md) | store | fixed |
 | [Seventy empty files stopped the cluster](bug-deep-paths-poison-the-log.md) | tenants | fixed |
 | [Receipts had no bound](bug-huge-receipt-breaks-runs.md) | tenants | fixed |
 | [A tenant planted git configuration in the operator's checkout](bug-export-writes-dot-git.md) | tenants | fixed |
@@ -304,6 +323,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A pattern of 136 bytes took a core for good](bug-pattern-eats-the-worker.md) | tenants | fixed |
 | [One commit broke `log` for everyone](bug-quoted-paths-break-log.md) | tenants | fixed |
 | [An import named another tenant's private key](bug-import-names-private-keys.md) | tenants | fixed |
+| [A new tenant took a mailbox after a change of leader](bug-mailbox-taken-after-failover.md) | tenants | fixed |
 | [A worker's write error committed zeros](bug-spill-write-error-commits-zeros.md) | workers | fixed |
 | [A failed truncate left its zeros](bug-failed-truncate-commits-zeros.md) | workers | fixed |
 | [An empty disk founded a second cluster](bug-interrupted-up-founds-again.md) | workers | fixed |
@@ -324,4 +344,4 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A revoked token got the status](bug-revoked-token-gets-status.md) | workers | fixed |
 | [An ioctl took 19 GiB at once](bug-ioctl-skips-allocation-pace.md) | workers | fixed |
 | [Endless output took another tenant's CPU](bug-output-takes-uncounted-cpu.md) | workers | fixed |
-| [A descriptor reaches a later run](bug-descriptor-reaches-later-run.md) | workers | open |
+| [A descriptor reaches a later run](bug-descriptor-reaches-later-run.md) | workers | fixed |

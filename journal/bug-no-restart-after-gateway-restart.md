@@ -3,7 +3,7 @@
 - **Found by.** A tester of the whole cluster under load and faults, a model that wrote none of the code, found it at 9887434.
 - **How it showed.** It ends `worker_lost` beside an idle worker.
 - **Cause.** Only gateways' memory has its request.
-- **Fix.** None yet: it is a [known issue](../README.md#known-issues).
-- **Test.** [faults/load/k27-no-restart-after-gateway-restart.sh](../faults/load/k27-no-restart-after-gateway-restart.sh), which is expected to fail.
+- **Fix.** A gateway that is stopped hands the requests that it keeps to another.
+- **Test.** [faults/load/k27-no-restart-after-gateway-restart.sh](../faults/load/k27-no-restart-after-gateway-restart.sh), which fails at 9887434.
 
-Not attempted.
+A lone gateway has nobody to hand them to.

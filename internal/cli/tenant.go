@@ -71,7 +71,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.Uint32Var(&tenant.Weight, "weight", 1, "its share of a saturated cluster, relative to other tenants")
 	flags.Uint32Var(&tenant.MaxLiveRuns, "max-live-runs", 0, fmt.Sprintf("runs with no receipt yet (default %d)", limits.DefaultLiveRuns))
 	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits, and its runs' output and kept changes, may take (default: no limit)")
-	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one attempt may read (default %d)", limits.DefaultReads))
+	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one run may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")
 	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", fmt.Sprintf("memory of one run (default %s)", humanize.IBytes(limits.DefaultMemoryBytes)))
 	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", fmt.Sprintf("temporary files of one run (default %s), and as much again in its branch (default %s)",

@@ -191,12 +191,12 @@ func (b *Rebuild) adoptStaged(pieces []*pb.Piece) (others []*pb.Piece, err error
 	batch := r.db.NewBatch()
 	for _, piece := range pieces {
 		// A scrub may have moved it meanwhile, or a collection have deleted it.
-		at, found, err := r.locate(idOf(piece))
-		if err != nil {
+		switch at, found, err := r.locate(idOf(piece)); {
+		case err != nil:
 			return nil, errors.Join(err, batch.Close())
-		} else if found && sound[idOf(piece)] {
+		case found && sound[idOf(piece)]:
 			_ = batch.Set(idOf(piece).key(tablePieces), at.encode(), nil)
-		} else {
+		default:
 			others = append(others, piece)
 		}
 	}

@@ -3,9 +3,9 @@ package merge_test
 import (
 	"fmt"
 	"maps"
-	"slices"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,7 +64,7 @@ func allocated(work func()) int64 {
 	runtime.ReadMemStats(&before)
 	work()
 	runtime.ReadMemStats(&after)
-	return int64(after.TotalAlloc - before.TotalAlloc) //nolint:gosec // it is far below the largest
+	return int64(after.TotalAlloc - before.TotalAlloc)
 }
 
 // Tenants choose what the parsers are given. Four times the input may take eight times the memory, which its square would pass.

@@ -46,7 +46,7 @@ func (s *shim) diff(args []string) error {
 		if !reversed {
 			turned = append(turned, "-R")
 		}
-		ends[0], ends[1], a.options = ends[1], ends[0], append(turned, slices.DeleteFunc(a.options, func(option string) bool { return option == "-R" })...)
+		ends[0], ends[1], a.options = ends[1], ends[0], slices.Concat(turned, slices.DeleteFunc(a.options, func(option string) bool { return option == "-R" }))
 	}
 	if len(ends) < 2 {
 		ends = append(ends, agent.Uncommitted)

@@ -191,11 +191,12 @@ func (s *shim) choose(a arguments, o logOptions, visit func(agent.Commit) error)
 		return err
 	}
 	after, newest := uint64(0), ends[len(ends)-1]
-	if len(ends) == 2 && strings.Contains(a.revisions[0], "...") {
+	switch {
+	case len(ends) == 2 && strings.Contains(a.revisions[0], "..."):
 		after, newest = slices.Min(ends), slices.Max(ends)
-	} else if len(ends) == 2 {
+	case len(ends) == 2:
 		after = ends[0]
-	} else if o.single {
+	case o.single:
 		after = max(newest, 1) - 1
 	}
 	for commit, err := range s.commits(after, newest, a.paths) {
