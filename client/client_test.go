@@ -245,6 +245,14 @@ func TestExportDoesNotWriteThroughALinkWithinItsFolder(t *testing.T) {
 	}
 }
 
+func TestExportTakesADirectoryWithAFinalSlash(t *testing.T) {
+	dir := t.TempDir()
+	_, err := connectTo(t, Options{}, serve(t, &fake{files: []*api.File{file("src/x", 0o644, "x")}})).ExportDir(t.Context(), dir, ExportOptions{Path: "src/"})
+	if _, missing := os.Stat(dir + "/x"); err != nil || missing != nil {
+		t.Error(err, missing)
+	}
+}
+
 func TestExportNeverWritesOutsideItsFolder(t *testing.T) {
 	outside := t.TempDir()
 	for name, files := range map[string][]*api.File{

@@ -44,6 +44,7 @@ func (c *Client) ExportDir(ctx context.Context, dir string, options ExportOption
 		return nil, err
 	}
 	defer root.Close()
+	options.Path = strings.TrimSuffix(options.Path, "/")
 	e := &exporter{root: root, options: options, written: map[string]bool{}, checked: map[string]bool{".": true, "/": true}, small: map[string][]*api.File{}}
 	var writing context.Context
 	e.writers, writing = errgroup.WithContext(ctx)

@@ -12,6 +12,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [baseline](baseline.md) | How fast was the first version that was right? |
 | [figures-of-eb55a06](figures-of-eb55a06.md) | What did the first release measure? |
 | [side-by-side](side-by-side.md) | How does today's version compare with those two? |
+| [known-bugs-tried](known-bugs-tried.md) | Which suspected bugs were tried, and left as they are? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 9887434 cost? |
 | **Ordering** | |
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
@@ -145,6 +146,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Clients gave up in a rolling restart](bug-rolling-restart-gives-up.md) | clients | fixed |
 | [`exec` into `head` froze its command](bug-exec-closed-pipe.md) | clients | fixed |
 | [`branch close` hung behind a reservation](bug-close-waits-for-reservation.md) | clients | fixed |
+| [Python said `unavailable` of a commit that could land](bug-python-commit-says-unavailable.md) | clients | fixed |
+| [`ExportDir` kept the directory in its names](bug-export-path-with-final-slash.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](bug-dashboard-keeps-old-facts.md) | dashboard | fixed |
@@ -189,6 +192,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Git's edits refused ids and full paths](bug-edits-refuse-ids-and-full-paths.md) | git | fixed |
 | [`git checkout` changed a file's mode](bug-checkout-changes-mode.md) | git | fixed |
 | [git in a run gave other answers than the real one](bug-shim-answers-differ.md) | git | fixed |
+| [A renamed LFS file became a pointer](bug-renamed-lfs-file-becomes-pointer.md) | git | fixed |
+| [A bad URL in `.gitmodules` jammed a mirror](bug-bad-submodule-url-jams-mirror.md) | git | fixed |
+| [`git apply --index` failed with a wrong reason](bug-apply-index-misleads.md) | git | fixed |
 | [Parked commits became one entry that could not be sent](bug-parked-commits-one-entry.md) | ledger | fixed |
 | [A deep import grew three sequencers to 116 GB](bug-deep-import-stops-cluster.md) | ledger | fixed |
 | [A large commit deposed each leader on a slow link](bug-large-commit-topples-leaders.md) | ledger | fixed |
@@ -234,6 +240,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Yarn 1's lockfile kept an unused package](bug-yarn1-keeps-unused.md) | lockfiles | fixed |
 | [A merged `package-lock.json` was out of order](bug-npm-lock-out-of-order.md) | lockfiles | fixed |
 | [A lockfile took a worker's memory](bug-lockfile-update-eats-the-worker.md) | lockfiles | fixed |
+| [A pin that was added by hand merged with an upgrade](bug-hand-pin-merges-with-upgrade.md) | lockfiles | fixed |
 | [A backup during an upgrade had no messages](bug-backup-before-upgrade-drops-messages.md) | operator | fixed |
 | [An old client's backup saved another tenant's mailbox](bug-old-client-backup-wrong-mailbox.md) | operator | fixed |
 | [`restore` refused a good backup](bug-restore-refuses-own-backup.md) | operator | fixed |

@@ -6,4 +6,4 @@
 - **Fix.** None yet: it is a [known issue](../README.md#known-issues).
 - **Test.** [faults/load/k30-import-dies-with-gateway.sh](../faults/load/k30-import-dies-with-gateway.sh), which is expected to fail.
 
-Not attempted.
+Not built. The manual promises this receipt. Starting again under the same id needs a new gateway to take over a run whose old one is still within its lease.

@@ -6,4 +6,4 @@
 - **Fix.** None yet: it is a [known issue](../README.md#known-issues).
 - **Test.** [faults/other/import-skips-rule-check.sh](../faults/other/import-skips-rule-check.sh), which is expected to fail.
 
-Not attempted. Refusing would stop first imports of any project with such a rule.
+Not built. An import has no worker on which to run a program. Refusing it would stop every pull request that changes a manifest under the checks that `policy suggest` offers. Such a file is never merged without its check.

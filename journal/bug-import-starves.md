@@ -6,4 +6,4 @@
 - **Fix.** None yet: it is a [known issue](../README.md#known-issues).
 - **Test.** [faults/load/k30-import-starves.sh](../faults/load/k30-import-starves.sh), which is expected to fail.
 
-Not attempted.
+Not built. Reserving would make an import wait for other commits and overwrite what they did meanwhile, and the manual promises that it does neither.

@@ -70,8 +70,9 @@ class OpenBranch(Run):
         self.close()
 
     def _settle(self, method: str, request: dict[str, Any]) -> Receipt:
-        while not (reply := self._cluster._transport.call(method, request, subject=f"branch {self.id}")):
-            pass
+        pending = False
+        while not (reply := self._cluster._transport.call(method, request, f"branch {self.id}", pending)):
+            pending = True
         if "receipt" in reply:
             return Receipt.from_json(reply["receipt"])
         stale = [Stale(item.get("path", ""), int(item.get("version", 0)), item.get("run", ""), item.get("diff", ""))

@@ -87,9 +87,9 @@ class Transport:
         self._probes: dict[int, Exchange] = {}
         self._served_at = [0.0] * len(addresses)  # when the last probe began that was answered
 
-    def call(self, method: str, request: dict[str, Any], subject: str = "") -> Any:
-        """Return the reply. `subject` names what the call changes, if it changes anything."""
-        deadline, uncertain, silence = time.monotonic() + self._patience, False, SILENCE_SECONDS
+    def call(self, method: str, request: dict[str, Any], subject: str = "", uncertain: bool = False) -> Any:
+        """Return the reply. `subject` names what the call changes, and `uncertain` says that it may have already."""
+        deadline, silence = time.monotonic() + self._patience, SILENCE_SECONDS
         while True:
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]

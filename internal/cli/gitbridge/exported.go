@@ -168,6 +168,17 @@ func (v *verifier) sameTree(e *export) (bool, error) {
 	maps.DeleteFunc(files, func(path string, file *api.Entry) bool {
 		return forbidden(path, gitMode(file.Mode) == linkMode) || held.inTheWayOf(path) || !v.rules.CanRead(path) || !exported.CanRead(path)
 	})
+	for path := range files {
+		if _, present := entries[path]; present || !isInspected(path) {
+			continue
+		}
+		content, readErr := v.ReadFile(v.ctx, path, &e.version)
+		if refused, err := repo.refuses(path, content); readErr != nil || err != nil {
+			return false, cmp.Or(readErr, err)
+		} else if refused {
+			delete(files, path)
+		}
+	}
 	// An earlier release exported some paths that this one does not.
 	maps.DeleteFunc(entries, func(path string, e entry) bool { return forbidden(path, e.mode == linkMode) })
 	if !maps.EqualFunc(entries, files, func(e entry, file *api.Entry) bool { return e.mode == gitMode(file.Mode) }) {

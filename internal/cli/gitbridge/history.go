@@ -254,6 +254,9 @@ func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error 
 }
 
 func (s *stream) putWhole(path string, mode uint32, data []byte, cameFromGit bool) (err error) {
+	if refused, err := s.skipIfRefused(path, cameFromGit, func() []byte { return data }); refused || err != nil {
+		return err
+	}
 	mark := s.put(path, mode)
 	if mark == 0 {
 		return nil
@@ -263,6 +266,18 @@ func (s *stream) putWhole(path string, mode uint32, data []byte, cameFromGit boo
 	}
 	s.writeBlob(mark, int64(len(data)), bytes.NewReader(data))
 	return err
+}
+
+// skipIfRefused leaves out a file of an agent's that would keep the branch from being pushed, and reports whether it did.
+func (s *stream) skipIfRefused(path string, cameFromGit bool, content func() []byte) (bool, error) {
+	if cameFromGit || !isInspected(path) || s.submodules.inTheWayOf(path) {
+		return false, nil
+	}
+	refused, err := s.repo.refuses(path, content())
+	if refused {
+		s.report.Skipped, s.changes = append(s.report.Skipped, api.QuotePath(path)), append(s.changes, treeChange{path: path})
+	}
+	return refused, err
 }
 
 // put adds a file to the commit under way, and returns the mark that its blob must have, or zero if git cannot hold it.

@@ -54,6 +54,8 @@ type importer struct {
 
 	// unclean holds the content of the files that were fetched, where git stores another.
 	unclean map[string][]byte
+	// pointedTo has those of them that are LFS files, by their pointers' ids.
+	pointedTo map[string][]byte
 }
 
 // Import merges a revision into the workspace, as one commit. After a conflict, which the receipt names, nothing is imported.
@@ -72,7 +74,7 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 		}
 	}
 	for tries, turns := 1, 0; ; tries++ {
-		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}}
+		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}, pointedTo: map[string][]byte{}}
 		report, raced, err := i.run(cluster)
 		if !raced || options.ID != "" || tries == importTries {
 			return report, err
@@ -204,7 +206,7 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 		if before.mode == submoduleMode || after.mode == submoduleMode {
 			put(access.GitSubmodules+within(dir, path), []byte(tree{path: after}.submodules()[path]))
 		}
-		if i.keepsContent(path, p) {
+		if i.keptContent(path, p) != nil {
 			n.Local = append(n.Local, api.QuotePath(within(dir, path)))
 		}
 	}
@@ -225,9 +227,23 @@ func (i *importer) merges(path string, p *plan) bool {
 	return p.before[path].isFile() && p.after[path].isFile() && i.rule(path).Kind != merge.None
 }
 
-// keepsContent reports whether only the mode changes of a file that git stores otherwise.
-func (i *importer) keepsContent(path string, p *plan) bool {
-	return i.unclean[path] != nil && p.after[path].isFile() && p.after[path].id == p.before[path].id
+// keptContent returns the workspace's content of a file that git stores otherwise, if only its mode changes, or the name of an LFS file.
+func (i *importer) keptContent(path string, p *plan) []byte {
+	switch after := p.after[path]; {
+	case !after.isFile():
+		return nil
+	case after.id == p.before[path].id:
+		return i.unclean[path]
+	default:
+		return i.pointedTo[after.id]
+	}
+}
+
+// noteUnclean records a file's content, and the other blob that git has for it.
+func (i *importer) noteUnclean(path string, content, blob []byte) {
+	if i.unclean[path] = content; isPointer(blob) {
+		i.pointedTo[i.repo.blobID(blob)] = content
+	}
 }
 
 // send hands over the deletions, and then the files.
@@ -254,8 +270,8 @@ func (i *importer) send(p *plan, send func(client.File) error) error {
 			i.options.Progress(n, len(paths))
 		}
 		file := client.File{Path: within(i.options.Prefix, path), Mode: p.after[path].mode, Data: content, Merge: i.merges(path, p)}
-		if i.keepsContent(path, p) {
-			file.Data = i.unclean[path]
+		if kept := i.keptContent(path, p); kept != nil {
+			file.Data = kept
 		}
 		if p.before[path].isFile() && p.after[path].isFile() {
 			file.Mode = withPermissions(i.files[path].Mode, file.Mode)

@@ -63,6 +63,9 @@ func (s *stream) splice(path string, change *api.FileChange) (file *mergedFile, 
 
 // putSpliced adds a merged file to the commit under way.
 func (s *stream) putSpliced(path string, file *mergedFile) error {
+	if refused, err := s.skipIfRefused(path, s.imported.tookFromGit(path), file.content.Bytes); refused || err != nil {
+		return err
+	}
 	mark := s.put(path, file.mode)
 	if mark == 0 {
 		return nil

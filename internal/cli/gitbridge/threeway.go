@@ -138,7 +138,7 @@ func (i *importer) ours(path string, base, theirs entry) (entry, error) {
 	if base.isFile() && file.Version <= i.exportVersion {
 		exported, err := i.objects.read(base.id)
 		if err != nil || bytes.Equal(exported, withLF(content)) || bytes.Equal(exported, pointer(file.Sha256, file.Size)) {
-			i.unclean[path] = content
+			i.noteUnclean(path, content, exported)
 			return entry{mode, base.id}, err
 		}
 	}
@@ -148,7 +148,7 @@ func (i *importer) ours(path string, base, theirs entry) (entry, error) {
 	}
 	blob, err := how.clean(content, func() (bool, error) { return baseHadCRLF, nil })
 	if !bytes.Equal(blob, content) {
-		i.unclean[path] = content
+		i.noteUnclean(path, content, blob)
 	}
 	return entry{mode, i.objects.add(blob)}, err
 }

@@ -15,6 +15,7 @@ const (
 	doubt = "what the file does not say: "
 
 	requirements = doubt + "what each requirement needs of the others"
+	pins         = doubt + "whether a requirement that was added by hand allows the other pins"
 	removals     = doubt + "whether a removed entry is still needed"
 	reliances    = doubt + "which entries a change relies on"
 	libraries    = doubt + "which native library each new package links"
@@ -43,6 +44,9 @@ func (c *comparison) addDoubts(before, after *graph) {
 	for _, ch := range c.changes {
 		if ch.any(func(n *format.Node) bool { return n.Opaque }) {
 			ch.clash(requirements, requirements)
+			ch.Reads = append(ch.Reads, pins)
+		} else if c.before.root.Extras && ch.any(func(n *format.Node) bool { return len(n.Provides) > 0 }) {
+			ch.clash(requirements, pins)
 		}
 		if c.before.root.Links && ch.new != nil && len(ch.new.Provides) > 0 && (ch.old == nil || !after.owners[ch.new].Own) {
 			ch.clash(libraries, libraries)

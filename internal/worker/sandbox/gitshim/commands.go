@@ -69,6 +69,9 @@ func (s *shim) diff(args []string) error {
 
 // apply needs a repository only so that a patch's paths start at the root, wherever the command runs.
 func (s *shim) apply(args []string) error {
+	if i := slices.IndexFunc(args, func(word string) bool { return slices.Contains([]string{"--index", "--cached", "--3way", "-3"}, word) }); i >= 0 {
+		return fmt.Errorf("git apply %s needs an index of every file, which a branch lacks. Leave it out: what lands is the files as they are", args[i])
+	}
 	return s.withScratch(func(r scratch) error { return r.print(confine.Workspace, append([]string{"apply"}, args...)) })
 }
 
