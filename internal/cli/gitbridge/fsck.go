@@ -17,7 +17,8 @@ func isInspected(file string) bool {
 
 // refuses reports whether fsck finds fault with a regular file. It asks in a repository of its own.
 func (r repository) refuses(file string, content []byte) (bool, error) {
-	if !isInspected(file) {
+	const longestLine = 2048 // fsck asks only about lengths in an attributes file, and a tree may have hundreds
+	if !isInspected(file) || isAttributes(file) && len(content) < longestLine {
 		return false, nil
 	}
 	dir, err := os.MkdirTemp("", "branchyard-fsck-")
