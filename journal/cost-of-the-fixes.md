@@ -1,18 +1,24 @@
 # What the fixes cost
 
-9887434 and 2d99703 ran alternately on one otherwise idle machine of 32 cores, three times each, with a new cluster and seed each time.
-2d99703 had a threshold of 100 reads for [reserving](bug-hundred-reads-hold-nothing.md), which is 128 again. It was not measured after that.
+9887434 and b62914d ran alternately on one otherwise idle machine of 32 cores, three times each, with a new cluster each time and the seed 11.
 
-| | 9887434 | 2d99703 |
+| | 9887434 | b62914d |
 | --- | --- | --- |
-| `bench commit-path --duration 10s` on 16 cores, commits/s | 17,705, 18,836, 19,598 | 17,789, 19,068, 18,114 |
-| its commit p99, ms | 32.5, 30.3, 28.1 | 31.0, 28.1, 30.8 |
-| `bench tidewater --scale 0.2 --duration 25s --drain 60s --agents process` on six workers, commits/s | 776, 781, 781 | 778, 791, 788 |
-| its commit p99, ms | 23.5, 8.0, 15.3 | 13.1, 15.8, 18.9 |
-| its commit p99.9, s | 9.8, 8.5, 11.8 | 50.6, 46.9, 17.9 |
-| the machine's CPU, s | 893, 683, 699 | 726, 745, 769 |
-| the checker | missed two tenants' shares in the first run | passed all three |
+| `bench commit-path --duration 10s` on 16 cores, commits/s | 18,131, 13,581, 15,837 | 16,133, 15,940, 13,284 |
+| its commit p99, ms | 33.2, 73.8, 39.9 | 39.1, 38.3, 75.1 |
+| `bench tidewater --scale 0.2 --duration 25s --drain 60s --agents process` on six workers, commits/s | 775, 781, 781 | 780, 784, 784 |
+| its commit p99, ms | 32.6, 11.8, 16.7 | 11.3, 14.0, 13.5 |
+| its commit p99.9, s | 16.1, 18.1, 13.7 | 27.1, 46.5, 16.2 |
+| its slowest commit, s | 66.3, 64.7, 63.7 | 64.9, 60.8, 63.5 |
+| its added wait at p99.9, s | 53.2, 49.2, 53.2 | 49.8, 55.2, 53.1 |
+| the machine's CPU for both, s | 1,206, 992, 1,028 | 1,016, 1,037, 1,006 |
+| the checker | missed shares in the first run | passed all three |
 
-The commit path's median is 4% lower, within the spread of either. `tidewater` took about 7% more CPU, by the medians.
-**Its slowest commits wait much longer.** The cause was not traced. The likeliest are that holders give way less often since shares
-[divide only what was delivered](bug-long-runs-killed-beside-flood.md), and the lower threshold.
+Throughput and CPU are within the spread of either. An earlier comparison, of 2d99703 with a new seed each time, had medians of 18,836 and 18,114 commits a second.
+
+**Commit p99.9 is higher,** as it was then (8.5 to 11.8 s, against 17.9 to 50.6). It is the twentieth slowest commit, among the few that are parked behind long runs.
+The slowest commit and the added wait did not change, and the load model gives identical reports for both versions on eight seeds of this scenario.
+So the leader's decisions seem not to be the cause. It was not traced further.
+
+Not measured: the wait of up to a second after [a quick rewrite in the mount](bug-make-commits-stale-output.md), which neither benchmark's agents make; [held `sendmsg` calls](bug-descriptor-reaches-later-run.md);
+and [writing bases again](bug-removed-bytes-stay.md) under `retain`.

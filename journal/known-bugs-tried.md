@@ -4,6 +4,7 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 
 | label | what was found |
 | --- | --- |
+| K1, a commit lost after power losses | The audit, on loop devices, cut the power of four sequencers in turn and then emptied the leader's disk, twice, and did so once more after a blackout. All 19,563 commits replayed. It missed shares. One run |
 | K3, `RWF_NOAPPEND` | On Linux 7.3 the write lands at its offset. It did not show |
 | K8, an export after `restore` | A backup has no history to compare a tree with. A commit is trusted only if it has an origin's trailers and the exporter's own committer, which git replaces on any rewrite. Only a deliberate forgery passes. Not changed |
 | K12, Raft's panic on a damaged entry | By reading, the process ends either way, and the next start sets the log aside, which is what the manual says. Not shown |
