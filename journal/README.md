@@ -222,6 +222,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Sleeping runs fall short of their share](bug-sleeping-runs-short-share.md) | load | open |
 | [A reservation stopped a tenant for ten seconds after a burst](bug-squatter-after-a-burst.md) | load | fixed |
 | [Last attempts were killed for a jam](bug-last-attempt-killed-for-a-jam.md) | load | fixed |
+| [`chaos` blamed a run that had started again](bug-chaos-misses-a-restart.md) | load | fixed |
 | [The manual's repair command dropped a dependency](bug-repair-example-drops-dependency.md) | lockfiles | fixed |
 | [One run's entries swapped places](bug-own-entries-swap.md) | lockfiles | fixed |
 | [Merged pins lacked a package](bug-pins-lose-a-dependency.md) | lockfiles | fixed |

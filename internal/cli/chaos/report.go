@@ -85,9 +85,11 @@ func (f *Fault) measure(records []*checker.Record) {
 func (r *Report) judge(records []*checker.Record) {
 	for _, record := range records {
 		lost := record.Reason == api.ReasonWorkerLost
-		if cause := r.faultOn(record.LostWorker, record); record.Restarts() > 0 && cause != nil {
+		// Attempts alone miss a restart if the run's last attempt lost a conflict too.
+		restarted := record.Restarts() > 0 || record.LostWorker != ""
+		if cause := r.faultOn(record.LostWorker, record); restarted && cause != nil {
 			cause.RestartedRuns++
-		} else if record.Restarts() > 0 {
+		} else if restarted {
 			r.Add(kindLostRun, record.ID, "it started again before %.1f s, which no lost worker explains", float64(record.EndedUs)/1e6)
 		}
 		if record.Outcome != api.Aborted && record.Outcome != api.Killed || record.Doomed && !lost {
@@ -98,7 +100,7 @@ func (r *Report) judge(records []*checker.Record) {
 			r.Add(kindLostRun, record.ID, "it was %s (%s) at %.1f s, which no lost worker explains: %s", record.Outcome, record.Reason, float64(record.EndedUs)/1e6, record.Detail)
 			continue
 		}
-		if lost && cause.target == identity.Worker && record.Restarts() == 0 {
+		if lost && cause.target == identity.Worker && !restarted {
 			r.Add(kindLostRun, record.ID, "it lost %s and did not start again: %s", record.Worker, record.Detail)
 		}
 		cause.LostRuns++

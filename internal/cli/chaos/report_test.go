@@ -26,6 +26,7 @@ func TestOnlyALostWorkerMayLoseRuns(t *testing.T) {
 		{ID: "lost with the leader", Outcome: api.Killed, Reason: api.ReasonWorkerLost, SentUs: 2e6, EndedUs: 3e6},
 		{ID: "lost with its worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", SentUs: 9e6, EndedUs: 20e6},
 		{ID: "lost with its second worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", LostWorker: "worker-1", Attempts: 2, SentUs: 9e6, EndedUs: 20e6},
+		{ID: "lost again after a conflict", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-1", LostWorker: "worker-1", Attempts: 2, ConflictAborts: 1, SentUs: 9e6, EndedUs: 20e6},
 		{ID: "held on a dead worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-1", SentUs: 9e6, EndedUs: 13e6},
 		{ID: "held on a sound worker", Outcome: api.Killed, Reason: api.ReasonFairness, Worker: "worker-2", SentUs: 9e6, EndedUs: 13e6},
 		{ID: "lost on a sound worker", Outcome: api.Killed, Reason: api.ReasonWorkerLost, Worker: "worker-2", SentUs: 9e6, EndedUs: 20e6},
