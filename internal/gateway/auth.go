@@ -148,9 +148,13 @@ func (g *gateway) refresh(ctx context.Context, token string) (*caller, error) {
 		return nil, err
 	}
 	if !placed(g.link.Config()) {
-		return nil, unavailable("the cluster is waiting for its stores")
+		return nil, unavailable("%s", cmp.Or(position.Error, "the cluster is waiting for its stores"))
 	}
-	return g.identify(token, position)
+	who, err := g.identify(token, position)
+	if err == nil && position.Error != "" && !who.operator { // the head is not the newest, and is good only for a backup
+		return nil, unavailable("%s", position.Error)
+	}
+	return who, err
 }
 
 // identify judges a token by the configuration at hand.

@@ -18,7 +18,9 @@ import (
 const (
 	// shortOutput is the most stored output that comes with a result.
 	shortOutput = 64 << 10
-	retryDelay  = 20 * time.Millisecond
+	// Received messages are gone from their mailboxes, and some callers cannot read a stream. So those come up to this size.
+	shortMessages = 32 << 20
+	retryDelay    = 20 * time.Millisecond
 )
 
 // An execution takes one request for a run to its answer.
@@ -137,6 +139,12 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 			e.quotas.throttle.Tighten(time.Now(), refusal.Refusal)
 		}
 		return nil, refusal
+	case executed.Output == nil && len(e.Request.Spec.Effects) > 0:
+		end, _, err := e.gateway.findRun(ctx, e.caller, id)
+		if err != nil {
+			return nil, afterAcceptance(err)
+		}
+		return e.resultOfEnd(ctx, end)
 	default:
 		e.wholeOutput = executed.Output != nil
 		return &api.RunResult{Id: id, Receipt: executed.Receipt, CommitUs: executed.CommitUs, Output: publicFrames(executed.Output.GetFrames())}, nil
@@ -188,7 +196,7 @@ func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed
 
 func (e *execution) resultOfEnd(ctx context.Context, end *pb.End) (*api.RunResult, error) {
 	result := &api.RunResult{Id: end.Receipt.Id, Receipt: end.Receipt, OutputLost: outputLost(end)}
-	if end.Output.GetSize() > shortOutput {
+	if size := end.Output.GetSize(); size > shortMessages || size > shortOutput && len(e.Request.Spec.Effects) == 0 {
 		return result, nil
 	}
 	frames, err := e.gateway.storedOutput(ctx, end)

@@ -138,13 +138,13 @@ func (g *gateway) logFile(ctx context.Context, v view, path string, page *commit
 		if newer.Kind == "add" && change.Entry.Kind == pb.Entry_FILE {
 			newer.Kind = "modify"
 		}
+		end, err := g.stores.At(v.Tenant, change.Entry.Version).Commit(ctx) // a file outlives its commit, where no page can begin
+		if err != nil {
+			return err
+		}
 		if page.full() {
 			page.Next = change.Entry.Version
 			return nil
-		}
-		end, err := g.stores.At(v.Tenant, change.Entry.Version).Commit(ctx)
-		if err != nil {
-			return err
 		}
 		newer = &api.Change{Kind: "add", Key: api.QuotePath(path), Mode: change.Entry.Mode}
 		if change.Entry.Kind != pb.Entry_FILE {

@@ -54,6 +54,7 @@ type importer struct {
 	result  *api.ImportResult
 	dirs    map[string]pb.Entry_Kind // what each ancestor of an imported path is at the fork
 	deleted map[keys.Key]bool
+	readDir *string // see read
 	// How many files there have been, and the size of the paths of their new directories.
 	files, dirBytes int
 	needed          map[string]string // files at the fork that must be deleted, and a path that needs each to be a directory

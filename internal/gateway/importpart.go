@@ -121,15 +121,23 @@ func unchanged(seen, present *pb.Entry) bool {
 	return seen.GetKind() == present.GetKind() && (seen.GetKind() != pb.Entry_FILE || seen.Version == present.Version)
 }
 
-// read makes the commit depend on a file, or past maxFileReads on all of them.
+// read makes the commit depend on a file, or past maxFileReads on all of the directory that the rest are under.
 func (i *importer) read(path string) {
 	const maxFileReads = 1 << 20
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if len(i.reads) < maxFileReads {
 		i.reads = append(i.reads, keys.File(path))
-	} else if everything := keys.Tree(""); i.reads[len(i.reads)-1] != everything {
-		i.reads = append(i.reads, everything)
+		return
+	}
+	dir := keys.Parent(path)
+	if i.readDir != nil {
+		for dir = *i.readDir; !access.Within(keys.Parent(path), dir); {
+			dir = keys.Parent(dir)
+		}
+	}
+	if i.readDir == nil || *i.readDir != dir {
+		i.readDir, i.reads = new(strings.Clone(dir)), append(i.reads, keys.Tree(dir))
 	}
 }
 

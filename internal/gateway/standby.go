@@ -33,11 +33,16 @@ var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_ov
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		e := &execution{gateway: g, caller: &caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}}
-		e.Run = dispatch.Run{Finder: g.Finder, Sender: e, Request: pb.Execute{Spec: request.Spec.CloneVT(), Operator: request.Operator, Digest: request.Digest}}
-		e.standBy()
+		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, request.CloneVT()).standBy()
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
 	})
+}
+
+// keeper returns an execution that only stands by.
+func (g *gateway) keeper(who *caller, request *pb.Execute) *execution {
+	e := &execution{gateway: g, caller: who}
+	e.Run = dispatch.Run{Finder: g.Finder, Sender: e, Request: *dispatch.Kept(request)}
+	return e
 }
 
 // handOverAll passes on the requests that the gateway keeps, so that an orderly stop costs no run its restart.
@@ -63,7 +68,7 @@ func (e *execution) standBy() {
 	g, key := e.gateway, standByKey{e.Request.Spec.Id, e.Request.Digest}
 	if key.digest == 0 {
 		return
-	} else if _, kept := g.standingBy.LoadOrStore(key, &pb.Execute{Spec: e.Request.Spec, Operator: e.Request.Operator, Digest: key.digest}); kept {
+	} else if _, kept := g.standingBy.LoadOrStore(key, dispatch.Kept(&e.Request)); kept {
 		return
 	}
 	go func() {
@@ -89,9 +94,7 @@ func (e *execution) standByAtLeader() {
 // sendAgain is send for a run that another worker had. That one's acceptance may still be on its way, and leave an orphan
 // while this copy waits in a queue or after it was refused. So unless it has been to the leader by then, the gateway asks.
 func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	late := &execution{gateway: e.gateway, caller: e.caller}
-	late.Run = dispatch.Run{Finder: e.Finder, Sender: late, Request: pb.Execute{Spec: request.Spec, Operator: request.Operator, Digest: request.Digest}}
-	timer := time.AfterFunc(latestAcceptance, late.standByAtLeader)
+	timer := time.AfterFunc(latestAcceptance, e.gateway.keeper(e.caller, request).standByAtLeader)
 	executed, err := e.send(ctx, request)
 	if err == nil && executed.Status != pb.Response_REFUSED {
 		timer.Stop()

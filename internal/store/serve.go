@@ -216,6 +216,8 @@ func (s *server) report(heartbeat *pb.Heartbeat) {
 	}
 	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
 	switch t := s.trouble.Load(); {
+	case s.disk.Waiting(): // it may lack inodes or quota, which no count of free bytes shows
+		heartbeat.Ready, heartbeat.DiskLow, heartbeat.Note = false, true, "its disk is full, and it waits for room"
 	case t != nil && time.Since(t.at) < troubleLasts:
 		heartbeat.Note = t.text
 	case heartbeat.DiskLow:

@@ -55,8 +55,16 @@ class Hit(NamedTuple):
     lines: list[Line]
 
 
+class _Connection:
+    def __init__(self, address: str) -> None:
+        with socket.socket(socket.AF_UNIX) as connection:
+            connection.connect(address)
+            self.stream = connection.makefile("rwb")  # it keeps the connection open
+        self.lock, self.interrupted = threading.Lock(), False
+
+
 class Branch:
-    """A connection to the branch. It is safe to share between threads.
+    """A connection to the branch. It is safe to share between threads, and with forked processes.
 
     Paths are relative to the workspace, "" is its root, and links are not followed. A refused call raises the
     OSError of its errno, such as FileNotFoundError. Text is UTF-8, and other bytes survive as they do in
@@ -67,14 +75,12 @@ class Branch:
         address = address or os.environ.get("BRANCHYARD_SOCKET")
         if not address:
             raise RuntimeError("not inside a Branchyard run: BRANCHYARD_SOCKET is not set")
-        with socket.socket(socket.AF_UNIX) as connection:
-            connection.connect(address)
-            self._stream = connection.makefile("rwb")  # it keeps the connection open
-        self._lock, self._interrupted = threading.Lock(), False
+        self._address = address
+        self._connections = {os.getpid(): _Connection(address)}  # on a shared one, a process would get another's reply
 
     def close(self) -> None:
         """Close the connection. The branch keeps its changes."""
-        self._stream.close()
+        self._connection().stream.close()
 
     def __enter__(self) -> Branch:
         return self
@@ -225,20 +231,25 @@ class Branch:
         return [Stale(_text(path), int(version), _text(run), _text(diff))
                 for path, version, run, diff in _records(self._call(verb), 4)]
 
+    def _connection(self) -> _Connection:
+        pid = os.getpid()
+        return self._connections.get(pid) or self._connections.setdefault(pid, _Connection(self._address))
+
     def _call(self, *request: Data | Path) -> list[bytes]:
         """Exchange one frame: a line with the lengths of some fields, and then the fields."""
         fields = [field if isinstance(field, bytes) else os.fspath(field).encode("utf-8", "surrogateescape")
                   for field in request]
-        with self._lock:
-            if self._interrupted:
+        connection = self._connection()
+        with connection.lock:
+            if connection.interrupted:
                 raise ConnectionResetError(errno.ECONNRESET, "an earlier call was interrupted, so connect again")
-            self._interrupted = True  # if this is left midway, the next reply would be to this call
-            self._stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
-            self._stream.flush()
-            header = self._stream.readline()
+            connection.interrupted = True  # if this is left midway, the next reply would be to this call
+            connection.stream.writelines([b" ".join(b"%d" % len(field) for field in fields), b"\n", *fields])
+            connection.stream.flush()
+            header = connection.stream.readline()
             lengths = [int(length) for length in header.split()]
-            reply = [self._stream.read(length) for length in lengths]
-            self._interrupted = False
+            reply = [connection.stream.read(length) for length in lengths]
+            connection.interrupted = False
         if not header.endswith(b"\n") or lengths != [len(field) for field in reply]:
             raise ConnectionResetError(errno.ECONNRESET, "the branch closed the connection")
         if reply[0] != b"ok":

@@ -35,6 +35,9 @@ func (i *importer) findBases() ([]string, error) {
 		return nil, err
 	}
 	bases, err := i.repo.mergeBases(i.revision, heads)
+	if err == nil && len(bases) > 0 {
+		err = i.checkUnlisted(bases)
+	}
 	if err != nil || len(bases) > 0 || len(i.files) == 0 {
 		return bases, err
 	}
@@ -43,6 +46,30 @@ func (i *importer) findBases() ([]string, error) {
 		err = fmt.Errorf("the repository in %s is shallow, and has no commit in common with the workspace: run git fetch --unshallow, or name one with --base", i.repo.dir)
 	}
 	return nil, err
+}
+
+// checkUnlisted refuses bases that may be too old: an import has since brought more commits than its note lists,
+// and this clone has none of those that it does list, so any of its own may be among the rest.
+func (i *importer) checkUnlisted(bases []string) error {
+	for _, revision := range slices.Sorted(maps.Keys(i.whole)) {
+		n := i.notes[revision]
+		if n.listsAll() {
+			continue
+		}
+		listed, err := i.repo.present(n.Commits...)
+		doubtful := len(listed) == 0
+		for _, base := range bases {
+			if doubtful && err == nil {
+				doubtful, err = i.leadsTo(base, n.Bases)
+			}
+		}
+		if err != nil {
+			return err
+		} else if doubtful {
+			return fmt.Errorf("the repository in %s lacks revision %.12s, which the workspace has: run git fetch, or name this revision's base with --base", i.repo.dir, revision)
+		}
+	}
+	return nil
 }
 
 func (i *importer) findHeads() (heads []string, err error) {

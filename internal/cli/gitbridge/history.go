@@ -223,11 +223,10 @@ func (s *stream) recallRestored() error {
 // newestOf returns those of some revisions that the repository has, and that no other of them descends from.
 func (s *stream) newestOf(revisions []string) ([]string, error) {
 	revisions, err := s.repo.present(revisions...)
-	if err != nil || len(revisions) == 0 {
+	if err != nil {
 		return nil, err
 	}
-	newest, err := s.repo.run(append([]string{"merge-base", "--independent"}, revisions...)...)
-	return strings.Fields(newest), err
+	return s.repo.narrow(revisions, "merge-base", "--independent")
 }
 
 // applyAllNotes gives the commit under way a version's submodules, and as parents the newest revisions that it has imported.

@@ -164,7 +164,23 @@ func (r repository) mergeBases(commit string, others []string) ([]string, error)
 	if len(others) == 0 {
 		return nil, nil
 	}
-	ids, _, err := r.ask(append([]string{"merge-base", "--all", commit}, others...)...)
+	return r.narrow(others, "merge-base", "--all", commit)
+}
+
+// narrow has a command pick among commits, in two rounds if they would not fit on one command line.
+func (r repository) narrow(commits []string, command ...string) (picked []string, err error) {
+	const atOnce = 4096
+	for some := range slices.Chunk(commits, atOnce) {
+		ids, _, err := r.ask(slices.Concat(command, some)...)
+		if err != nil {
+			return nil, err
+		}
+		picked = append(picked, strings.Fields(ids)...)
+	}
+	if len(commits) <= atOnce || len(picked) == 0 {
+		return picked, nil
+	}
+	ids, _, err := r.ask(slices.Concat(command, picked)...)
 	return strings.Fields(ids), err
 }
 

@@ -221,8 +221,12 @@ func drain(c cli.Call, member identity.Member) error {
 	}
 }
 
+// burden counts what a member still holds. It drains the member again if a restart has ended that.
 func burden(c cli.Call, member identity.Member) (shards, runs int, err error) {
 	status, err := c.Cluster.Status(c.Context())
+	if slices.ContainsFunc(status.GetNodes(), func(n *api.NodeStatus) bool { return n.Name == member.Name && n.State == "up" }) {
+		err = c.Cluster.Configure(c.Context(), &api.ConfigureRequest{DrainNode: member.Name})
+	}
 	if err != nil {
 		return 0, 0, err
 	}

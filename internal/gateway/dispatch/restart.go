@@ -24,6 +24,11 @@ func digest(request *pb.Execute) uint64 {
 	return binary.LittleEndian.Uint64(sum[:]) | 1
 }
 
+// Kept returns what a restart needs of a request.
+func Kept(request *pb.Execute) *pb.Execute {
+	return &pb.Execute{Spec: request.Spec, Operator: request.Operator, Reviewed: request.Reviewed, Digest: request.Digest}
+}
+
 // StandBy waits until the run has ended, or this request could no longer start it again. If it loses its worker
 // meanwhile, StandBy sends it to another, and returns that one's answer if it has the receipt. Call Resolve first.
 func (r *Run) StandBy(ctx context.Context) (*pb.Executed, error) {
@@ -36,7 +41,8 @@ func (r *Run) StandBy(ctx context.Context) (*pb.Executed, error) {
 			continue
 		}
 		// The leader ends a run that nobody takes, so whatever fails here is tried again.
-		restart := &pb.Execute{Spec: spec, Operator: r.Request.Operator, Digest: r.Request.Digest, AbsentAtIndex: response.Index, Restart: true}
+		restart := Kept(&r.Request)
+		restart.AbsentAtIndex, restart.Restart = response.Index, true
 		if executed, _ := r.Sender.Send(ctx, restart); executed.GetReceipt() != nil {
 			return executed, nil
 		}

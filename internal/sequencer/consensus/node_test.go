@@ -378,3 +378,27 @@ func TestWhatCommitsDuringARemovalIsOnThoseThatStay(t *testing.T) {
 		c.awaitCommits()
 	}
 }
+
+// A follower begins a term that elects nobody, and dies once another has restarted and heard of that term.
+// The only log that the restarted one may vote for is then on a node which is still in the term before.
+func TestARestartedVoterTellsACandidateOfItsTerm(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.awaitCommits()
+	longest, others, term := c.leader(), c.followers(), c.leader().node.term()
+	c.isolate(longest)
+	inNextTerm := func(m *member) bool { return m.node.term() > term }
+	c.await("a campaign", 2*time.Second, func() bool { return slices.ContainsFunc(others, inNextTerm) })
+	if !inNextTerm(others[0]) {
+		slices.Reverse(others)
+	}
+	candidate, restarted := others[0], others[1]
+	restarted.Kill()
+	c.Run(3 * time.Second)
+	c.Network.Heal()
+	c.Network.Cut(candidate.Machine, longest.Machine)
+	c.Network.Cut(longest.Machine, candidate.Machine)
+	restarted.Start()
+	c.await("it to rejoin", time.Second, func() bool { return restarted.node.rejoin.informed })
+	candidate.Kill()
+	c.awaitCommits()
+}

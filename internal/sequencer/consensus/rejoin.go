@@ -223,6 +223,11 @@ func (n *Node) admit(from *peer, stamp *pb.Stamp, message *raftpb.Message) bool 
 		_, _, err := decodeSnapshot(message.Snapshot)
 		return err == nil
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if message.GetType() == raftpb.MsgPreVote && message.GetTerm() <= r.term {
+			// Raft refuses one of an earlier term with its own. The candidate may have nobody else to learn that from.
+			message.Term = new(r.term - 1)
+			return r.term > 1
+		}
 		return message.GetTerm() > r.term && n.electable(wal.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
 	case raftpb.MsgTimeoutNow:
 		return n.mayCampaign()

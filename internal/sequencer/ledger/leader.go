@@ -84,6 +84,7 @@ type Leader struct {
 	lull          lull
 	winners       winners
 	refusals      refusals
+	rollback      rollback
 
 	members     map[string]*member
 	diskLow     string // why new runs are refused
@@ -108,6 +109,7 @@ func NewLeader(state *State, now time.Time, options Options) *Leader {
 		intake:   newIntake(),
 		members:  map[string]*member{},
 		moves:    map[int]move{},
+		rollback: newRollback(state.config),
 		ownNames: ownNames{state.head, map[ownName]uint64{}},
 		refusals: refusals{firstIndex: state.index, challenge: uint64(now.UnixNano())},
 	}
@@ -209,7 +211,7 @@ func (l *Leader) full() bool { return l.logged >= flushBytes }
 // Depose answers NOT_LEADER to every call that Flush has not returned.
 // The leader and its State must not be used again.
 func (l *Leader) Depose() []Reply {
-	for _, c := range slices.Concat(l.held, l.inLine, l.lull.held, l.lull.line) {
+	for _, c := range slices.Concat(l.held, l.inLine, l.lull.held, l.lull.line, l.rollback.held) {
 		l.answer(c, &pb.Response{})
 	}
 	for l.intake.count > 0 {
@@ -227,7 +229,7 @@ func (l *Leader) Depose() []Reply {
 }
 
 func (l *Leader) decide(c *call) {
-	if l.killedPart(c) {
+	if l.keptFromLog(c) || l.killedPart(c) {
 		return
 	} else if c.request.Fence != nil {
 		l.answer(c, l.decideFenced(c.request))
@@ -241,7 +243,7 @@ func (l *Leader) decide(c *call) {
 	case *pb.Request_Heartbeat:
 		l.answer(c, l.heartbeat(kind.Heartbeat))
 	case *pb.Request_GetHead:
-		l.answer(c, &pb.Response{})
+		l.answer(c, &pb.Response{Error: l.wentBack()})
 	case *pb.Request_GetChanges:
 		l.answer(c, &pb.Response{Changes: l.state.feed.after(kind.GetChanges.GetAfterIndex())})
 	case *pb.Request_GetRun:

@@ -45,6 +45,9 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		!slices.Contains([]string{roleSequencer, roleStore, roleGateway, roleWorker}, node.Role) {
 		return invalid(fmt.Errorf("a node needs a name and a role, not %q and %q", name, node.GetRole()))
 	}
+	if node.Role == roleStore && !slices.Contains(s.removed, node.Name) {
+		l.hearStore(beat)
+	}
 	known := s.nodes[node.Name]
 	fresh := known == nil || known.Incarnation != node.Incarnation
 	switch {

@@ -51,7 +51,7 @@ func (l *Leader) placeFirstShards() {
 			stores = append(stores, node.Name)
 		}
 	}
-	if len(current) == 0 || len(current[0].Replicas) > 0 || len(stores) < max(1, l.options.Stores) {
+	if len(current) == 0 || len(current[0].Replicas) > 0 || len(stores) < max(1, l.options.Stores) || l.wentBack() != "" {
 		return
 	}
 	l.reconfigure(&pb.Reconfigured{Shards: firstShards(len(current), stores)})
@@ -152,6 +152,9 @@ type placement struct {
 }
 
 func (l *Leader) tendShards() {
+	if l.wentBack() != "" {
+		return
+	}
 	shards := slices.Clone(l.state.config.Shards)
 	p := placement{l, l.usableStores(), map[string]int{}, map[string]int{}}
 	for _, shard := range shards {

@@ -114,6 +114,8 @@ type Socket interface {
 	agent.Repairer
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
+	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
+	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
 	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.

@@ -35,6 +35,9 @@ func (s *session) sealWork() error {
 	if s.effects != nil {
 		return nil
 	}
+	if s.unheard.Load() {
+		return s.rerun("it did not wait to hear that its branch had started again")
+	}
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
 	}
@@ -159,6 +162,8 @@ func (k socket) SubmitOrRestart() (bool, error) {
 		return true, nil
 	})
 }
+
+func (k socket) RestartUnheard() { k.session.unheard.Store(true) }
 
 var errSubmitting = fmt.Errorf("the branch is being submitted already: %w", syscall.EINVAL)
 

@@ -40,6 +40,7 @@ type session struct {
 	submitting atomic.Bool     // the agent has called Submit, and drives the run until that returns
 	stale      atomic.Pointer[[]agent.Stale]
 	willRepair atomic.Bool // the agent has said that it will repair
+	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
 	repairedByCommand bool // another program than the agent has been given the last conflict

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"path"
 	"slices"
 	"strings"
@@ -28,20 +29,22 @@ var roles = map[string]Role{
 	"Cargo.toml": {"Cargo", false}, "Cargo.lock": {"Cargo", true},
 	"pyproject.toml": {"Python", false}, "requirements.in": {"Python", false},
 	"uv.lock": {"Python", true}, "poetry.lock": {"Python", true}, "requirements.txt": {"Python", true},
+	// The tools' settings decide what a manifest resolves to.
+	".npmrc": {"npm", false}, ".yarnrc": {"npm", false}, ".yarnrc.yml": {"npm", false}, ".pnpmfile.cjs": {"npm", false},
+	"uv.toml": {"Python", false}, "poetry.toml": {"Python", false}, ".pip-tools.toml": {"Python", false},
+	".cargo/config.toml": {"Cargo", false}, ".cargo/config": {"Cargo", false}, ".bundle/config": {"Ruby", false},
 	"Gemfile": {"Ruby", false}, "Gemfile.lock": {"Ruby", true},
 	"composer.json": {"PHP", false}, "composer.lock": {"PHP", true},
 }
 
 // RoleOf goes by the format that a file's rule gives it, or else by its name.
 func RoleOf(file string, rule Rule) Role {
-	if rule.Kind == Keys {
-		return roles[rule.Format]
-	}
 	name := path.Base(file)
-	if role, known := roles[name]; known {
-		return role
+	named := cmp.Or(roles[name], roles[path.Base(path.Dir(file))+"/"+name])
+	if rule.Kind == Keys {
+		return cmp.Or(roles[rule.Format], named)
 	}
-	return roles[FormatOf(name)]
+	return cmp.Or(named, roles[FormatOf(name)])
 }
 
 // A ProjectEdit is a change to a manifest or lockfile. With no Edit it is a replacement.

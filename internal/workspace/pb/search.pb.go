@@ -33,7 +33,9 @@ type Search struct {
 	// The ignore files that the branch had changed, in order of path. They stand in for the committed ones.
 	IgnoreFiles []*Search_IgnoreFile `protobuf:"bytes,3,rep,name=ignore_files,json=ignoreFiles,proto3" json:"ignore_files,omitempty"`
 	// In a commit: the sum of the SHA-256 of each hit of the result, as four little-endian numbers.
-	Sum           []byte `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum []byte `protobuf:"bytes,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	// A file that its owner may not read is undecided.
+	ObeysModes    bool `protobuf:"varint,5,opt,name=obeys_modes,json=obeysModes,proto3" json:"obeys_modes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,6 +96,13 @@ func (x *Search) GetSum() []byte {
 		return x.Sum
 	}
 	return nil
+}
+
+func (x *Search) GetObeysModes() bool {
+	if x != nil {
+		return x.ObeysModes
+	}
+	return false
 }
 
 // Searched says how far a worker has followed a commit's searches.
@@ -216,12 +225,14 @@ var File_branchyard_cluster_search_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_search_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/search.proto\x12\x12branchyard.cluster\"\xd2\x01\n" +
+	"\x1fbranchyard/cluster/search.proto\x12\x12branchyard.cluster\"\xf3\x01\n" +
 	"\x06Search\x12\x14\n" +
 	"\x05query\x18\x01 \x03(\fR\x05query\x12\x1a\n" +
 	"\breadable\x18\x02 \x03(\tR\breadable\x12H\n" +
 	"\fignore_files\x18\x03 \x03(\v2%.branchyard.cluster.Search.IgnoreFileR\vignoreFiles\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\fR\x03sum\x1a:\n" +
+	"\x03sum\x18\x04 \x01(\fR\x03sum\x12\x1f\n" +
+	"\vobeys_modes\x18\x05 \x01(\bR\n" +
+	"obeysModes\x1a:\n" +
 	"\n" +
 	"IgnoreFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +

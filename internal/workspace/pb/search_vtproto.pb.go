@@ -48,6 +48,7 @@ func (m *Search) CloneVT() *Search {
 		return (*Search)(nil)
 	}
 	r := new(Search)
+	r.ObeysModes = m.ObeysModes
 	if rhs := m.Query; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -174,6 +175,9 @@ func (this *Search) EqualVT(that *Search) bool {
 	if string(this.Sum) != string(that.Sum) {
 		return false
 	}
+	if this.ObeysModes != that.ObeysModes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -291,6 +295,16 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ObeysModes {
+		i--
+		if m.ObeysModes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.Sum) > 0 {
 		i -= len(m.Sum)
@@ -429,6 +443,9 @@ func (m *Search) SizeVT() (n int) {
 	l = len(m.Sum)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ObeysModes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -731,6 +748,26 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				m.Sum = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObeysModes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ObeysModes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1173,6 +1210,26 @@ func (m *Search) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Sum = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObeysModes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ObeysModes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

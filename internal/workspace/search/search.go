@@ -44,13 +44,15 @@ type Search struct {
 	globs     gitignore.Rules
 	selective bool // some glob selects, so files that match none are left out
 	entered   map[string]bool
+	// obeysModes is as in pb.Search.
+	obeysModes bool
 	// GlobBytes is the size of the globs and tests, on which the work for each path depends.
 	GlobBytes int
 }
 
 // Compile checks a search. Its errors wrap EINVAL.
 func Compile(spec *pb.Search) (*Search, error) {
-	s := &Search{rules: access.Rules{Tenant: &api.Tenant{ReadPrefixes: spec.GetReadable()}}, entered: map[string]bool{}}
+	s := &Search{rules: access.Rules{Tenant: &api.Tenant{ReadPrefixes: spec.GetReadable()}}, entered: map[string]bool{}, obeysModes: spec.GetObeysModes()}
 	if err := s.compile(spec); err != nil {
 		return nil, fmt.Errorf("%w: %w", err, syscall.EINVAL)
 	}
@@ -203,7 +205,9 @@ func (s *Search) Try(path string, entry *pb.Entry, largest uint64, read func(len
 	if !s.reaches(path, hit.Kind) {
 		return agent.Hit{}, nil
 	}
-	if hit.Kind == agent.HitFile && s.matcher != nil {
+	if searched := hit.Kind == agent.HitFile && s.matcher != nil; searched && s.obeysModes && entry.Mode&syscall.S_IRUSR == 0 {
+		hit.Kind = agent.HitUndecided
+	} else if searched {
 		length := entry.Size
 		if length > min(largest, maxFileSteps/uint64(s.Slowness())) {
 			length = min(length, sniffed)

@@ -27,6 +27,8 @@ type Branch interface {
 	agent.Repairer
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
+	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
+	RestartUnheard()
 	// Stale returns what the current repair has to fix.
 	Stale() ([]agent.Stale, error)
 	// Poll is one step of waiting for a message. Unless it finds one, it reads nothing.
@@ -70,6 +72,9 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			reply = failure(err)
 		}
 		if send(connection, reply) != nil {
+			if string(request[0]) == restartVerb && len(reply) > 1 && string(reply[0]) == "ok" {
+				s.Branch.RestartUnheard()
+			}
 			return
 		}
 		meter.reset()

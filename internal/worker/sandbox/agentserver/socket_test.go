@@ -22,6 +22,7 @@ import (
 type losing struct{ *branch.Branch }
 
 func (losing) ExpectRepair() error             { return nil }
+func (losing) RestartUnheard()                 {}
 func (losing) SubmitOrRestart() (bool, error)  { return true, nil }
 func (l losing) Stale() ([]agent.Stale, error) { return l.Submit() }
 func (losing) Submit() ([]agent.Stale, error) {

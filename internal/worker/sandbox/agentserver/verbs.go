@@ -77,11 +77,13 @@ var verbs = map[string]struct {
 	"expect_repair": {0, func(b Branch, _ fields) (fields, error) { return nil, b.ExpectRepair() }},
 	"submit":        {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Submit()) }},
 	"stale":         {0, func(b Branch, _ fields) (fields, error) { return staleFields(b.Stale()) }},
-	"submit_or_restart": {0, func(b Branch, _ fields) (fields, error) {
+	restartVerb: {0, func(b Branch, _ fields) (fields, error) {
 		restarted, err := b.SubmitOrRestart()
 		return optional("restarted", restarted, err)
 	}},
 }
+
+const restartVerb = "submit_or_restart"
 
 // numbered parses a call's second argument.
 func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {

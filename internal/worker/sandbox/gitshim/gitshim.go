@@ -18,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -118,7 +119,9 @@ func splitArguments(args []string) (dir string, options, command []string, err e
 			width = 2
 		}
 		if args[0] == "-C" && width == 2 {
-			dir = resolve(dir, args[1])
+			if dir = resolve(dir, args[1]); err == nil {
+				err = syscall.Access(dir+"/.", unix.X_OK)
+			}
 		} else {
 			options = append(options, args[:width]...)
 		}

@@ -44,6 +44,8 @@ type shim struct {
 	connect   func() (agent.Searcher, error)
 	// Whether the output is a terminal, and whether there is input to search.
 	terminal, piped bool
+	// output is the file that standard output goes to, if it has a name.
+	output string
 
 	searcher agent.Searcher
 	out      bytes.Buffer
@@ -90,6 +92,7 @@ func inSandbox(program, dir string) *shim {
 	s.connect = func() (agent.Searcher, error) { return agent.Dial(confine.SocketPath) } // the environment may have been cleared
 	_, err := unix.IoctlGetTermios(syscall.Stdout, unix.TCGETS)
 	s.terminal = err == nil
+	s.output, _ = os.Readlink("/proc/self/fd/1")
 	var input syscall.Stat_t
 	s.piped = syscall.Fstat(syscall.Stdin, &input) == nil && input.Mode&syscall.S_IFMT != syscall.S_IFCHR
 	return s
@@ -148,6 +151,10 @@ func (s *shim) search(query agent.Query, dir, operand string) (hits []agent.Hit,
 	}
 	query.Path = dir
 	hits, err = s.searcher.Search(query)
+	// A program that searched its own output would repeat it.
+	if output, inside := s.inWorkspace(s.output); inside && len(query.Patterns) > 0 && (s.program == "rg" || s.program == "grep" && !query.Files && !query.Counts) {
+		hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool { return hit.Path == output })
+	}
 	prefix := operand
 	if operand != "" && !strings.HasSuffix(operand, "/") {
 		prefix += "/"
@@ -169,7 +176,7 @@ func (s *shim) runReal(args ...string) (output []byte, code int, err error) {
 		return nil, 0, err
 	}
 	var out bytes.Buffer
-	command := &exec.Cmd{Path: path, Args: append([]string{s.program}, args...), Dir: s.dir, Stdout: &out, Stderr: &s.errors}
+	command := &exec.Cmd{Path: path, Args: append([]string{s.program}, args...), Dir: s.dir, Stdin: os.Stdin, Stdout: &out, Stderr: &s.errors}
 	if err = command.Run(); command.ProcessState != nil && command.ProcessState.Exited() {
 		err = nil
 	}
