@@ -33,15 +33,15 @@ var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_ov
 // takeOver serves handOver until the gateway stops.
 func (g *gateway) takeOver(stop context.Context) {
 	handOver.Handle(g.node.Server, func(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
-		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, request.CloneVT()).standBy()
+		g.keeper(&caller{roster: g.currentRoster(), tenant: request.Spec.GetTenant()}, g.Finder, request.CloneVT()).standBy()
 		return &pb.Executed{}, stop.Err() // if it has begun to stop, it may have handed its own over already
 	})
 }
 
 // keeper returns an execution that only stands by.
-func (g *gateway) keeper(who *caller, request *pb.Execute) *execution {
+func (g *gateway) keeper(who *caller, finder dispatch.Finder, request *pb.Execute) *execution {
 	e := &execution{gateway: g, caller: who}
-	e.Run = dispatch.Run{Finder: g.Finder, Sender: e, Request: *dispatch.Kept(request)}
+	e.Run = dispatch.Run{Finder: finder, Sender: e, Request: *dispatch.Kept(request)}
 	return e
 }
 
@@ -94,7 +94,7 @@ func (e *execution) standByAtLeader() {
 // sendAgain is send for a run that another worker had. That one's acceptance may still be on its way, and leave an orphan
 // while this copy waits in a queue or after it was refused. So unless it has been to the leader by then, the gateway asks.
 func (e *execution) sendAgain(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
-	timer := time.AfterFunc(latestAcceptance, e.gateway.keeper(e.caller, request).standByAtLeader)
+	timer := time.AfterFunc(latestAcceptance, e.gateway.keeper(e.caller, e.Finder, request).standByAtLeader)
 	executed, err := e.send(ctx, request)
 	if err == nil && executed.Status != pb.Response_REFUSED {
 		timer.Stop()

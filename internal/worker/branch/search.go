@@ -32,7 +32,8 @@ type recordedSearch struct {
 	scope  []keys.Key
 	memory int64
 	// own says of each changed path that the search came to whether the ignore files let it through.
-	own map[ownPath]bool
+	own    map[ownPath]bool
+	edited map[string]editedHit
 }
 
 type ownPath struct {
@@ -151,7 +152,7 @@ func (b *Branch) searchSnapshot(compiled *search.Search, spec *pb.Search) (*reco
 	if err != nil {
 		return nil, nil, err
 	}
-	s := &recordedSearch{key: keys.Search(string(description)), scope: compiled.Scope(), own: map[ownPath]bool{}}
+	s := &recordedSearch{key: keys.Search(string(description)), scope: compiled.Scope(), own: map[ownPath]bool{}, edited: map[string]editedHit{}}
 	// Holding the scope stops every commit in it, so only the attempt that must not lose does.
 	if b.guard.Token {
 		err = b.reserve(slices.Clone(s.scope), compiled.Name())
@@ -193,7 +194,13 @@ func (b *Branch) withOwnHits(result *recordedSearch, hits []agent.Hit) (_ []agen
 		return !e.changed || e.path == result.Path || !access.Within(e.path, result.Path)
 	})
 	if len(own) > 0 {
-		hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool { return b.paths[hit.Path] != nil && b.paths[hit.Path].changed })
+		hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {
+			changed := b.paths[hit.Path] != nil && b.paths[hit.Path].changed
+			if changed {
+				b.hide(result, hit)
+			}
+			return changed
+		})
 	}
 	var scratch map[*entry]bool
 	if result.Tracked {
@@ -284,7 +291,9 @@ func (b *Branch) followSearches(version uint64) (stale []*pb.Stale, err error) {
 		if err := s.Follow(b.ctx, b.options.Searches, version); err != nil {
 			return nil, b.fail(fmt.Errorf("following %s: %w", s.Name(), err))
 		}
-		if path := s.differs(); path != "" {
+		if path, err := b.differsOnceMerged(s); err != nil {
+			return nil, b.fail(err)
+		} else if path != "" {
 			found, err := b.options.Searches.Lookup(b.ctx, version, []string{path})
 			if err != nil {
 				return nil, b.fail(err)
@@ -306,7 +315,7 @@ func (b *Branch) inheritSearches(from *Branch) error {
 		if err != nil {
 			return err
 		}
-		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, own: maps.Clone(s.own)})
+		b.keep(&recordedSearch{Result: result, key: s.key, scope: s.scope, own: maps.Clone(s.own), edited: maps.Clone(s.edited)})
 	}
 	return nil
 }

@@ -51,6 +51,7 @@ func (s *session) submitSearches(submit *pb.Submit, send func() (*pb.Response, e
 		if err := s.branch.FollowSearches(response.Head); err != nil {
 			return nil, err
 		}
+		submit.Commit.Searches, _ = s.branch.Searches()
 		submit.Searched.Version = response.Head
 		if round >= slowRounds || s.host.Clock.Now().Sub(start) < quickRound {
 			submit.Searched.LullMs = uint32(firstLull.Milliseconds()) << lulls

@@ -89,7 +89,7 @@ func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version
 	}
 	r.hits = make(map[string]fingerprint, len(hits))
 	var encoder hitEncoder
-	var sum [sha256.Size / 8]uint64
+	sum := make(hitSum, sha256.Size)
 	hits = slices.DeleteFunc(hits, func(hit agent.Hit) bool {
 		if ctx.Err() != nil { // each path may be held against megabytes of ignore files
 			return true
@@ -98,16 +98,40 @@ func Run(ctx context.Context, source Source, s *Search, spec *pb.Search, version
 		p := fingerprint{now: maphash.Bytes(r.seed, encoded) | 1, isDir: hit.Kind == agent.HitDirectory}
 		if !r.leavesOut(hit.Path, hit.Kind) {
 			p.given = p.now
-			hash := sha256.Sum256(encoded)
-			for i := range sum {
-				sum[i] += binary.LittleEndian.Uint64(hash[8*i:])
-			}
+			sum.add(encoded, 1)
 		}
 		r.hits[hit.Path] = p
 		return p.given == 0
 	})
-	r.Spec.Sum, err = binary.Append(nil, binary.LittleEndian, sum)
-	return r, hits, cmp.Or(ctx.Err(), err)
+	r.Spec.Sum = sum
+	return r, hits, ctx.Err()
+}
+
+// A hitSum is as pb.Search.Sum.
+type hitSum []byte
+
+func (s hitSum) add(encoded []byte, times int64) {
+	hash, order := sha256.Sum256(encoded), binary.LittleEndian
+	for i := 0; i < len(s); i += 8 {
+		order.PutUint64(s[i:], order.Uint64(s[i:])+uint64(times)*order.Uint64(hash[i:]))
+	}
+}
+
+// Exchange makes the result as if it had given the hit that a path has at Version, in place of the one that it gave.
+// It is for a hit that nobody was shown. Either may have no kind.
+func (r *Result) Exchange(path string, given, now agent.Hit) {
+	var encoder hitEncoder
+	sum := hitSum(slices.Clone(r.Spec.Sum))
+	if given.Kind != "" {
+		sum.add(encoder.encode(&given), -1)
+	}
+	if now.Kind != "" {
+		sum.add(encoder.encode(&now), 1)
+	}
+	p := r.hits[path]
+	r.Spec, p.given = r.Spec.CloneVT(), p.now // its clones, and a commit that was sent, have the one before
+	r.Spec.Sum = sum
+	r.compare(path, p)
 }
 
 // A hitEncoder reuses its memory. Commits hold sums over its encoding, which is therefore part of the stored format.
