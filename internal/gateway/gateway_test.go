@@ -140,6 +140,16 @@ func TestBadImportsAreRefusedWithTheRightCode(t *testing.T) {
 	}
 }
 
+func TestAnImportThatReadsVeryManyFilesDependsOnlyOnTheirDirectory(t *testing.T) {
+	i := &importer{reads: make([]keys.Key, 1<<20)}
+	for _, path := range []string{"vendor/a/b/1", "vendor/a/b/2", "vendor/c/3", "vendor/4"} {
+		i.read(path)
+	}
+	if beyond := i.reads[1<<20:]; !slices.Equal(beyond, []keys.Key{keys.Tree("vendor/a/b"), keys.Tree("vendor")}) {
+		t.Errorf("it depends on %v, and the whole workspace is %v", beyond, keys.Tree(""))
+	}
+}
+
 func TestARefusalTellsPlainHTTPClientsWhenToReturn(t *testing.T) {
 	answer := public(errors.Join(refused{&api.Refusal{Quota: api.QuotaShare, RetryAfterMs: 1001}}))
 	if got := answer.Meta().Get("Retry-After"); got != "2" || answer.Code() != connect.CodeResourceExhausted || len(answer.Details()) != 1 {

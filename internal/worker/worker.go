@@ -143,6 +143,7 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	beat.Stuck = len(w.runs) > 0 && (w.cutOff.Load() || unusable == &errDiskHangs)
 	if beat.Ready = !w.stopping; w.stopping {
 		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
 	} else if w.cutOff.Load() {
@@ -150,16 +151,26 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	}
 }
 
+// diskPatience is how long a change to the disk may take before the worker turns runs away.
+const diskPatience = 10 * time.Second
+
+var errDiskHangs = "it does not answer"
+
 // watchDisk is apart from the heartbeats, which a slow disk must not delay.
 func (w *worker) watchDisk(ctx context.Context) {
+	note := func(why *string) {
+		if (w.diskError.Swap(why) == nil) != (why == nil) {
+			w.link.Poke()
+		}
+	}
 	for more := true; more; more = sleep.For(ctx, time.Second) {
+		hanging := time.AfterFunc(diskPatience, func() { note(&errDiskHangs) })
 		var why *string
 		if err := disk.TakesFiles(w.node.Dir); err != nil {
 			why = new(err.Error())
 		}
-		if (w.diskError.Swap(why) == nil) != (why == nil) {
-			w.link.Poke()
-		}
+		hanging.Stop()
+		note(why)
 	}
 }
 

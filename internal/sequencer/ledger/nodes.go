@@ -80,7 +80,11 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	l.countCPU(m, beat)
 	l.countWork(beat.Demands)
 	wasLow := m.heartbeat.GetDiskLow()
-	if m.heard, m.heardAtIndex, m.heartbeat = l.clock, s.index, beat; beat.DiskLow != wasLow {
+	// A worker that is stuck gets no more time on its lease, so that its runs start again on one that is not.
+	if !beat.Stuck || m.heartbeat == nil || !l.hasFitWorker() {
+		m.heard = l.clock
+	}
+	if m.heardAtIndex, m.heartbeat = s.index, beat; beat.DiskLow != wasLow {
 		l.diskLow = l.findLowDisks()
 	}
 	response := &pb.Response{KnowsUse: m.knowsUse}
@@ -94,6 +98,13 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		response.Config = l.configFor(node.Role)
 	}
 	return response
+}
+
+func (l *Leader) hasFitWorker() bool {
+	return slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool {
+		beat := l.members[node.Name].heartbeat
+		return node.Role == roleWorker && !node.Lost && !node.Draining && beat.GetReady() && !beat.GetDiskLow() && !beat.GetStuck()
+	})
 }
 
 func (l *Leader) reconfigure(change *pb.Reconfigured) {

@@ -190,6 +190,11 @@ func (j judge) Check(ctx context.Context, since uint64, served []keys.Key) (uint
 
 func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
 	defer j.watch.pause()()
+	names := make([]string, len(wanted.Names))
+	for i, name := range wanted.Names {
+		names[i] = j.Output.secrets.mask(name)
+	}
+	wanted.Names = names
 	response, err := j.wait(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})
 	if response.GetStatus() == pb.Response_CONFLICT {
 		err = &branch.Conflict{Stale: response.Stale}

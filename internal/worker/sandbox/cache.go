@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
+	"iter"
 	"os"
 	"path"
 	"path/filepath"
@@ -111,18 +113,17 @@ func (c *caches) measure(dir *os.Root, depth int) int64 {
 		return c.limit + 1
 	}
 	var total int64
-	entries, err := fs.ReadDir(dir.FS(), ".")
-	if errors.Is(err, fs.ErrPermission) {
-		return c.limit + 1
-	}
-	for _, entry := range entries {
-		info, err := dir.Lstat(entry.Name())
+	for name, err := range namesIn(dir) {
+		var info fs.FileInfo
+		if err == nil {
+			info, err = dir.Lstat(name)
+		}
 		if err == nil {
 			total += max(info.Sys().(*syscall.Stat_t).Blocks*512, entryBytes)
 		}
 		if err == nil && info.IsDir() {
 			var child *os.Root
-			if child, err = openFolder(dir, entry.Name()); err == nil {
+			if child, err = openFolder(dir, name); err == nil {
 				total += c.measure(child, depth+1)
 				child.Close()
 			}
@@ -141,10 +142,11 @@ func (c *caches) measure(dir *os.Root, depth int) int64 {
 func empty(top *os.Root) error {
 	var hoisted []string
 	var remove func(dir *os.Root, within, name string, depth int) error
-	removeAll := func(dir *os.Root, within string, depth int) error {
-		entries, err := fs.ReadDir(dir.FS(), ".")
-		for _, entry := range entries {
-			err = cmp.Or(err, remove(dir, within, entry.Name(), depth))
+	removeAll := func(dir *os.Root, within string, depth int) (err error) {
+		for name, readErr := range namesIn(dir) {
+			if err = cmp.Or(err, readErr); readErr == nil {
+				err = cmp.Or(err, remove(dir, within, name, depth))
+			}
 		}
 		return err
 	}
@@ -171,6 +173,28 @@ func empty(top *os.Root) error {
 		err = cmp.Or(err, remove(top, ".", name, 0))
 	}
 	return err
+}
+
+// namesIn reads a folder a little at a time, since it may have millions of names. An error comes last.
+func namesIn(dir *os.Root) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		file, err := dir.Open(".")
+		if err == nil {
+			defer file.Close()
+		}
+		for err == nil {
+			var names []string
+			names, err = file.Readdirnames(256)
+			for _, name := range names {
+				if !yield(name, nil) {
+					return
+				}
+			}
+		}
+		if !errors.Is(err, io.EOF) {
+			yield("", err)
+		}
+	}
 }
 
 // openFolder asks for "name/.", so that it cannot block on a FIFO that an agent has just put there.

@@ -78,6 +78,18 @@ func TestAReleasesOwnItemFollowsThoseCommittedBefore(t *testing.T) {
 	}
 }
 
+func TestDependenciesSortAsTheProjectsManagerSortsThem(t *testing.T) {
+	for manager, want := range map[string]string{"npm@11.0.0": `"a_b": "1", "a-b": "1"`, "yarn@4.0.0": `"a-b": "1", "a_b": "1"`} {
+		with := func(added string) []byte {
+			return fmt.Appendf(nil, `{"packageManager": %q, "dependencies": {"a": "1", %s"z": "1"}}`, manager, added)
+		}
+		merged, err := merge.Files(merge.Rule{Kind: merge.Keys, Format: "package.json"}, with(""), with(`"a-b": "1", `), with(`"a_b": "1", `))
+		if !bytes.Equal(merged, with(want+", ")) {
+			t.Errorf("with %s they merge into %s, %v", manager, merged, err)
+		}
+	}
+}
+
 func TestFilesWithNoFinalLineFeed(t *testing.T) {
 	rule := merge.Rule{Kind: merge.Keys}
 	merged, err := merge.Files(rule, []byte("a=1\nc=1"), []byte("a=1\nc=2"), []byte("a=1\nb=1\nc=1"))

@@ -1937,6 +1937,8 @@ type Heartbeat struct {
 	Demands []*Demand `protobuf:"bytes,25,rep,name=demands,proto3" json:"demands,omitempty"`
 	// The oldest version that a gateway is exporting or verifying, which is kept meanwhile. Zero means none.
 	PinnedVersion uint64 `protobuf:"varint,60,opt,name=pinned_version,json=pinnedVersion,proto3" json:"pinned_version,omitempty"`
+	// A worker has runs, and cannot reach its stores or its disk.
+	Stuck         bool `protobuf:"varint,61,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2067,6 +2069,13 @@ func (x *Heartbeat) GetPinnedVersion() uint64 {
 		return x.PinnedVersion
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
 }
 
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
@@ -2915,7 +2924,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xf3\x03\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x89\x04\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2931,7 +2940,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\breplaces\x18\x1e \x01(\x06R\breplaces\x12!\n" +
 	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\x124\n" +
 	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12%\n" +
-	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\"{\n" +
+	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\x12\x14\n" +
+	"\x05stuck\x18= \x01(\bR\x05stuck\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +

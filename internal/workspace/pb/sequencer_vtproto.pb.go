@@ -713,6 +713,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.Replaces = m.Replaces
 	r.ShardsEpoch = m.ShardsEpoch
 	r.PinnedVersion = m.PinnedVersion
+	r.Stuck = m.Stuck
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardProgress, len(rhs))
 		for k, v := range rhs {
@@ -2307,6 +2308,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.PinnedVersion != that.PinnedVersion {
+		return false
+	}
+	if this.Stuck != that.Stuck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4535,6 +4539,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stuck {
+		i--
+		if m.Stuck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.PinnedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PinnedVersion))
 		i--
@@ -6137,6 +6153,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.PinnedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedVersion))
+	}
+	if m.Stuck {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11123,6 +11142,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stuck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stuck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17349,6 +17388,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stuck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stuck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -76,7 +76,11 @@ func (m *Mount) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fus
 		return fuse.EPERM
 	}
 	return m.create(&in.InHeader, name, out, func(fs branch.FS, path string) (agent.Info, error) {
-		return fs.Create(path, in.Mode&permissionBits)
+		info, err := fs.Create(path, in.Mode&permissionBits)
+		if errors.Is(err, syscall.EEXIST) { // a typed call has just made it. This has the kernel look again, and open it unless O_EXCL says not to
+			err = syscall.ESTALE
+		}
+		return info, err
 	})
 }
 

@@ -52,11 +52,15 @@ func parsePackageJSON(text string, start int) (*Node, error) {
 			node.Fixed = true
 			return node
 		case slices.Contains(dependencySections, section.key) || section.key == "peerDependenciesMeta":
-			return section.object(func(dependency member) *Node {
+			list := section.object(func(dependency member) *Node {
 				node := dependency.leaf()
 				node.Provides = []string{dependency.key} // so that it cannot be added to two sections at once
 				return node
 			})
+			if strings.HasPrefix(root.get("packageManager").value, `"yarn@`) { // it sorts by bytes
+				list.Order = nil
+			}
+			return list
 		case section.key == "exports" || section.key == "imports":
 			return section.object(func(m member) *Node {
 				node := m.leaf() // The first condition that matches wins, so their order is part of the value.
