@@ -248,6 +248,20 @@ func TestFollowingTheDashboardsAdviceEndsConflicts(t *testing.T) {
 	}
 }
 
+func TestTheDashboardDoesNotTakeALoserThatGaveUpForAReader(t *testing.T) {
+	c := up(t)
+	b := c.dashboard()
+	for round, aborts := 0, uint32(0); aborts == 0; round++ {
+		c.put("owner", "none\n")
+		aborts = c.contend(fmt.Sprintf("claim%d-", round), 4, `if [ "$(cat owner)" = none ]; then echo $0 > owner; fi`)
+	}
+	b.visit("/")
+	b.await("#path-owner", "changed no file in the end")
+	if advised := b.text("#path-owner pre"); advised != "" {
+		t.Errorf("it advises %s", advised)
+	}
+}
+
 func numbered(lines int) string {
 	var text strings.Builder
 	for i := range lines {

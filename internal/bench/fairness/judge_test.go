@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 var (
@@ -141,6 +143,19 @@ func TestWhatIsOwedForRunsThatDoNotLand(t *testing.T) {
 			t.Errorf("%s: want %.2f, and %v", name, c.want, &got)
 		}
 	}
+}
+
+func TestKnownLeniencies(t *testing.T) {
+	t.Run("a run's CPU may be lacking", func(t *testing.T) {
+		trial := steadyTrial(Run{Work: []Work{{CPU: 50 * time.Millisecond}}})
+		lacking := newBooks(trial, newSurvey(trial), allAllowances).mayLack(CPU, 0, 0)
+		known.Issue(t, lacking == 0, lacking, "CPU seconds are excused, and the promise excuses only commits")
+	})
+	t.Run("CPU is taken for the fuller resource", func(t *testing.T) {
+		trial := steadyTrial(Run{})
+		books := newBooks(trial, newSurvey(trial), allAllowances)
+		known.Issue(t, !books.isFull(books.cpu, 0), "no run used any CPU, and the capacities were not given")
+	})
 }
 
 func TestTenantsAlternateOnAFileByWeight(t *testing.T) {

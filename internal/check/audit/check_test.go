@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 func at(seconds float64) time.Time {
@@ -65,6 +66,10 @@ func (s story) flood(every int) {
 		refused.ID, refused.Sent, refused.Job = fmt.Sprint("refused", i), at(second), &job{Label: "press", Tenant: loser, Steps: []step{{Op: "sleep"}}}
 		s[refused.ID] = &refused
 	}
+}
+
+func (s story) events() []*event {
+	return slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) })
 }
 
 func (s story) profile(name string) { s["profile"] = &event{Kind: kindProfile, ID: name} }
@@ -202,6 +207,14 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 			s.clauses()
 			s["hasty"].Job.Label, s["hasty"].Receipt.Reason = "turn", api.ReasonTimeLimit
 		}},
+		"wait uses up the limit, long after a fault": {"3 ending", func(s story) {
+			s.clauses()
+			s["hasty"].Job.Label, s["hasty"].Receipt.Reason, s["hasty"].Sent = "turn", api.ReasonTimeLimit, s["fault"].Sent
+		}},
+		"busy tenant refused within its share": {"6 refusal", func(s story) {
+			s.flood(2)
+			s["refused"].Job, s["refused"].Sent, s["refused"].Got = &job{Label: "press", Tenant: mainTenant, Steps: []step{{Op: "sleep"}}}, at(15), at(15.1)
+		}},
 		"no long wait":           {"0 coverage", func(s story) { s.clauses(); s["turn7"].Receipt.WaitedUs = 3_000_000 }},
 		"an attempt too many":    {"5 fewer attempts", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts++ }},
 		"an attempt too few":     {"3 ending", func(s story) { s.clauses(); s["hasty"].Receipt.Attempts-- }},
@@ -254,17 +267,30 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 	} {
 		s := soundStory()
 		test.plant(s)
-		found := check(slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) })).violations
+		found := check(s.events()).violations
 		if test.rule == "" && len(found) > 0 || test.rule != "" && found[test.rule] == nil {
 			t.Errorf("%s: want %q, got %q", name, test.rule, found)
 		}
 	}
 }
 
+func TestKnownAHolderThatStopsAQuietTenantIsTakenForHarmless(t *testing.T) {
+	s := soundStory()
+	s.neighbours(10)
+	s["squat"].Sent = at(19)
+	for _, e := range s {
+		if e.Kind == kindRun && e.Job.Tenant == heldTenant && e.Sent.After(at(19)) && e.Sent.Before(s["squat"].Got) {
+			e.Got = s["squat"].Got.Add(time.Millisecond) // The tenant lands nothing for as long as the holder lives.
+		}
+	}
+	found := check(s.events()).violations["5 fairness"]
+	known.Issue(t, found == nil, found)
+}
+
 func TestALongWaitDoesNotHideThatTheLeadersClockJumpedBack(t *testing.T) {
 	s := soundStory()
 	s["b"].Sent, s["b"].Receipt.EndedUnixNs = at(0), at(1).UnixNano() // before the commit ahead of it was sent
-	c := newChecker(slices.SortedFunc(maps.Values(s), func(a, b *event) int { return a.Got.Compare(b.Got) }))
+	c := newChecker(s.events())
 	if c.gatherRuns(); !c.runs["b"].landed().Equal(at(4)) {
 		t.Errorf("it landed at %v, want the time of its answer", c.runs["b"].landed())
 	}

@@ -93,8 +93,8 @@ func (c *checker) checkEnding(r *run) {
 	switch {
 	case r.job.Label == "hasty" && receipt.Reason == api.ReasonConflict && receipt.Attempts == fewerAttempts:
 		c.counts["runs that used up their own number of attempts"]++
-	case r.job.Label == "turn" && receipt.Reason == api.ReasonTimeLimit && c.faultsAt(r.sent, r.answered) != "":
-		// Only waiting for a reservation is promised to spare the time limit.
+	case r.job.Label == "turn" && receipt.Reason == api.ReasonTimeLimit && c.faultsAt(r.landed().Add(-turnLimit-slide), r.answered) != "":
+		// Only waiting for a reservation is promised to spare the time limit, so a fault may use it up once the turn has come.
 	case r.job.Label == "open" && receipt.Reason == api.ReasonClosed && c.faultsAt(r.sent, r.answered) != "":
 		// The audit closes a branch in which a call has failed.
 	case receipt.Outcome == api.Committed:

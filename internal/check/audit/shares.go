@@ -33,12 +33,13 @@ func (c *checker) checkShares() {
 	}
 	trial := &fairness.Trial{Tenants: c.tenants(), Duration: c.end.Sent.Sub(start), Faults: c.allowances(start)}
 	var runs []*fairness.Run
+	var lasts []*event
 	for _, id := range slices.Sorted(maps.Keys(c.runs)) {
 		r := c.runs[id]
 		// The capped tenant is held to its quota, and the operator's policy belongs to no tenant.
 		if tenant := slices.IndexFunc(trial.Tenants, func(t fairness.Tenant) bool { return t.Name == r.job.Tenant }); tenant >= 0 &&
 			(r.receipt != nil || r.job.Tenant != cappedTenant) {
-			runs = append(runs, c.describe(r, tenant, start))
+			runs, lasts = append(runs, c.describe(r, tenant, start)), append(lasts, r.requests[len(r.requests)-1])
 		}
 	}
 	trial.Runs = slices.Values(runs)
@@ -46,6 +47,11 @@ func (c *checker) checkShares() {
 	for _, portion := range verdict.Shortfalls() {
 		from := start.Add(time.Duration(portion.StartS * float64(time.Second)))
 		c.fail("4 share", "%s: %v, under %s", clock(from), &portion, c.faultsAt(from, from.Add(fairness.Window)))
+	}
+	for i, r := range runs {
+		if last := lasts[i]; r.Outcome == fairness.Refused && last.Quota == api.QuotaShare && !verdict.OverShare(r.Tenant, r.Ended) {
+			c.fail("6 refusal", "%s: %s of %s was refused while its tenant was within its share", clock(last.Got), last.ID, last.Job.Tenant)
+		}
 	}
 	c.counts["windows judged for shares"], c.counts["windows with too small a share"] = verdict.SaturatedWindows, verdict.ShortWindows
 	if flooded {

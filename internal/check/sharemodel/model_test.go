@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/bench/fairness"
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // short cuts a generated mix down to its first fault and one flood, of twice the capacity, beside small commits.
@@ -21,7 +22,6 @@ func short(seed uint64, flood kind) *mix {
 	return m
 }
 
-// Wide runs, and floods that conflict with other tenants' runs, are left out: docs/guarantees.md says how those fall short.
 func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
 	for i, flood := range []kind{ordinary, computing, scanning, failing, contending} {
 		t.Run(string(flood), func(t *testing.T) {
@@ -30,6 +30,28 @@ func TestSharesHoldBesideFloodsAndFaults(t *testing.T) {
 			if r.SaturatedWindows == 0 || r.worst() < fairness.Promised || r.refused > 0 || r.commitP99 > 100*time.Millisecond {
 				t.Errorf("%d windows were saturated; %v", r.SaturatedWindows, r)
 			}
+		})
+	}
+}
+
+func TestKnownShortShares(t *testing.T) {
+	for name, c := range map[string]struct {
+		seed   uint64
+		flood  kind
+		faults bool
+	}{
+		"long readers beside a flood that rewrites their files": {20, hotWriting, false},
+		"a flood that reserves":                                 {27, reserving, false},
+		"a wide commit":                                         {19, ordinary, false},
+		"two unlike floods":                                     {15, "", false},
+		"a tenant that never floods, after an outage":           {24, "", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := generate(c.seed)
+			m.narrow(c.flood, c.faults)
+			r := play(m, false)
+			known.Issue(t, r.worst() >= fairness.Promised, r)
 		})
 	}
 }

@@ -93,6 +93,11 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 		r.winner, err = a.edit(ctx, &api.DiffRequest{Version: conflict.Version, Path: row.Path})
 		if err == nil && r.winner != nil && !r.loserUnknown {
 			r.loser, err = a.edit(ctx, &api.DiffRequest{Id: loser.Id, Path: row.Path})
+			if err == nil && r.loser == nil { // A run loses only if it writes. If it ends with nothing, what it had written is not known.
+				var other *api.FileDiff
+				other, err = a.firstChange(ctx, &api.DiffRequest{Id: loser.Id})
+				r.loserUnknown = other == nil
+			}
 		}
 		if err != nil {
 			return advice{}, err
@@ -111,13 +116,19 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 }
 
 // edit returns what a run or a version did to one file, or nil if the viewer can see no such change.
-func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {
+func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (*api.FileDiff, error) {
+	found, err := a.firstChange(ctx, request)
+	if found.GetPath() != request.Path { // a file sorts before anything under a directory of its name
+		found = nil
+	}
+	return found, err
+}
+
+func (a *adviser) firstChange(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {
 	errDone := errors.New("done")
 	err = a.cluster.Diff(ctx, request, func(diff *api.FileDiff) error {
-		if diff.Path == request.Path {
-			found = diff
-		}
-		return errDone // a file sorts before anything under a directory of its name
+		found = diff
+		return errDone
 	})
 	if errors.Is(err, errDone) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) {
 		err = nil

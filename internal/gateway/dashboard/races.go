@@ -126,7 +126,7 @@ func whyNoRule(races []race) string {
 	case most(func(r race) bool { return r.winner.Before == nil || r.winner.After == nil }):
 		return "No rule merges creating or removing a file." + remedy
 	case most(func(r race) bool { return r.loserUnknown }):
-		return "Not known: the runs that lost are still live, or kept no changes."
+		return "Not known: the runs that lost are still live, kept no changes, or changed no file in the end."
 	}
 	return "No rule would help: these edits change the same part." + remedy
 }
