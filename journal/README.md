@@ -126,6 +126,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A slow run's source looked older than the output](bug-make-misses-a-later-write.md) | branch | fixed |
 | [Different contents had one size and time](bug-branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](bug-descriptor-leads-to-next-file.md) | branch | fixed |
+| [A run committed nothing after a restart that nobody heard of](bug-unheard-restart-commits-nothing.md) | branch | fixed |
+| [`open` with `O_CREAT` failed with `EEXIST`](bug-create-races-a-typed-write.md) | branch | fixed |
 | [An open branch committed empty after a conflict that nobody heard of](bug-unheard-conflict-commits.md) | clients | fixed |
 | [An import that deleted and put one path lost it](bug-import-delete-then-put.md) | clients | fixed |
 | [`message receive` masked the message](bug-receive-masks-secret.md) | clients | fixed |
@@ -148,9 +150,13 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`branch close` hung behind a reservation](bug-close-waits-for-reservation.md) | clients | fixed |
 | [Python said `unavailable` of a commit that could land](bug-python-commit-says-unavailable.md) | clients | fixed |
 | [`ExportDir` kept the directory in its names](bug-export-path-with-final-slash.md) | clients | fixed |
+| [Forked Python processes got each other's files](bug-python-fork-crosses-replies.md) | clients | fixed |
+| [A long message was taken and not returned](bug-long-message-is-not-returned.md) | clients | fixed |
+| [A page of a file's log led to collected history](bug-log-pages-past-the-horizon.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](bug-dashboard-keeps-old-facts.md) | dashboard | fixed |
+| [The dashboard took a run that gave up for a reader](bug-advice-takes-a-loser-for-a-reader.md) | dashboard | fixed |
 | [A store said `up` before it had rebuilt](bug-store-up-before-rebuilt.md) | disks | fixed |
 | [A log that nobody needed was never trimmed](bug-log-never-trimmed.md) | disks | fixed |
 | [Removing a sequencer beside a full one stopped all commits](bug-removal-beside-full-disk-stops-commits.md) | disks | fixed |
@@ -158,6 +164,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A store stayed behind for good](bug-store-never-copies-past-trim.md) | disks | fixed |
 | [A full follower stopped shards from moving](bug-full-follower-stops-shard-moves.md) | disks | fixed |
 | [A sequencer with a bad sector exited at each start](bug-sequencer-with-bad-sector.md) | disks | fixed |
+| [A lone sequencer on an old disk acknowledged commits that were never applied](bug-old-lone-sequencer-loses-commits.md) | disks | fixed |
+| [A store with no inodes said `up`](bug-store-without-inodes-says-up.md) | disks | fixed |
 | [A one-line pull request deleted the rest of the workspace](bug-partial-export-deletes-rest.md) | git | fixed |
 | [`import --tenant` undid an agent's commit](bug-import-as-tenant-forgets-exports.md) | git | fixed |
 | [After `restore` and `retain`, an import undid commits](bug-restored-import-forgets-exports.md) | git | fixed |
@@ -195,6 +203,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A renamed LFS file became a pointer](bug-renamed-lfs-file-becomes-pointer.md) | git | fixed |
 | [A bad URL in `.gitmodules` jammed a mirror](bug-bad-submodule-url-jams-mirror.md) | git | fixed |
 | [`git apply --index` failed with a wrong reason](bug-apply-index-misleads.md) | git | fixed |
+| [An old clone's pull request brought back a change that had been undone](bug-stale-clone-gets-old-base.md) | git | fixed |
+| [An import failed once the workspace had very many revisions](bug-merge-base-overflows-arguments.md) | git | fixed |
+| [An import of over a million unchanged files lost to any commit](bug-huge-import-depends-on-everything.md) | git | fixed |
 | [Parked commits became one entry that could not be sent](bug-parked-commits-one-entry.md) | ledger | fixed |
 | [A deep import grew three sequencers to 116 GB](bug-deep-import-stops-cluster.md) | ledger | fixed |
 | [A large commit deposed each leader on a slow link](bug-large-commit-topples-leaders.md) | ledger | fixed |
@@ -205,6 +216,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A paused tenant blocked another's reader](bug-paused-tenant-blocks-batch.md) | ledger | fixed |
 | [A refused run could be accepted later](bug-late-copy-after-forgotten-refusal.md) | ledger | fixed |
 | [A store that was down counted as having room](bug-dead-store-counts-as-room.md) | ledger | fixed |
+| [Sequencers stalled with a majority up, since a restarted one ignored a candidate](bug-rejoined-voter-drops-pre-votes.md) | ledger | fixed |
+| [An import is published in one step](bug-import-published-in-one-step.md) | ledger | open |
 | [A check hid excused reads](bug-check-hides-excused-read.md) | load | fixed |
 | [A waiting receiver blocked its sender](bug-waiting-receiver-blocks-sender.md) | load | fixed |
 | [A worker with no stores took runs and killed them](bug-worker-without-stores-kills-runs.md) | load | fixed |
@@ -223,6 +236,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A reservation stopped a tenant for ten seconds after a burst](bug-squatter-after-a-burst.md) | load | fixed |
 | [Last attempts were killed for a jam](bug-last-attempt-killed-for-a-jam.md) | load | fixed |
 | [`chaos` blamed a run that had started again](bug-chaos-misses-a-restart.md) | load | fixed |
+| [A queued run waits for minutes](bug-queued-run-waits-for-minutes.md) | load | open |
+| [The judge of shares is more lenient than the promise](bug-judge-is-lenient.md) | load | open |
+| [The audit excused too much](bug-audit-excuses-too-much.md) | load | fixed |
 | [The manual's repair command dropped a dependency](bug-repair-example-drops-dependency.md) | lockfiles | fixed |
 | [One run's entries swapped places](bug-own-entries-swap.md) | lockfiles | fixed |
 | [Merged pins lacked a package](bug-pins-lose-a-dependency.md) | lockfiles | fixed |
@@ -242,6 +258,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A merged `package-lock.json` was out of order](bug-npm-lock-out-of-order.md) | lockfiles | fixed |
 | [A lockfile took a worker's memory](bug-lockfile-update-eats-the-worker.md) | lockfiles | fixed |
 | [A pin that was added by hand merged with an upgrade](bug-hand-pin-merges-with-upgrade.md) | lockfiles | fixed |
+| [`apply` ignored a package manager's settings](bug-apply-ignores-tool-settings.md) | lockfiles | fixed |
+| [Yarn rewrote a merged `package.json`](bug-yarn-order-of-dependencies.md) | lockfiles | fixed |
 | [A backup during an upgrade had no messages](bug-backup-before-upgrade-drops-messages.md) | operator | fixed |
 | [An old client's backup saved another tenant's mailbox](bug-old-client-backup-wrong-mailbox.md) | operator | fixed |
 | [`restore` refused a good backup](bug-restore-refuses-own-backup.md) | operator | fixed |
@@ -253,6 +271,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`init` bracketed an IPv6 address twice](bug-init-brackets-twice.md) | operator | fixed |
 | [A backup's name was not synced](bug-backup-name-not-synced.md) | operator | fixed |
 | [`status` invented a lag](bug-status-invents-a-lag.md) | operator | fixed |
+| [A restart ended a worker's removal](bug-restart-ends-a-removal.md) | operator | fixed |
+| [eb55a06's `node remove` does not return](bug-old-node-remove-hangs.md) | operator | open |
 | [A repair kept half of a rename](bug-repair-halves-a-rename.md) | other | fixed |
 | [`apply` overwrote a context key](bug-apply-overwrites-context.md) | other | fixed |
 | [A message that could not be written looked like none](bug-receive-to-full-disk.md) | other | fixed |
@@ -303,10 +323,11 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Searches escaped `--max-bytes`](bug-searches-escape-max-bytes.md) | search | fixed |
 | [A confined searcher stopped everyone](bug-confined-searcher-stops-others.md) | search | fixed |
 | [A parked searcher lost its turn](bug-parked-searcher-loses-its-turn.md) | search | fixed |
-| [A search conflicts with a merged edit](bug-search-conflicts-with-merged-edit.md) | search | open |
+| [A search conflicts with a merged edit](bug-search-conflicts-with-merged-edit.md) | search | fixed |
 | [An old gateway's `verify` raises a false alarm](bug-old-gateway-verify-false-alarm.md) | search | open |
 | [A failed search read as no match](bug-error-reads-as-no-match.md) | search | fixed |
-| [An unreadable file is searched](bug-unreadable-file-is-searched.md) | search | open |
+| [An unreadable file is searched](bug-unreadable-file-is-searched.md) | search | fixed |
+| [`rg`, `grep` and `git` in a run mistook their streams](bug-shims-mistake-their-streams.md) | search | fixed |
 | [`retain` filled the disks that it should free](bug-retain-fills-the-disk.md) | store | fixed |
 | [A failed import's bodies were never freed](bug-failed-import-fills-the-disk.md) | store | fixed |
 | [Adding stores freed nothing](bug-adding-stores-frees-nothing.md) | store | fixed |
@@ -332,6 +353,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [One commit broke `log` for everyone](bug-quoted-paths-break-log.md) | tenants | fixed |
 | [An import named another tenant's private key](bug-import-names-private-keys.md) | tenants | fixed |
 | [A new tenant took a mailbox after a change of leader](bug-mailbox-taken-after-failover.md) | tenants | fixed |
+| [A restarted `apply` was no longer the operator's](bug-restarted-apply-loses-review.md) | tenants | fixed |
+| [`reservations` showed a secret](bug-reservation-shows-a-secret.md) | tenants | fixed |
 | [A worker's write error committed zeros](bug-spill-write-error-commits-zeros.md) | workers | fixed |
 | [A failed truncate left its zeros](bug-failed-truncate-commits-zeros.md) | workers | fixed |
 | [An empty disk founded a second cluster](bug-interrupted-up-founds-again.md) | workers | fixed |
@@ -353,3 +376,5 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An ioctl took 19 GiB at once](bug-ioctl-skips-allocation-pace.md) | workers | fixed |
 | [Endless output took another tenant's CPU](bug-output-takes-uncounted-cpu.md) | workers | fixed |
 | [A descriptor reaches a later run](bug-descriptor-reaches-later-run.md) | workers | fixed |
+| [A stuck worker kept its runs until their time limits](bug-stuck-worker-keeps-its-runs.md) | workers | fixed |
+| [Measuring a cache read all of its names into memory](bug-cache-listing-fills-memory.md) | workers | fixed |

@@ -10,5 +10,16 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 | K12, Raft's panic on a damaged entry | By reading, the process ends either way, and the next start sets the log aside, which is what the manual says. Not shown |
 | K19, 200 searchers | `searchload -files 100000 -think 20s`: all 200 landed at the first attempt within 25 s, beside 25,380 other commits. One run |
 | K31, weakened checks | `TestSharesOutrankReservations` has its old cases again. The test of absence covered a throttle that no longer exists. The corpus rescues 30 merges and not 45 because the rest need a check, with which it rescues 56 |
-| K32 and K33, the judge and the audit | Not changed |
-| K13, K15 to K18, K20 | Not tried. K15 to K17 are known issues, K18 is in the changelog, and K20 is a stated limit |
+| K13, a worker killed with its launcher | Nothing stayed in FUSE. One try |
+| K15, K18 and K32 | Shown, and left: [the import](bug-import-published-in-one-step.md), [the old command line](bug-old-node-remove-hangs.md), [the judge](bug-judge-is-lenient.md) |
+| K16 and K17, slow stores | Not tried. The log is the only way to bring a second replica up to date, so it has to be kept, and runs are refused before a disk fills. The loss of throughput is a known issue with no test, since a test would have to time it |
+| K20 | A stated limit |
+
+It also ran seeded comparisons on a real cluster, and found no fault with them:
+
+| comparison | size |
+| --- | --- |
+| file operations in runs, with `apply`, `revert`, `diff`, `export` and `restore`, against a disk | 20 seeds of 150 steps. Two differed, both where `cp` copied a directory into itself, which depends on the order of names |
+| six runs at once, against their replay in commit order | 24 seeds of 50 |
+| imports and exports, against `git merge` | 28 seeds of 250 |
+| git in a run, against git | 24 seeds of 120. Besides what the manual lists, `git mv -f a a`, a repeated `git rm` and `git mv` of an ignored file exit 0 where git refuses |
