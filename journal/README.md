@@ -153,6 +153,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Forked Python processes got each other's files](bug-python-fork-crosses-replies.md) | clients | fixed |
 | [A long message was taken and not returned](bug-long-message-is-not-returned.md) | clients | fixed |
 | [A page of a file's log led to collected history](bug-log-pages-past-the-horizon.md) | clients | fixed |
+| [`log` listed a commit twice under `retain`](bug-log-repeats-commits.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](bug-dashboard-keeps-old-facts.md) | dashboard | fixed |
@@ -206,6 +207,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [An old clone's pull request brought back a change that had been undone](bug-stale-clone-gets-old-base.md) | git | fixed |
 | [An import failed once the workspace had very many revisions](bug-merge-base-overflows-arguments.md) | git | fixed |
 | [An import of over a million unchanged files lost to any commit](bug-huge-import-depends-on-everything.md) | git | fixed |
+| [An export moved a branch without its working tree](bug-moved-worktree-is-left-behind.md) | git | fixed |
 | [Parked commits became one entry that could not be sent](bug-parked-commits-one-entry.md) | ledger | fixed |
 | [A deep import grew three sequencers to 116 GB](bug-deep-import-stops-cluster.md) | ledger | fixed |
 | [A large commit deposed each leader on a slow link](bug-large-commit-topples-leaders.md) | ledger | fixed |

@@ -83,7 +83,8 @@ func (g *gateway) listEnded(ctx context.Context, who *caller, position *pb.Respo
 	newest, reached := min(position.Head, filter.before.head), int64(math.MaxInt64)
 	err := backwards(newest, math.MaxUint64, func(first, last uint64) (enough bool, err error) {
 		for end, err := range g.stores.At(who.tenant, last).Ends(ctx, first, position.Index) {
-			if err != nil {
+			if err != nil { // part of the range may be read again
+				found = slices.DeleteFunc(found, func(end *pb.End) bool { return end.Head <= last })
 				return false, err
 			}
 			if reached = min(reached, end.Receipt.EndedUnixNs); filter.matches(end) && who.owns(end.Receipt.Owner()) {

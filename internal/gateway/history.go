@@ -178,8 +178,8 @@ func (g *gateway) logByScan(ctx context.Context, v view, dir string, page *commi
 				continue
 			}
 			commit, err := g.describe(ctx, v.caller, end, dir, page.request.Values)
-			if err != nil {
-				return false, err
+			if err != nil { // If it was collected meanwhile, so are the rest. Reading the range again would repeat the newer ones.
+				return true, unlessCollected(err)
 			}
 			if dir == "" || len(commit.Changes) > 0 && page.wants(end) {
 				page.add(commit)

@@ -68,8 +68,8 @@ func (r repository) checkouts(ref string) (dirs []string, err error) {
 			dirs = append(dirs, dir)
 		}
 	}
-	// Git lists a working tree whose data lies elsewhere, as a submodule's does, under the path of that data.
-	if current, _, err := r.ask("symbolic-ref", "--quiet", "HEAD"); err != nil || len(dirs) == 1 && current == ref && hasDotGit(r.dir) {
+	// Git lists a working tree whose data lies elsewhere, as a submodule's does, under the path of that data, and one that was moved as prunable.
+	if current, _, err := r.ask("symbolic-ref", "--quiet", "HEAD"); err != nil || len(dirs) <= 1 && current == ref && hasDotGit(r.dir) {
 		return []string{r.dir}, err
 	}
 	return dirs, nil
