@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 )
 
 // The shims run under a read quota that no real program could keep, and the real programs in a dry run, which has none.
@@ -23,10 +24,14 @@ func TestSearchesPrintWhatTheRealProgramsDoOnTheMount(t *testing.T) {
 	}
 	c.put(files...)
 	c.ok("tenant", "set", "frugal", "--max-reads", "90")
-	const script = `echo needle 7 >> src/d0/f0.go; rm a/d1/f1.go; mv a/d3/f3.go moved.go; mkdir -p new/empty; echo needle > new/n.go; echo needle > x.log
+	varying := ".. | .elapsed?, .elapsed_total?"
+	if hosttest.RipgrepCountsMore() {
+		varying = `(` + varying + `), (select(.type == "summary").data.stats | .searches, .bytes_searched)`
+	}
+	script := `echo needle 7 >> src/d0/f0.go; rm a/d1/f1.go; mv a/d3/f3.go moved.go; mkdir -p new/empty; echo needle > new/n.go; echo needle > x.log
 		echo '!skipped.go' >> src/.ignore; ln -s moved.go link; set +e
 		$RG --sort path -n 'needle( 7)?$' .; $RG --sort path -l -i 'f1\d\(' src a; $RG --sort path --files -g '*1.go'; $RG --sort path -c --hidden -w needle
-		$RG nothing; echo $?; (cd src; $RG --sort path -C1 'needle 4$'); $RG --sort path --json 'F10\(' | jq -c 'del(.. | .elapsed?, .elapsed_total?)'
+		$RG nothing; echo $?; (cd src; $RG --sort path -C1 'needle 4$'); $RG --sort path --json 'F10\(' | jq -c 'del(` + varying + `)'
 		${BIN}grep -r -n -B1 'needle 3$' $(${WALK:-echo src}) # the real programs take names in whatever order the mount lists them
 		{ ${BIN}grep -rn 'needle\( 9\)\?$' 2>&1; ${BIN}grep -rlI --include='*.go' --exclude-dir=a -E 'F[0-9]\(' .
 		${BIN}find . -name '*2.go' -o -type d; ${BIN}find new src -maxdepth 1; ${BIN}find /workspace -path '*/d[1-6]' -prune -o -type l -print; } | sed s,^/usr/bin/,, | sort`

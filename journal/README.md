@@ -330,6 +330,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A failed search read as no match](bug-error-reads-as-no-match.md) | search | fixed |
 | [An unreadable file is searched](bug-unreadable-file-is-searched.md) | search | fixed |
 | [`rg`, `grep` and `git` in a run mistook their streams](bug-shims-mistake-their-streams.md) | search | fixed |
+| [The tests failed beside a newer git or ripgrep](bug-tests-need-old-tools.md) | search | fixed |
 | [`retain` filled the disks that it should free](bug-retain-fills-the-disk.md) | store | fixed |
 | [A failed import's bodies were never freed](bug-failed-import-fills-the-disk.md) | store | fixed |
 | [Adding stores freed nothing](bug-adding-stores-frees-nothing.md) | store | fixed |

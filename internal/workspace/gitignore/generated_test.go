@@ -8,9 +8,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 	"github.com/branchyard/branchyard/internal/workspace/gitignore"
 )
 
@@ -36,8 +38,15 @@ func pick(r *rand.Rand, from []string, most int, separator string) string {
 
 // pattern favours the first few parts, or hardly anything would match.
 func pattern(r *rand.Rand) string {
-	return pick(r, patternParts[:min(len(patternParts), 21+r.IntN(2)*1000)], 6, "")
+	for {
+		text := pick(r, patternParts[:min(len(patternParts), 21+r.IntN(2)*1000)], 6, "")
+		if !hosttest.GitStopsStarsAfterPrefix() || !starsAfterPrefix.MatchString(text) {
+			return text
+		}
+	}
 }
+
+var starsAfterPrefix = regexp.MustCompile(`^[^*?[\\]*[^*?[\\/]\*\*`)
 
 // git gives a command paths on its standard input, and returns the fields that it prints.
 func git(t *testing.T, dir string, paths []string, args ...string) []string {

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/search"
 	"github.com/branchyard/branchyard/internal/workspace/search/searchtest"
@@ -65,14 +66,22 @@ func plant(t *testing.T, files map[string]string) (root string, w workspace) {
 
 // What no two runs of rg agree on, and what a search does not know: how far rg read before --max-count stopped it.
 var (
-	times         = regexp.MustCompile(`"(human|nanos|secs)":[^,}]*`)
-	bytesSearched = regexp.MustCompile(`"bytes_searched":\d+`)
+	times          = regexp.MustCompile(`"(human|nanos|secs)":[^,}]*`)
+	bytesSearched  = regexp.MustCompile(`"bytes_searched":\d+`)
+	summedSearches = regexp.MustCompile(`"bytes_searched":\d+(,"elapsed":\{,,\},"matched_lines":\d+,"matches":\d+),"searches":\d+`)
 )
+
+func limited(args []string) bool {
+	return slices.Contains(args, "-m1") || slices.Contains(args, "--max-count")
+}
 
 // normalised hides the order in which the disk lists a directory, which grep and find follow.
 func normalised(program string, args []string, output []byte) string {
 	text := times.ReplaceAllString(string(output), "")
-	if slices.Contains(args, "-m1") || slices.Contains(args, "--max-count") {
+	if program == "rg" && hosttest.RipgrepCountsMore() {
+		text = summedSearches.ReplaceAllString(text, "$1")
+	}
+	if limited(args) {
 		text = bytesSearched.ReplaceAllString(text, "")
 	}
 	if program == "rg" || program == "git" {
@@ -143,7 +152,7 @@ func compare(t *testing.T, seed uint64, s *shim, g generator, operands []string)
 	} else {
 		code, err = programs[s.program](s, slices.Clone(args))
 	}
-	if err != nil {
+	if err != nil || s.program == "rg" && hosttest.RipgrepCountsMore() && slices.Contains(args, "-c") && limited(args) {
 		return false, nil
 	}
 	theirs := &shim{program: s.program, dir: s.dir}
@@ -151,7 +160,7 @@ func compare(t *testing.T, seed uint64, s *shim, g generator, operands []string)
 	must(t, err)
 	// To give these warnings, a search would have to depend on more than its result.
 	switch warning := theirs.errors.String(); {
-	case strings.HasPrefix(warning, "No files were searched"), warning == "" && wantCode == exitTrouble && len(operands) == 0 && slices.Contains(args, "--no-messages"):
+	case strings.HasPrefix(strings.TrimPrefix(warning, "rg: "), "No files were searched"), warning == "" && wantCode == exitTrouble && len(operands) == 0 && slices.Contains(args, "--no-messages"):
 		theirs.errors.Reset()
 		wantCode = exitNone
 	case strings.HasPrefix(warning, "warning: could not open directory"):

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/branchyard/branchyard/internal/check/hosttest"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 )
 
@@ -56,7 +57,10 @@ func TestPatternsAgreeWithGit(t *testing.T) {
 	files := []string{"a", "b", "ab", "a/b", "a/c/b", "c/a", "c/a/b", "c/a/d/e", ".a", "a.md", "c/x.md", "{a,b}", "a*", "[a]", "a/xb", "ax/y/b"}
 	patterns := []string{
 		"a", "/a", "a/b", "*", "/*", "*.md", "/*.md", "**/a", "**/a/b", "a/**", "*/a/**", "a/**/b", "a/*", "**", "/**", "?", "a**b", "a/**b",
-		"[[:lower:]]", "[]a]", "[a-]", "??", "?", "***/b", "a**/b", "/a[!x]b", "[ab]", "[!a]", "[^a]", "[a-c]b", "{a,b}", "{a,*}", `a\*`, `\[a]`, `\a*`, "**/a/**", Literal("[a]"), Literal("a*"), Literal("c/a/"),
+		"[[:lower:]]", "[]a]", "[a-]", "??", "?", "***/b", "/a[!x]b", "[ab]", "[!a]", "[^a]", "[a-c]b", "{a,b}", "{a,*}", `a\*`, `\[a]`, `\a*`, "**/a/**", Literal("[a]"), Literal("a*"), Literal("c/a/"),
+	}
+	if !hosttest.GitStopsStarsAfterPrefix() {
+		patterns = append(patterns, "a**/b")
 	}
 	dir := t.TempDir()
 	var attributes string
