@@ -220,6 +220,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A store that was down counted as having room](bug-dead-store-counts-as-room.md) | ledger | fixed |
 | [Sequencers stalled with a majority up, since a restarted one ignored a candidate](bug-rejoined-voter-drops-pre-votes.md) | ledger | fixed |
 | [An import is published in one step](bug-import-published-in-one-step.md) | ledger | open |
+| [Passing a flood's line filled the leader's thread](bug-passing-a-line-fills-the-thread.md) | ledger | fixed |
 | [A check hid excused reads](bug-check-hides-excused-read.md) | load | fixed |
 | [A waiting receiver blocked its sender](bug-waiting-receiver-blocks-sender.md) | load | fixed |
 | [A worker with no stores took runs and killed them](bug-worker-without-stores-kills-runs.md) | load | fixed |
@@ -241,6 +242,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A queued run waits for minutes](bug-queued-run-waits-for-minutes.md) | load | open |
 | [The judge of shares is more lenient than the promise](bug-judge-is-lenient.md) | load | open |
 | [The audit excused too much](bug-audit-excuses-too-much.md) | load | fixed |
+| [Some tenants get less than their share](bug-short-shares.md) | load | open |
 | [The manual's repair command dropped a dependency](bug-repair-example-drops-dependency.md) | lockfiles | fixed |
 | [One run's entries swapped places](bug-own-entries-swap.md) | lockfiles | fixed |
 | [Merged pins lacked a package](bug-pins-lose-a-dependency.md) | lockfiles | fixed |

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -144,6 +145,31 @@ func TestAFloodsHolderNeverHoldsUpATenantWithinItsShare(t *testing.T) {
 	c.startAs("other", "modest").holding(files("b"), nil)
 	c.flow(11, map[string]int{"flood": 100})
 	same(t, holder.began(holder.retry("a", files("a"), nil)).start.Token, true)
+}
+
+// Each time that a waiting call is tried again, it allocates.
+func TestARunPassesAFloodsWholeLineInOneStep(t *testing.T) {
+	allocations := func(line int) uint64 {
+		c := newCluster(t, Options{})
+		c.setTenant(&api.Tenant{Name: "flood"})
+		c.start("holder").holding(nil, files("a"))
+		for i := range line {
+			c.startAs("flood", fmt.Sprint("waiter", i)).retry("", nil, files("a")).waits()
+		}
+		c.queue("flood", 10_000)
+		c.flow(1, map[string]int{"flood": 100})
+		a := c.start("quiet")
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		a.retry("", nil, files("a")).waits()
+		runtime.ReadMemStats(&after)
+		blocker, _ := c.leader.state.runs.logged(a.attempt.Serial).owner.Blocker()
+		same(t, c.leader.state.runs.logged(blocker.Serial).Run, "holder")
+		return after.Mallocs - before.Mallocs
+	}
+	if short, long := allocations(50), allocations(400); long > 2*short {
+		t.Errorf("%v allocations to pass 50 runs, and %v to pass 400", short, long)
+	}
 }
 
 // loseToFlood has the run lose to a new commit of the flood's, and ask to try again.

@@ -34,8 +34,27 @@ func (t *Table) breakCycle(o *Owner) {
 
 // LetPass lets a waiter past the owner that it sleeps on, which must not have the token.
 func (t *Table) LetPass(o *Owner) {
-	o.wait.passed = append(o.wait.passed, o.wait.blocker)
+	if o.wait.passed == nil {
+		o.wait.passed = map[*Owner]bool{}
+	}
+	o.wait.passed[o.wait.blocker] = true
 	t.wake(o)
+}
+
+// LetPassLine takes a waiter that sleeps on one that is earlier in line. It lets it past that one and those before it, up to
+// the first that it may not pass. Waking it for each would take time by the square of the line's length.
+func (t *Table) LetPassLine(o *Owner, mayPass func(*Owner) bool) {
+	if !mayPass(o.wait.blocker) {
+		return
+	}
+	l := t.locks.get(o.wait.key)
+	t.LetPass(o)
+	for _, other := range slices.Backward(l.line[:l.olderInLine(o)]) {
+		if !o.wait.passed[other] && !mayPass(other) {
+			return
+		}
+		o.wait.passed[other] = true
+	}
 }
 
 // harm ranks what letting a waiter past its obstacle would cost. One that waits to start holds nothing, so a cycle

@@ -68,7 +68,7 @@ type wait struct {
 	admitted  bool       // its batch has started
 	changes   []keys.Key // what it will change, while it waits with a batch
 	goesFirst bool       // it changes what its batch reads
-	passed    []*Owner
+	passed    map[*Owner]bool
 }
 
 type obstacle struct {
@@ -260,7 +260,7 @@ func (o *Owner) yielding() bool {
 // last returns the last of the owners that the waiter must wait for, of those that count.
 func (o *Owner) last(owners []*Owner, key keys.Key, kind obstacleKind, counts func(*Owner) bool) obstacle {
 	for _, other := range slices.Backward(owners) {
-		if other != o && counts(other) && (other.token || !slices.Contains(o.wait.passed, other)) {
+		if other != o && counts(other) && (other.token || !o.wait.passed[other]) {
 			return obstacle{other, key, kind}
 		}
 	}
