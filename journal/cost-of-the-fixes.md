@@ -20,18 +20,18 @@ Throughput and CPU are within the spread of either. An earlier comparison, of 2d
 The slowest commit and the added wait did not change, and the load model gives identical reports for both versions on eight seeds of this scenario.
 So the leader's decisions seem not to be the cause. It was not traced further.
 
-98d616d, which [checks for a log that has gone back](bug-old-lone-sequencer-loses-commits.md) on the commit path, was compared in the same way.
+Two later commits were compared in the same way. 98d616d [checks for a log that has gone back](bug-old-lone-sequencer-loses-commits.md), and e7fb89f also [passes a line in one step](bug-passing-a-line-fills-the-thread.md).
 
-| | 9887434 | 98d616d |
-| --- | --- | --- |
-| `commit-path`, commits/s | 10,514, 16,654, 16,702 | 16,194, 16,774, 17,706 |
-| its commit p99, ms | 61.7, 32.4, 34.3 | 34.1, 32.9, 34.1 |
-| `tidewater`, commits/s | 782, 784, 781 | 784, 784, 784 |
-| its commit p99, ms | 37.2, 9.3, 11.7 | 11.2, 11.6, 9.9 |
-| its commit p99.9, s | 27.6, 19.6, 21.0 | 18.1, 16.0, 17.4 |
-| the machine's CPU for both, s | 1,075, 939, 962 | 1,001, 1,001, 991 |
+| | 9887434 | 98d616d | 9887434 again | e7fb89f |
+| --- | --- | --- | --- | --- |
+| `commit-path`, commits/s | 10,514, 16,654, 16,702 | 16,194, 16,774, 17,706 | 14,673, 17,199, 18,970 | 16,538, 17,513, 16,663 |
+| its commit p99, ms | 61.7, 32.4, 34.3 | 34.1, 32.9, 34.1 | 47.2, 32.7, 29.0 | 33.5, 31.8, 35.6 |
+| `tidewater`, commits/s | 782, 784, 781 | 784, 784, 784 | 784, 784, 784 | 783, 784, 784 |
+| its commit p99, ms | 37.2, 9.3, 11.7 | 11.2, 11.6, 9.9 | 23.4, 11.1, 11.6 | 11.3, 12.1, 12.4 |
+| its commit p99.9, s | 27.6, 19.6, 21.0 | 18.1, 16.0, 17.4 | 15.9, 18.2, 15.8 | 15.9, 18.1, 27.2 |
+| the machine's CPU for both, s | 1,075, 939, 962 | 1,001, 1,001, 991 | 1,040, 939, 953 | 959, 973, 973 |
 
-The host was busy during 9887434's first run. The checker passed all six. Commit p99.9 was not higher this time, so the earlier difference may be chance.
+The host was busy during 9887434's first run of each. The checker passed all twelve. Commit p99.9 ranged from 16 to 28 s in both versions, so the earlier difference may be chance.
 
 Not measured: the wait of up to a second after [a quick rewrite in the mount](bug-make-commits-stale-output.md), which neither benchmark's agents make; [held `sendmsg` calls](bug-descriptor-reaches-later-run.md);
 and [writing bases again](bug-removed-bytes-stay.md) under `retain`.

@@ -14,6 +14,7 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 | K15, K18 and K32 | Shown, and left: [the import](bug-import-published-in-one-step.md), [the old command line](bug-old-node-remove-hangs.md), [the judge](bug-judge-is-lenient.md) |
 | K16 and K17, slow stores | Not tried. The log is the only way to bring a second replica up to date, so it has to be kept, and runs are refused before a disk fills. The loss of throughput is a known issue with no test, since a test would have to time it |
 | K20 | A stated limit |
+| K24, long runs beside a flood | `bench tidewater --scale 0.1 --duration 60s --drain 240s --seed 73117` on six workers, while another tenant kept 300 spinning dry runs in flight. All 23,888 runs that ought to land did, and no share fell short. Only 3 were long and 5 wide, and the flood committed nothing. One run |
 
 It also ran seeded comparisons on a real cluster, and found no fault with them:
 
@@ -23,3 +24,5 @@ It also ran seeded comparisons on a real cluster, and found no fault with them:
 | six runs at once, against their replay in commit order | 24 seeds of 50 |
 | imports and exports, against `git merge` | 28 seeds of 250 |
 | git in a run, against git | 24 seeds of 120. Besides what the manual lists, `git mv -f a a`, a repeated `git rm` and `git mv` of an ignored file exit 0 where git refuses |
+| open branches that repair, beside runs on the same files, against the sum of their work | 70 s and 2,315 commits |
+| searches of 30,000 files while three of four stores were replaced | 470 runs |
