@@ -109,29 +109,39 @@ func (a *attributes) start() (err error) {
 }
 
 func (a *attributes) treatment(name string) (treatment, error) {
-	if len(a.files) == 0 {
-		return asItIs, nil
-	}
-	if a.git == nil || len(a.unwritten) > 0 {
-		if err := a.start(); err != nil {
+	if _, known := a.known[name]; !known {
+		if err := a.learn(name); err != nil {
 			return 0, err
 		}
 	}
-	if how, known := a.known[name]; known {
-		return how, nil
-	}
-	a.lastAsked = name
-	_, err := io.WriteString(a.git.in, name+"\x00")
-	var answer [12]string // for each attribute: the path, its name and its value
-	for n := 0; n < len(answer) && err == nil; n++ {
-		answer[n], err = a.git.out.ReadString(0)
-		answer[n] = strings.TrimSuffix(answer[n], "\x00")
-	}
-	if err != nil {
-		return 0, fmt.Errorf("git check-attr stopped at %q: %v", name, err) //nolint:errorlint // an EOF here is no clean end
-	}
-	a.known[name] = treatmentOf(answer[2], answer[5], answer[8], answer[11])
 	return a.known[name], nil
+}
+
+// learn asks git for the treatments of some paths, without waiting for each.
+func (a *attributes) learn(names ...string) error {
+	if len(a.files) == 0 || len(names) == 0 {
+		return nil
+	}
+	if a.git == nil || len(a.unwritten) > 0 {
+		if err := a.start(); err != nil {
+			return err
+		}
+	}
+	a.lastAsked = names[len(names)-1]
+	git := a.git
+	go func() { _, _ = io.WriteString(git.in, strings.Join(names, "\x00")+"\x00") }() // if git has gone, the read fails too
+	for _, name := range names {
+		var answer [12]string // for each attribute: the path, its name and its value
+		for n := range answer {
+			word, err := git.out.ReadString(0)
+			if err != nil {
+				return fmt.Errorf("git check-attr stopped at %q: %v", name, err) //nolint:errorlint // an EOF here is no clean end
+			}
+			answer[n] = strings.TrimSuffix(word, "\x00")
+		}
+		a.known[name] = treatmentOf(answer[2], answer[5], answer[8], answer[11])
+	}
+	return nil
 }
 
 // treatmentOf follows gitattributes(5), where crlf is the older name of text.

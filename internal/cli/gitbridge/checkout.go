@@ -62,15 +62,21 @@ func (r repository) checkouts(ref string) (dirs []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	missing := ""
 	for record := range strings.SplitSeq(listing, "\x00\x00") {
-		if record += "\x00"; strings.Contains(record, "\x00branch "+ref+"\x00") && !strings.Contains(record, "\x00prunable") {
+		if record += "\x00"; strings.Contains(record, "\x00branch "+ref+"\x00") {
 			dir, _, _ := strings.Cut(strings.TrimPrefix(record, "worktree "), "\x00")
-			dirs = append(dirs, dir)
+			if dirs = append(dirs, dir); strings.Contains(record, "\x00prunable") {
+				missing = dir
+			}
 		}
 	}
 	// Git lists a working tree whose data lies elsewhere, as a submodule's does, under the path of that data, and one that was moved as prunable.
 	if current, _, err := r.ask("symbolic-ref", "--quiet", "HEAD"); err != nil || len(dirs) <= 1 && current == ref && hasDotGit(r.dir) {
 		return []string{r.dir}, err
+	}
+	if missing != "" {
+		return nil, fmt.Errorf("%s is checked out in %q, which is gone: run `git worktree repair` in it if it was moved, or `git worktree prune` if it was deleted", ref, missing)
 	}
 	return dirs, nil
 }

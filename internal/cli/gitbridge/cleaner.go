@@ -16,10 +16,12 @@ type cleaner struct {
 	hadCRLF map[string]bool
 	// sources are trees that files may have come from, where no note says so.
 	sources []tree
+	// verbatim are blobs that came from git before a restore.
+	verbatim map[fingerprint]bool
 }
 
 func newCleaner(objects *objects, before tree) (cleaner, error) {
-	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}}
+	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}, map[fingerprint]bool{}}
 	for path, e := range before {
 		if e.isFile() && isAttributes(path) {
 			content, err := objects.read(e.id)
@@ -47,7 +49,7 @@ func (c *cleaner) blobOf(path string, content []byte, cameFromGit bool) ([]byte,
 	})
 	if err == nil && !bytes.Equal(blob, content) {
 		id := c.objects.repo.blobID(content)
-		if cameFromGit || slices.ContainsFunc(c.sources, func(t tree) bool { return t[path].id == id }) {
+		if cameFromGit || c.verbatim[fingerprintOf(path, id)] || slices.ContainsFunc(c.sources, func(t tree) bool { return t[path].id == id }) {
 			blob = content
 		} else if how == asLFS {
 			err = c.store(content)

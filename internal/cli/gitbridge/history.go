@@ -190,7 +190,7 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 }
 
 // recallRestored adds the imported revisions to the sources, if the workspace began with a backup. That gave all
-// files one version, so only the repository can tell which of them came from git.
+// files one version, so only the repository and the notes' fingerprints can tell which of them came from git.
 func (s *stream) recallRestored() error {
 	if s.recalled {
 		return nil
@@ -201,6 +201,7 @@ func (s *stream) recallRestored() error {
 	}
 	imported, err := readNotes(s.ctx, s.Client, s.head, "")
 	for dir, all := range imported {
+		s.addVerbatim(all)
 		revisions, err := s.newestOf(slices.Sorted(maps.Keys(all)))
 		if err != nil {
 			return err

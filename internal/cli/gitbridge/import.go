@@ -109,7 +109,7 @@ func (i *importer) run(cluster *client.Client) (report *client.ImportReport, rac
 	if err != nil {
 		return nil, false, err
 	}
-	header, err := i.header(bases, p)
+	header, err := i.header(bases, theirs, p)
 	if err != nil {
 		return nil, false, err
 	}
@@ -175,7 +175,7 @@ func (i *importer) checkReadable(path string) error {
 }
 
 // header has the conflicts of a plan, or else the context keys that land with its files.
-func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
+func (i *importer) header(bases []string, theirs tree, p *plan) (*api.ImportHeader, error) {
 	dir := i.options.Prefix
 	header := &api.ImportHeader{
 		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,
@@ -195,6 +195,9 @@ func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 		space = i.privateSpace()
 	}
 	n, err := i.newNote(bases)
+	if err == nil {
+		n.Verbatim, err = i.findVerbatim(theirs, p)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -152,7 +152,7 @@ func (s *shim) remove(args []string) error {
 		switch {
 		case err != nil:
 			return err
-		case len(listed) == 0 && !*lenient && !slices.Contains(changed, path):
+		case len(listed) == 0 && !*lenient && (!slices.Contains(changed, path) || s.local.indexLacks(path)):
 			return fmt.Errorf("pathspec '%s' did not match any files", word)
 		case !*recursive && !isPattern(word) && len(listed) > 0 && listed[0] != path:
 			return fmt.Errorf("not removing '%s' recursively without -r", word)
@@ -215,7 +215,7 @@ func (s *shim) move(args []string) error {
 		}
 	}
 	destination := flags.Arg(flags.NArg() - 1)
-	moves, err := planMoves(paths[:len(paths)-1], paths[len(paths)-1], strings.HasSuffix(destination, "/") || strings.HasSuffix(destination, "/."), *force, *skip)
+	moves, err := s.planMoves(paths[:len(paths)-1], paths[len(paths)-1], strings.HasSuffix(destination, "/") || strings.HasSuffix(destination, "/."), *force, *skip)
 	if err != nil {
 		return err
 	}
@@ -238,8 +238,20 @@ func (s *shim) move(args []string) error {
 	return s.stageAll(moved)
 }
 
+// isTracked reports whether something that exists is more than scratch. It lists no directory but the one asked about.
+func (s *shim) isTracked(path string, isDir bool) (bool, error) {
+	if !isDir {
+		return s.local.isCommitted(path)
+	}
+	listed, err := s.listed(":(top,literal)" + path + "/")
+	return len(listed) > 0, err
+}
+
 // planMoves returns each source and where it goes.
-func planMoves(sources []string, destination string, namedAsDir, force, skip bool) (moves [][2]string, err error) {
+func (s *shim) planMoves(sources []string, destination string, namedAsDir, force, skip bool) (moves [][2]string, err error) {
+	if _, err := s.local.Changed(agent.Uncommitted); err != nil {
+		return nil, err
+	}
 	look := func(path string) (exists, isDir bool) {
 		info, err := os.Lstat(filepath.Join(confine.Workspace, path))
 		return err == nil, err == nil && info.IsDir()
@@ -253,10 +265,20 @@ func planMoves(sources []string, destination string, namedAsDir, force, skip boo
 		if into {
 			target = filepath.Join(destination, filepath.Base(source))
 		}
-		found, _ := look(source)
+		found, movesDir := look(source)
+		tracked := false
+		if found && !within(target, source) {
+			if tracked, err = s.isTracked(source, movesDir); err != nil {
+				return nil, err
+			}
+		}
 		switch taken, isDir := look(target); {
 		case !found:
 			problem = "bad source"
+		case within(target, source):
+			problem = "can not move directory into itself"
+		case !tracked:
+			problem = "not under version control"
 		case taken && (isDir || !force), slices.ContainsFunc(moves, func(move [2]string) bool { return move[1] == target }):
 			problem = "destination exists"
 		default:

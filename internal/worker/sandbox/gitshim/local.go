@@ -240,5 +240,14 @@ func (l *local) isCommitted(path string) (bool, error) {
 	return before.Mode != 0, err
 }
 
+// indexLacks reports whether the agent's git commands have left a path out of the index.
+func (l *local) indexLacks(path string) bool {
+	if side, staged := l.Staged[path]; staged {
+		return side.Mode == 0
+	}
+	_, known := l.Original[path]
+	return known && l.after(len(l.Commits), path).Mode == 0
+}
+
 // SetMessage implements agent.History.
 func (l *local) SetMessage(message string) error { return l.history.SetMessage(message) }
