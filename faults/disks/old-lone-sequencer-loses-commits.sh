@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # D2, R1. A lone sequencer comes back with an old copy of its disk, and its store has later commits. Nothing may be acknowledged that cannot be read,
-# no tenant is given the old head, a backup still works, and so does the cluster once the right disk is back. CONTROL=1: the disk is the newest.
+# nobody reads the old head unless they name it, a backup still works, and so does the cluster once the right disk is back. CONTROL=1: the disk is the newest.
 # With CASE=founded it is a sequencer of three stores that is founded again, on an empty disk.
 # Other cases: founded
 . "$(dirname "$0")/../lib.sh"
@@ -27,6 +27,7 @@ else
 	[ -n "${CASE:-}" ] || by backup saved || fail "what is left cannot be saved"
 fi
 seen=$(BRANCHYARD_TOKEN=$red timeout 5 "$BY" cat f) && [ "$seen" != $last ] && fail "a tenant read $seen"
+seen=$(timeout 5 "$BY" cat f) && [ "$seen" != $last ] && fail "the operator read $seen"
 [ -z "$MOCK" ] || { kill "$MOCK"; wait "$MOCK"; MOCK=; }
 must by down
 [ $last = new ] || { rm -r "$disk"; mv newest "$disk"; }

@@ -33,6 +33,8 @@ func (g *gateway) viewAt(ctx context.Context, at *uint64) (view, error) {
 			return view{}, invalid("there is no version %d yet: the head is %d", *at, version)
 		}
 		version = *at
+	} else if who.position.Error != "" { // the head is not the newest version
+		return view{}, unavailable("%s", who.position.Error)
 	}
 	return view{g.stores.At(who.tenant, version), who}, nil
 }

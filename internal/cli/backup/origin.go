@@ -34,11 +34,12 @@ func (b *Backup) message() string {
 // restoreMessage returns the message of the restore that made the workspace, or another text if none did.
 // A restore that left no context key has only its commit, for as long as that is kept.
 func restoreMessage(ctx context.Context, cluster *client.Client) (string, error) {
-	if message, err := cluster.Context(ctx, access.Origins, nil); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
-		return string(message), err
-	}
-	if head, err := cluster.Head(ctx); err != nil || head == 0 {
+	head, err := cluster.Head(ctx)
+	if err != nil || head == 0 {
 		return "", err
+	}
+	if message, err := cluster.Context(ctx, access.Origins, &head); !errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrDenied) {
+		return string(message), err
 	}
 	commits, err := cluster.Log(ctx, "", new(uint64(1)), 1)
 	if err != nil || len(commits) == 0 {

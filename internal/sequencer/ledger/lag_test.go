@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -112,6 +113,14 @@ func TestTwoReplicasThatAreTooSlowEvenToCopyStopTheLog(t *testing.T) {
 	if landed := len(r.commits); landed > 250 || r.refused["quiet"] == 0 {
 		t.Errorf("%d commits landed, and the refusals were %v", landed, r.refused)
 	}
+}
+
+func TestKnownTheLogOutgrowsASlowReplicaWhileAnotherIsDown(t *testing.T) {
+	r := newStoreRace(t)
+	r.run(3, 100, 100)
+	r.stop("s3")
+	early, late := r.run(60, 10, 0), r.run(180, 10, 0)
+	known.Issue(t, late < 2*early, "the second replica was", early, "commits behind after one minute, and", late, "after four")
 }
 
 func TestNothingIsRefusedForAReplicaThatIsAloneDownOrRebuilding(t *testing.T) {

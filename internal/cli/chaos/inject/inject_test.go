@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // shelf is a bed with a leader and six workers, which only keeps their files.
@@ -52,6 +54,13 @@ func TestOnlyWhatThePromiseAllowsForIsToldToTheJudge(t *testing.T) {
 	if got := fmt.Sprint(outage.Allowances(at(0), slices.Values([]time.Time{at(10), at(19), at(17)}))); got != "[{majority 10s 17s []}]" {
 		t.Errorf("an outage gave %s", got)
 	}
+}
+
+func TestKnownAnOutageOfSomeShardsExcusesEveryTenant(t *testing.T) {
+	start := time.Unix(0, 0)
+	blow := &Blow{Nodes: []string{"store-1", "store-2"}, Outage: true, Struck: start, Allowed: Allowed{Mended: start.Add(time.Minute)}, Settled: start.Add(time.Hour)}
+	excused := blow.Allowances(start, slices.Values([]time.Time{start.Add(time.Second), start.Add(2 * time.Minute)}))
+	known.Issue(t, len(excused) == 0 || len(excused[0].Tenants) > 0, "commits went on, and the judge is told", excused)
 }
 
 func TestHarmChangesFiles(t *testing.T) {
