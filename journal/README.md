@@ -157,7 +157,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [The dashboard advised unsafe rules for dependency files](bug-advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](bug-entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](bug-dashboard-keeps-old-facts.md) | dashboard | fixed |
-| [The dashboard took a run that gave up for a reader](bug-advice-takes-a-loser-for-a-reader.md) | dashboard | fixed |
+| [The dashboard took a run that gave up for a reader](bug-advice-takes-a-loser-for-a-reader.md) | dashboard | partly fixed |
 | [A store said `up` before it had rebuilt](bug-store-up-before-rebuilt.md) | disks | fixed |
 | [A log that nobody needed was never trimmed](bug-log-never-trimmed.md) | disks | fixed |
 | [Removing a sequencer beside a full one stopped all commits](bug-removal-beside-full-disk-stops-commits.md) | disks | fixed |
@@ -165,6 +165,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A store stayed behind for good](bug-store-never-copies-past-trim.md) | disks | fixed |
 | [A full follower stopped shards from moving](bug-full-follower-stops-shard-moves.md) | disks | fixed |
 | [A sequencer with a bad sector exited at each start](bug-sequencer-with-bad-sector.md) | disks | fixed |
+| [The operator read an old head](bug-operator-reads-an-old-head.md) | disks | fixed |
 | [A lone sequencer on an old disk acknowledged commits that were never applied](bug-old-lone-sequencer-loses-commits.md) | disks | fixed |
 | [A store with no inodes said `up`](bug-store-without-inodes-says-up.md) | disks | fixed |
 | [A one-line pull request deleted the rest of the workspace](bug-partial-export-deletes-rest.md) | git | fixed |
@@ -181,6 +182,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Part of a reverted import never came back](bug-reverted-import-stays-out.md) | git | fixed |
 | [A revert in a stack of imports stayed out](bug-revert-in-a-stack-stays-out.md) | git | fixed |
 | [An export skipped files for good](bug-export-skips-for-good.md) | git | fixed |
+| [`git mv` and `git rm` accepted what git refuses](bug-mv-and-rm-accept-too-much.md) | git | fixed |
 | [A squashed export rewrote imported blobs](bug-squash-rewrites-imported-blob.md) | git | partly fixed |
 | [An export wiped a submodule's folder](bug-export-wipes-submodule.md) | git | fixed |
 | [An import took what a submodule ignores](bug-subfolder-takes-submodule-ignored.md) | git | fixed |
@@ -219,6 +221,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A refused run could be accepted later](bug-late-copy-after-forgotten-refusal.md) | ledger | fixed |
 | [A store that was down counted as having room](bug-dead-store-counts-as-room.md) | ledger | fixed |
 | [Sequencers stalled with a majority up, since a restarted one ignored a candidate](bug-rejoined-voter-drops-pre-votes.md) | ledger | fixed |
+| [The log outgrows a slow replica while another is down](bug-log-outgrows-a-slow-replica.md) | ledger | open |
 | [An import is published in one step](bug-import-published-in-one-step.md) | ledger | open |
 | [Passing a flood's line filled the leader's thread](bug-passing-a-line-fills-the-thread.md) | ledger | fixed |
 | [A check hid excused reads](bug-check-hides-excused-read.md) | load | fixed |
@@ -234,6 +237,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [The read quota is counted for each attempt](bug-read-quota-per-attempt.md) | load | fixed |
 | [A detached run is not restarted after the gateways have been](bug-no-restart-after-gateway-restart.md) | load | fixed |
 | [An import dies with its gateway](bug-import-dies-with-gateway.md) | load | open |
+| [Throughput collapses with slow stores](bug-slow-stores-collapse.md) | load | open |
 | [An import starves](bug-import-starves.md) | load | open |
 | [Sleeping runs fall short of their share](bug-sleeping-runs-short-share.md) | load | open |
 | [A reservation stopped a tenant for ten seconds after a burst](bug-squatter-after-a-burst.md) | load | fixed |

@@ -7,3 +7,5 @@
 - **Test.** [faults/branch/make-commits-stale-output.sh](../faults/branch/make-commits-stale-output.sh), which fails at 9887434.
 
 A clock for the whole workspace was rejected on paper: it would run ahead without bound beside any hot file. Holding every such commit would limit a counter in a file to one commit a second. So the variant `alone` is still open: a file that runs rewrite quickly, with no look at any other, gets ahead of the clock. A file in which many edits merge at once does too.
+
+Showing such a file with an earlier time was rejected on paper too. The mount cannot tell an output from a source, and a source that is shown too early gives the same stale build.

@@ -6,4 +6,4 @@
 - **Fix.** The tree that the command is given counts if it has the branch checked out.
 - **Test.** [faults/git/moved-worktree-is-left-behind.sh](../faults/git/moved-worktree-is-left-behind.sh).
 
-An export to the main repository still cannot tell a tree that was moved from one that was deleted. `git worktree repair` mends that.
+That first fix left the same fault in an export to the main repository, which cannot tell a tree that was moved from one that was deleted. It now refuses both, and names the remedy of each. The case `main` fails without that.
