@@ -4,6 +4,10 @@
 - **How it showed.** It excuses up to 0.1 s of CPU, and takes CPU for the fuller resource if it is not told the capacities. `chaos` and the audit excuse every tenant during an outage.
 - **Cause.** A run's CPU cannot be divided below a tick, a real cluster's capacity for commits is not known, and neither tool knows which tenants a lost shard stops.
 - **Fix.** None yet: it is a [known issue](../README.md#known-issues).
-- **Test.** `TestKnownLeniencies`, which is expected to fail. It does not cover outages.
+- **Test.** `TestKnownLeniencies` and `TestKnownAnOutageOfSomeShardsExcusesEveryTenant`, which are expected to fail.
 
-No stricter judge was tried. Every report also gives the worst window with no allowance.
+The allowance of CPU was taken out, and put back. The judge's own tests passed without it, and the model's short mixes went from 118 to 119 of 200.
+`TestChaosFindsNoViolation` passed four times of four. With the race detector in the nodes, on a machine loaded to five times its cores, it missed shares five times of five.
+Tenants lacked commits there, which either judge reports. But the stricter one also reported tenants that lacked about one run's CPU, such as 0.8 ms of 2, and no way was found to deliver that.
+
+No fix of the other two was tried. Every report also gives the worst window with no allowance.
