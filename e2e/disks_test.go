@@ -102,6 +102,17 @@ func TestFullDisksBringBackpressureUntilThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestAWorkerWhoseDiskHasJustFilledTakesNoRun(t *testing.T) {
+	c := up(t, "--workers", "1")
+	nodes := c.onSmallDisks("worker")
+	for range 5 { // a heartbeat may come between the filling and the run
+		free := c.fill(nodes...)
+		contains(t, c.exits(4, "run", "--", "sh", "-ec", "head -c 1000000 /dev/urandom > large").stderr, api.QuotaWorkerDisk)
+		free()
+		eventually(t, "runs commit again", func() bool { return c.try("run", "--", "true").code == 0 })
+	}
+}
+
 func TestDisksStayFullThroughACrash(t *testing.T) {
 	for _, role := range []string{"sequencer", "store"} {
 		t.Run(role, func(t *testing.T) {

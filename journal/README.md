@@ -165,6 +165,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A store stayed behind for good](bug-store-never-copies-past-trim.md) | disks | fixed |
 | [A full follower stopped shards from moving](bug-full-follower-stops-shard-moves.md) | disks | fixed |
 | [A sequencer with a bad sector exited at each start](bug-sequencer-with-bad-sector.md) | disks | fixed |
+| [A worker whose disk had just filled took a run](bug-full-worker-takes-a-run.md) | disks | fixed |
 | [The operator read an old head](bug-operator-reads-an-old-head.md) | disks | fixed |
 | [A lone sequencer on an old disk acknowledged commits that were never applied](bug-old-lone-sequencer-loses-commits.md) | disks | fixed |
 | [A store with no inodes said `up`](bug-store-without-inodes-says-up.md) | disks | fixed |

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/meter"
@@ -33,7 +34,7 @@ type liveRun struct {
 
 // execute runs on the connection's reader, and leaves the work to a goroutine that outlives the caller.
 func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
-	if w.diskFull.Load() {
+	if w.diskError.Load() != nil || w.room() == disk.Full {
 		refusal := &pb.Refusal{Quota: api.QuotaWorkerDisk, RetryAfterMs: 10_000, Detail: "the disk of " + w.node.Name + " is full: free space, or add workers"}
 		reply(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, nil)
 		return

@@ -49,7 +49,6 @@ type worker struct {
 	behind       atomic.Bool            // new runs have to wait
 	cutOff       atomic.Bool            // from some shard
 	diskError    atomic.Pointer[string] // why it takes no new files
-	diskFull     atomic.Bool
 
 	mu       sync.Mutex
 	runs     map[string]*liveRun
@@ -125,12 +124,17 @@ func Serve(ctx context.Context, n *node.Node) error {
 	return nil
 }
 
+// room measures the disk now, since it can fill between two heartbeats.
+func (w *worker) room() disk.Level {
+	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
+	return level
+}
+
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
 	beat.Demands = w.admission.Report(beat.Use)
-	level, _, _ := disk.Measure(vfs.Default, w.node.Dir) // a disk that cannot be measured fails the writes that need it
 	unusable := w.diskError.Load()
-	if w.diskFull.Store(level == disk.Full || unusable != nil); level != disk.Fine {
+	if w.room() != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
 	}
 	if unusable != nil {
