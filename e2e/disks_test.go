@@ -55,7 +55,8 @@ func (c *cluster) fill(nodes ...nodeStatus) (free func()) {
 	}
 	return func() {
 		for _, filler := range fillers {
-			c.must(filler.Close())
+			// Closing alone frees nothing while a child that another test is starting has a copy of the descriptor.
+			c.must(errors.Join(filler.Truncate(0), filler.Close()))
 		}
 	}
 }

@@ -166,6 +166,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A full follower stopped shards from moving](bug-full-follower-stops-shard-moves.md) | disks | fixed |
 | [A sequencer with a bad sector exited at each start](bug-sequencer-with-bad-sector.md) | disks | fixed |
 | [A worker whose disk had just filled took a run](bug-full-worker-takes-a-run.md) | disks | fixed |
+| [A test gave a disk's room back late](bug-test-frees-a-disk-late.md) | disks | fixed |
 | [The operator read an old head](bug-operator-reads-an-old-head.md) | disks | fixed |
 | [A lone sequencer on an old disk acknowledged commits that were never applied](bug-old-lone-sequencer-loses-commits.md) | disks | fixed |
 | [A store with no inodes said `up`](bug-store-without-inodes-says-up.md) | disks | fixed |

@@ -33,5 +33,18 @@ Two later commits were compared in the same way. 98d616d [checks for a log that 
 
 The host was busy during 9887434's first run of each. The checker passed all twelve. Commit p99.9 ranged from 16 to 28 s in both versions, so the earlier difference may be chance.
 
+The last change of code, ecb156d, also [measures a worker's disk for each run](bug-full-worker-takes-a-run.md).
+
+| | 9887434 | ecb156d |
+| --- | --- | --- |
+| `commit-path`, commits/s | 15,002, 18,322, 15,227 | 17,672, 17,173, 17,587 |
+| its commit p99, ms | 43.0, 30.7, 40.0 | 31.2, 33.5, 33.7 |
+| `tidewater`, commits/s | 784, 783, 781 | 784, 784, 784 |
+| its commit p99, ms | 24.0, 12.9, 27.1 | 10.8, 8.7, 16.7 |
+| its commit p99.9, s | 22.6, 18.1, 19.4 | 17.4, 26.4, 46.5 |
+| the machine's CPU for both, s | 1,012, 994, 995 | 956, 939, 973 |
+
+The host was busier during 9887434's runs, so this shows no gain. The checker passed all six. Commit p99.9 again had its worst run in the newer version.
+
 Not measured: the wait of up to a second after [a quick rewrite in the mount](bug-make-commits-stale-output.md), which neither benchmark's agents make; [held `sendmsg` calls](bug-descriptor-reaches-later-run.md);
 and [writing bases again](bug-removed-bytes-stay.md) under `retain`.
