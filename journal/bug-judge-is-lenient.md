@@ -8,6 +8,6 @@
 
 The allowance of CPU was taken out, and put back. The judge's own tests passed without it, and the model's short mixes went from 118 to 119 of 200.
 `TestChaosFindsNoViolation` passed four times of four. With the race detector in the nodes, on a machine loaded to five times its cores, it missed shares five times of five.
-Tenants lacked commits there, which either judge reports. But the stricter one also reported tenants that lacked about one run's CPU, such as 0.8 ms of 2, and no way was found to deliver that.
+Tenants lacked commits there, which either judge reports. But the stricter one also reported tenants that lacked about one run's CPU, such as 0.8 ms of 2. It was put back because that would make the test fail more often on a busy machine. No change to the system was tried for it.
 
 No fix of the other two was tried. Every report also gives the worst window with no allowance.

@@ -7,3 +7,5 @@
 - **Test.** [faults/load/queued-run-waits-for-minutes.sh](../faults/load/queued-run-waits-for-minutes.sh), which is expected to fail.
 
 Refusing runs that have queued for a minute was rejected on paper. A batch that is larger than the cluster, and lands today by waiting, would then fail.
+
+In [the last audit](independent-check.md#the-check-of-b8dae17) it was hundreds of runs, at 9887434 too.

@@ -7,10 +7,58 @@ public client. [guarantees.md](../docs/guarantees.md#the-audit) says how to run 
 The checks of [`522a9c2`](#the-check-of-522a9c2), [`c2c889e`](#the-check-of-c2c889e), [`d62d9c2`](#the-check-of-d62d9c2) and [`8874bf6`](#the-check-of-8874bf6) ran partly on separate machines. In all other trials the hosts were network namespaces on one machine, a 32-core
 virtual one that other work often overloaded. They shared its kernel, clock and physical disk.
 
+## The check of `b8dae17`
+
+This one is not independent: the model that wrote the last fixes ran it. [guarantees.md](../docs/guarantees.md#results) has the audit's four trials.
+
+| check | result |
+| --- | --- |
+| the audit's `sandboxes` with the seed 8402, on 9887434 | 532 unanswered runs against b8dae17's 726, and 1,656 short windows of 3,481 against 884 of 3,668. One run each |
+| a recorder and checker that a tester wrote, seed 8411 | no violation in 9,829 runs under 24 faults |
+| `chaos --seed 8412`, on eight cores | missed shares in 579 of 631 saturated windows, and nothing else |
+| the simulation, 10,000 seeds from 8400000 | passed |
+| `go test -race ./...` on two cores | passed |
+
+## The figures of 9887434
+
+These two tables were in that release's manual. The first has the cases in which shares fell short.
+
+| who falls short | when | the worst seen |
+| --- | --- | --- |
+| any tenant with a backlog | sandboxes are the limit, and its runs sleep in them. It may overdraw to twice the slots, and nobody else is idled to even out the rest. This needs no fault | 21%, and 70% for a steady tenant beside such a flood; 3% in the model |
+| a flood | it lands far fewer commits for its CPU than another, and its CPU dips under 95% of its share | 0% of commits, in the model |
+| any tenant with a backlog | its runs compute for seconds, on a few cores. This needs no fault | 2% for a flood, and 41% for a steady tenant |
+| a flood | each of its runs reserves hundreds of files that others write | 48% of CPU, in the model |
+| any tenant | beside a flood, a window ends just after a fault, or the flood keeps reserving or rewriting the files that it uses | 0% as every gateway came back, and 16% after a blackout |
+| a tenant with few runs | one wide commit is a large part of what it asks for in a window, and has not landed by its end | 4%. 78% [at scale 1](../docs/performance.md#with-a-flood) |
+| any tenant | its runs wait at a gateway that is paused or being replaced | 64%, and 13% with every gateway paused |
+| any tenant | everyone is over their share, and runs last seconds | 69%, [at scale 10](../docs/performance.md#at-scale-10) |
+| a small tenant | workers have room, and reservations hold up a few of its commits, or hold up the holder's tenant as much. No holder is aborted for those | 62% |
+
+Each trial ran once, on four or six cores of one busy machine. None had a wrong answer or lost a commit, and `verify` passed after each.
+**Promise 4 was missed in eight of the nine**, which therefore exit 1. `98f346c` differs from `ad7d7d3` only in that a gateway which is told to stop finishes its imports.
+`e2474c0` also raises a lagging tenant's weight for CPU, and retries a large revert that loses a conflict while it reserves. Its audit times a run that the client gave up by the run's receipt.
+
+| commit | load | faults | commits | promises 1, 2, 3, 5, 6 | promise 4: short windows | the flood's worst | the worst of a tenant that asked for no more than its share |
+| --- | --- | --- | ---: | --- | --- | --- | --- |
+| `ad7d7d3` | `full` | 130 of `basic` | 53,114 | held | **4,438 of 4,757** | 21% | 4% |
+| `ad7d7d3` | `neighbours`, 18 workers | 115 of `basic` | 53,633 | held | **3,296 of 4,964** | 49% | 8%. One with a backlog got 0% as both gateways came back |
+| `ad7d7d3` | `sandboxes` | 164 of `rough` | 47,903 | held; one false alarm after a clock jump | **3,632 of 4,947** | 36% | 52% |
+| `ad7d7d3` | `cpu` | 126 of `basic` | 10,535 | held | **3,267 of 4,279** | 2% | 16% |
+| `ad7d7d3` | `commits` | 34 of `changes` | 488,926 | **restarts of gateways killed two imports** | **3 of 1,219** | none short | 67% |
+| `98f346c` | `commits` | the same | 450,110 | held | none of 514 | none short | 84% |
+| `98f346c` | `full` | 17 of `changes` | 31,768 | held | **2,095 of 2,170** | 27% | 8% |
+| `e2474c0` | `full` | 62 of `basic` | 24,041 | held | **1,567 of 1,892** | 31% | 4% |
+| `e2474c0` | `cpu` | 60 of `basic` | 8,602 | held | **643 of 2,201** | 18% | 50% |
+
+All but `commits` fall short with no fault too. The worst shares of 4% and 8% are one wide commit that had not landed when its window ended.
+
+The last two trials had the seeds 302315248 and 1035814981.
+
 ## The check of `ad7d7d3`
 
 A model that wrote none of the system ran five trials side by side, once each, with `-calm 60s`: **569 faults and 654,111 commits, with no wrong answer.
-Promise 4 was missed in all five, and two imports were killed needlessly.** [guarantees.md](../docs/guarantees.md#results) has a row for each. In that order, the seeds were
+Promise 4 was missed in all five, and two imports were killed needlessly.** [The tables](#the-figures-of-9887434) have a row for each. In that order, the seeds were
 82417, 94603, 26849, 57191 and 39563, and then 39563 and 15863 on `98f346c`. The load average was about 130, on 32 cores.
 
 | promise | what had changed since the last check | in the five trials | result |
