@@ -244,6 +244,24 @@ func TestOpenBranchOfATenant(t *testing.T) {
 	}
 }
 
+// A write to the socket of a gateway that has just died raises this signal.
+func TestExecOutlivesASignalOfABrokenPipe(t *testing.T) {
+	b := up(t).open()
+	defer b.try("branch", "close", b.id)
+	command, input, output := b.talk("cat")
+	for i := range 20 {
+		fmt.Fprintln(input, i)
+		if got, err := output.ReadString('\n'); got != fmt.Sprintln(i) {
+			t.Fatalf("after %d signals, got %q and %v", i, got, err)
+		}
+		_ = command.Process.Signal(syscall.SIGPIPE)
+	}
+	input.Close()
+	if err := command.Wait(); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOpenBranchOutlivesGatewaysAndTheLeader(t *testing.T) {
 	c := up(t)
 	b := c.open()

@@ -142,6 +142,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`exec` exited 137 when its branch ended](bug-exec-137-when-branch-ends.md) | clients | fixed |
 | [A repeated import reported nothing written](bug-import-reports-nothing.md) | clients | fixed |
 | [A name that is not UTF-8 broke lists in JSON](bug-json-not-utf8.md) | clients | fixed |
+| [A lost gateway could end `branch exec`](bug-lost-gateway-ends-an-exec.md) | clients | fixed |
 | [An open branch could never commit](bug-branch-never-commits.md) | clients | fixed |
 | [A branch owed a file that it could not read](bug-branch-owes-hidden-gitignore.md) | clients | fixed |
 | [`cat` never ended on a slow link](bug-slow-link.md) | clients | fixed |

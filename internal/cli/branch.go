@@ -58,7 +58,9 @@ branch could not run it to its end.`,
 			input = c.InOrStdin()
 		}
 		// Dying of these would leave the command waiting for ever for a reader.
-		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP, syscall.SIGPIPE)
+		// A lost gateway raises SIGPIPE too, so only a failed write says that the reader has gone.
+		signal.Ignore(syscall.SIGPIPE)
+		ctx, stop := signal.NotifyContext(c.Context(), syscall.SIGHUP)
 		defer stop()
 		code, err := c.Cluster.Branch(c.Operands[0]).Exec(ctx, c.Operands[1:], input, c.OutOrStdout(), c.ErrOrStderr())
 		if err != nil || code == 0 {
