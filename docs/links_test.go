@@ -48,7 +48,7 @@ func brokenLinks(files fs.FS, page string) (broken []string) {
 
 func TestLinksInTheDocsLeadSomewhere(t *testing.T) {
 	repository := os.DirFS("..")
-	for _, pattern := range []string{"*.md", "*/*.md"} {
+	for _, pattern := range []string{"*.md", "*/*.md", "journal/bugs/*.md"} {
 		pages, err := fs.Glob(repository, pattern)
 		if len(pages) == 0 {
 			t.Fatalf("no page matches %s: %v", pattern, err)
@@ -74,7 +74,12 @@ func TestBrokenLinksAreFound(t *testing.T) {
 
 func TestTheIndexesNameEveryPage(t *testing.T) {
 	repository := os.DirFS("..")
-	for index, pattern := range map[string]string{"README.md": "docs/*.md", "journal/README.md": "journal/*.md"} {
+	indexes := map[string]string{
+		"README.md":              "docs/*.md",
+		"journal/README.md":      "journal/*.md",
+		"journal/bugs/README.md": "journal/bugs/*.md",
+	}
+	for index, pattern := range indexes {
 		pages, _ := fs.Glob(repository, pattern)
 		for _, page := range pages {
 			link := strings.TrimPrefix(page, path.Dir(index)+"/")

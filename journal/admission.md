@@ -1,5 +1,7 @@
 # Admitting runs by busy seats
 
+*Mostly superseded by [one-measure-of-lag](one-measure-of-lag.md).*
+
 **Problem.** The validator, the stores, sandbox slots and CPU each had a fair queue, and a flood still ruined everyone. All
 figures are `noisy-tenant` on 8 cores that other work shared; the code without admission is commit 6ea47e7.
 

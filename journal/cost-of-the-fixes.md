@@ -20,7 +20,7 @@ Throughput and CPU are within the spread of either. An earlier comparison, of 2d
 The slowest commit and the added wait did not change, and the load model gives identical reports for both versions on eight seeds of this scenario.
 So the leader's decisions seem not to be the cause. It was not traced further.
 
-Two later commits were compared in the same way. 98d616d [checks for a log that has gone back](bug-old-lone-sequencer-loses-commits.md), and e7fb89f also [passes a line in one step](bug-passing-a-line-fills-the-thread.md).
+Two later commits were compared in the same way. 98d616d [checks for a log that has gone back](bugs/old-lone-sequencer-loses-commits.md), and e7fb89f also [passes a line in one step](bugs/passing-a-line-fills-the-thread.md).
 
 | | 9887434 | 98d616d | 9887434 again | e7fb89f |
 | --- | --- | --- | --- | --- |
@@ -33,7 +33,7 @@ Two later commits were compared in the same way. 98d616d [checks for a log that 
 
 The host was busy during 9887434's first run of each. The checker passed all twelve. Commit p99.9 ranged from 16 to 28 s in both versions, so the earlier difference may be chance.
 
-The last change of code, ecb156d, also [measures a worker's disk for each run](bug-full-worker-takes-a-run.md).
+The last change of code, ecb156d, also [measures a worker's disk for each run](bugs/full-worker-takes-a-run.md).
 
 | | 9887434 | ecb156d |
 | --- | --- | --- |
@@ -46,5 +46,5 @@ The last change of code, ecb156d, also [measures a worker's disk for each run](b
 
 The host was busier during 9887434's runs, so this shows no gain. The checker passed all six. Commit p99.9 again had its worst run in the newer version.
 
-Not measured: the wait of up to a second after [a quick rewrite in the mount](bug-make-commits-stale-output.md), which neither benchmark's agents make; [held `sendmsg` calls](bug-descriptor-reaches-later-run.md);
-and [writing bases again](bug-removed-bytes-stay.md) under `retain`.
+Not measured: the wait of up to a second after [a quick rewrite in the mount](bugs/make-commits-stale-output.md), which neither benchmark's agents make; [held `sendmsg` calls](bugs/descriptor-reaches-later-run.md);
+and [writing bases again](bugs/removed-bytes-stay.md) under `retain`.

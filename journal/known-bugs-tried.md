@@ -11,8 +11,8 @@ A model that also wrote the fixes tried these. The labels are those of the list 
 | K19, 200 searchers | `searchload -files 100000 -think 20s`: all 200 landed at the first attempt within 25 s, beside 25,380 other commits. One run |
 | K31, weakened checks | `TestSharesOutrankReservations` has its old cases again. The test of absence covered a throttle that no longer exists. The corpus rescues 30 merges and not 45 because the rest need a check, with which it rescues 56 |
 | K13, a worker killed with its launcher | Nothing stayed in FUSE. One try |
-| K15, K18 and K32 | Shown, and left: [the import](bug-import-published-in-one-step.md), [the old command line](bug-old-node-remove-hangs.md), [the judge](bug-judge-is-lenient.md) |
-| K16 and K17, slow stores | Left: [the log](bug-log-outgrows-a-slow-replica.md), [throughput](bug-slow-stores-collapse.md) |
+| K15, K18 and K32 | Shown, and left: [the import](bugs/import-published-in-one-step.md), [the old command line](bugs/old-node-remove-hangs.md), [the judge](bugs/judge-is-lenient.md) |
+| K16 and K17, slow stores | Left: [the log](bugs/log-outgrows-a-slow-replica.md), [throughput](bugs/slow-stores-collapse.md) |
 | K20 | A stated limit |
 | K24, long runs beside a flood | `bench tidewater --scale 0.1 --duration 60s --drain 240s --seed 73117` on six workers, while another tenant kept 300 spinning dry runs in flight. All 23,888 runs that ought to land did, and no share fell short. Only 3 were long and 5 wide, and the flood committed nothing. One run |
 
@@ -23,7 +23,7 @@ It also ran seeded comparisons on a real cluster, and found no fault with them:
 | file operations in runs, with `apply`, `revert`, `diff`, `export` and `restore`, against a disk | 20 seeds of 150 steps. Two differed, both where `cp` copied a directory into itself, which depends on the order of names |
 | six runs at once, against their replay in commit order | 24 seeds of 50 |
 | imports and exports, against `git merge` | 28 seeds of 250 |
-| git in a run, against git | 24 seeds of 120. Besides what the manual lists, [`mv` and `rm` differed](bug-mv-and-rm-accept-too-much.md) |
+| git in a run, against git | 24 seeds of 120. Besides what the manual lists, [`mv` and `rm` differed](bugs/mv-and-rm-accept-too-much.md) |
 | open branches that repair, beside runs on the same files, against the sum of their work | 70 s and 2,315 commits |
 | an open branch that loses a new file at each commit | once. It lost four times, and its rival then waited for it |
 | searches of 30,000 files while three of four stores were replaced | 470 runs |

@@ -1,5 +1,7 @@
 # A large commit and its tenant's share
 
+*Mostly superseded by [one-measure-of-lag](one-measure-of-lag.md).*
+
 **Problem.** Beside a flood, the checker reported tenants of weight 1 at 55% of their share, each short by about one 800-file commit
 (cost 122). The model confirmed the cause: `-scale 0.3 -capacity 1.6 -flood 1 -duration 100s -shares` gave 59% and 43% on seeds 1 and 2,
 short by one and by two wide runs that waited for long ones.

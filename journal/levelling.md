@@ -1,5 +1,7 @@
 # Fair shares when every tenant is over
 
+*Mostly superseded by [one-measure-of-lag](one-measure-of-lag.md).*
+
 **Problem.** `noisy-tenant` passed, with one flood among five quiet tenants. But when 40 tenants offered 1.5 times the
 `tidewater` runs that a machine could start, the checker found 32 short windows, the worst at 47% of a share.
 

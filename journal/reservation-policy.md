@@ -1,5 +1,7 @@
 # Which runs reserve, and who waits
 
+*Mostly superseded by [landing-any-mix](landing-any-mix.md).*
+
 ## The problem
 
 Plain retry lands 7% of long runs and 3% of wide ones on `tidewater`. The research model showed that the obvious cures are

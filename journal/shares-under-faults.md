@@ -1,5 +1,7 @@
 # Shares under faults
 
+*Mostly superseded by [one-measure-of-lag](one-measure-of-lag.md).*
+
 **Problem.** [The audit](independent-check.md) failed promise 4 with each of its loads `cpu`, `sandboxes` and `commits`.
 
 **Method.** `faults -strike` made each kind at will. A throwaway build printed every worker's queues, limits and CPU four times a second.

@@ -1,5 +1,7 @@
 # Runs that a fault strands
 
+*Mostly superseded by [one-measure-of-lag](one-measure-of-lag.md).*
+
 **Problem.** [The audit](independent-check.md) gave a steady tenant 55% and 77% of its share when a fault kept its new runs from arriving.
 The flood's accepted backlog was at the workers already, and took every sandbox. Holding that backlog while a worker reaches no gateway was not enough, for two reasons.
 

@@ -6,7 +6,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-version=${1:-$(git describe --tags --always --dirty)}
+version=${1:-$(GOARCH='' CGO_ENABLED=0 go run ./cmd/branchyard --version | awk '{ print $NF }')}
 name=branchyard-$version-linux-$(go env GOARCH)
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R14. Caches take an equal size and time to mean equal content, so two rewrites with different bytes must not get the very same time.
+# Caches take an equal size and time to mean equal content, so two rewrites with different bytes must not get the very same time.
 # With CASE=longer they have another size than the old file. CONTROL=1: the file is not rewritten quickly beforehand.
 # Other cases: longer
 . "$(dirname "$0")/../lib.sh"

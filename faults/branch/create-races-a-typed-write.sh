@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R13, S3. One thread makes files with typed writes, while another opens the same names with O_CREAT and no O_EXCL. No open may fail.
+# One thread makes files with typed writes, while another opens the same names with O_CREAT and no O_EXCL. No open may fail.
 # CONTROL=1: the typed writes come first.
 . "$(dirname "$0")/../lib.sh"
 up

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R13, S3. A descriptor of a file that a typed call removed must not lead to the next file at that path. CONTROL=1 removes it in the mount.
+# A descriptor of a file that a typed call removed must not lead to the next file at that path. CONTROL=1 removes it in the mount.
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo old >file'
 must by run -- python3 -c '

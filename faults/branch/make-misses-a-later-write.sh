@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R14. A later write must have a later time than any output that was built before it, or `make` keeps a stale one.
+# A later write must have a later time than any output that was built before it, or `make` keeps a stale one.
 #   slow  a run writes the source, and commits only after another run has built from the old one
 #   once  one run builds, changes the source and builds again, all within a second
 # CONTROL=1 builds with `make -B`.

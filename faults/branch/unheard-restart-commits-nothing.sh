@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A13, E2. A helper calls submit_or_restart and is gone before the answer, and the agent exits 0. The call loses, so the branch is a fresh one.
+# A helper calls submit_or_restart and is gone before the answer, and the agent exits 0. The call loses, so the branch is a fresh one.
 # The run must not end `committed` without the agent's work. CONTROL=1: the rival changes another file.
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo 0 >shared'

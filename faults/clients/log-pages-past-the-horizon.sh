@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R16. Under `retain`, a file's oldest change is below the kept history. A page of its log must not name that as the next. CONTROL=1: all is kept.
+# Under `retain`, a file's oldest change is below the kept history. A page of its log must not name that as the next. CONTROL=1: all is kept.
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo 1 >f'
 for _ in $(seq 10); do must by counter add n 1; done

@@ -1,5 +1,5 @@
 #!/bin/bash
-# R16. Large imports pass out of the kept history while `log` is reading them. No commit may be listed twice.
+# Large imports pass out of the kept history while `log` is reading them. No commit may be listed twice.
 # It is a race. CONTROL=1: all history is kept.
 . "$(dirname "$0")/../lib.sh"
 up

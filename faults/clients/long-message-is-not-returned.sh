@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# R11, C8. A message of 100 KB is received with `Run`, by a caller that cannot read a stream. It must come with the result. CONTROL=1: it has 100 bytes.
+# A message of 100 KB is received with `Run`, by a caller that cannot read a stream. It must come with the result. CONTROL=1: it has 100 bytes.
 . "$(dirname "$0")/../lib.sh"
 size=100000; [ -z "${CONTROL:-}" ] || size=100
 up; must by message send box "$(head -c $size /dev/zero | tr '\0' x)"

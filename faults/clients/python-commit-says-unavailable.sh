@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# C14. A commit that is under way may still land, so Python must raise OutcomeUnknown if the gateway then goes for good.
+# A commit that is under way may still land, so Python must raise OutcomeUnknown if the gateway then goes for good.
 # It raised a plain ClusterError when that came between two of its calls. CONTROL=1: the gateway stays, and the holder ends.
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo 0 >file'

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# C13. A pool of forked processes uses the Branch that its parent made. Each must get the file that it asked for. CONTROL=1: the pool has one process.
+# A pool of forked processes uses the Branch that its parent made. Each must get the file that it asked for. CONTROL=1: the pool has one process.
 . "$(dirname "$0")/../lib.sh"
 up; land 'for n in $(seq 8); do echo $n >$n; done'
 by run --timeout 60s -- python3 -c '

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# D2, R1. A lone sequencer comes back with an old copy of its disk, and its store has later commits. Nothing may be acknowledged that cannot be read,
+# A lone sequencer comes back with an old copy of its disk, and its store has later commits. Nothing may be acknowledged that cannot be read,
 # nobody reads the old head unless they name it, a backup still works, and so does the cluster once the right disk is back. CONTROL=1: the disk is the newest.
 # With CASE=founded it is a sequencer of three stores that is founded again, on an empty disk.
 # Other cases: founded

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# D15, O6. A store's disk has bytes to spare and no inodes, so it waits for room. `status` must say so. Needs root. CONTROL=1: it has inodes.
+# A store's disk has bytes to spare and no inodes, so it waits for room. `status` must say so. Needs root. CONTROL=1: it has inodes.
 . "$(dirname "$0")/../lib.sh"
 d=$BRANCHYARD_DIR/data/store-1
 trap 'rm -rf "$d/filler"; by down >/dev/null 2>&1; umount -l "$d" 2>/dev/null; clean' EXIT

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# G8. No agent's file may jam a mirror. A server that runs fsck refuses for good a history with a bad URL in .gitmodules. CONTROL=1: the URL is good.
+# No agent's file may jam a mirror. A server that runs fsck refuses for good a history with a bad URL in .gitmodules. CONTROL=1: the URL is good.
 . "$(dirname "$0")/../lib.sh"
 url=-oOption; [ -z "${CONTROL:-}" ] || url=../other
 up; must git init --bare server; must git -C server config receive.fsckObjects true

@@ -1,5 +1,5 @@
 #!/bin/bash
-# G8. A linked working tree is moved with `mv`, and is then given to `export --git`. Its files must move with its branch,
+# A linked working tree is moved with `mv`, and is then given to `export --git`. Its files must move with its branch,
 # or the next commit there undoes the export. CONTROL=1: it is not moved.
 # With CASE=main the main repository is given, which may refuse if it names a remedy that works.
 # Other cases: main

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# G13. A git command in a run does what git does. Git refuses each of these commands and changes nothing, so an ignored
+# A git command in a run does what git does. Git refuses each of these commands and changes nothing, so an ignored
 # file neither lands nor replaces a tracked one. CONTROL=1: commands that git accepts.
 # Other cases: folder itself twice
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# G4, G10. An agent's LFS file is renamed in git, and that is imported. The workspace must keep its content. CONTROL=1: only its mode changes.
+# An agent's LFS file is renamed in git, and that is imported. The workspace must keep its content. CONTROL=1: only its mode changes.
 . "$(dirname "$0")/../lib.sh"
 up; must git init repo; echo '*.bin filter=lfs -text' >repo/.gitattributes; commit repo start
 must by import repo; land 'echo content >a.bin'; must by export --git repo

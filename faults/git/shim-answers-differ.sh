@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# G13, S9. git in a run gives what the real one gives on the same history, or exits 128. CONTROL=1 asks only what a search answers.
+# git in a run gives what the real one gives on the same history, or exits 128. CONTROL=1 asks only what a search answers.
 . "$(dirname "$0")/../lib.sh"
 up; must git init repo
 for step in 'mkdir d; echo needle 1 >file; echo needle >d/kept.log; echo needle >d/plain' 'echo "*.log" >.gitignore' 'echo needle 2 >file'; do

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# G4. One import brings 300 commits, the last of which takes back the first. A clone that was made just after that first has a pull request.
+# One import brings 300 commits, the last of which takes back the first. A clone that was made just after that first has a pull request.
 # Importing it must not bring the first commit back: it is refused, or lands only its own change. CONTROL=1: the import brings 100.
 . "$(dirname "$0")/../lib.sh"
 up

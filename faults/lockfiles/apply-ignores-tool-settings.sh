@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# M10, M12. A run drops `legacy-peer-deps` from .npmrc, and a dry run adds a package that can be installed only with it.
+# A run drops `legacy-peer-deps` from .npmrc, and a dry run adds a package that can be installed only with it.
 # `apply` must conflict, or leave a project that npm accepts. CONTROL=1: the package needs no such setting.
 HERE=$(cd "$(dirname "$0")" && pwd)
 . "$(dirname "$0")/../lib.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# O5. A host may be an IPv6 address in brackets, with or without a port. CONTROL=1 leaves the brackets out.
+# A host may be an IPv6 address in brackets, with or without a port. CONTROL=1 leaves the brackets out.
 . "$(dirname "$0")/../lib.sh"
 host='[::1]'; [ -z "${CONTROL:-}" ] || host=::1
 must by init --sequencers "$host" --stores "$host" --gateways "$host" --workers "$host"

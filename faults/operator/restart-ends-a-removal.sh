@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# O8. `node remove` waits for a worker's run, and the worker restarts and takes more. The command must drain it again. CONTROL=1: it does not restart.
+# `node remove` waits for a worker's run, and the worker restarts and takes more. The command must drain it again. CONTROL=1: it does not restart.
 . "$(dirname "$0")/../lib.sh"
 up
 must by run --detach --id long --max-attempts 1 -- sleep 600

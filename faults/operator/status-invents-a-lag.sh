@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# O6. A new leader has had no heartbeat from a stopped store. `status` must not give the whole head as its lag. CONTROL=1: the leader stays.
+# A new leader has had no heartbeat from a stopped store. `status` must not give the whole head as its lag. CONTROL=1: the leader stays.
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 3 --gateways 1 --workers 1
 for n in $(seq 20); do land "echo $n >f$n"; done

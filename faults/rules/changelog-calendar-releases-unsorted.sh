@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# M6. Two new releases are sorted by version, whichever commits first, also where versions have leading zeros. CONTROL=1: they have none.
+# Two new releases are sorted by version, whichever commits first, also where versions have leading zeros. CONTROL=1: they have none.
 . "$(dirname "$0")/../lib.sh"
 zero=0; [ -z "${CONTROL:-}" ] || zero=
 printf '## 24.%s1\n\n- a\n' "$zero" >base

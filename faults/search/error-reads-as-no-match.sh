@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# S11. `branchyard search` exits 1 if it finds nothing, so a search that failed must exit otherwise. CONTROL=1 asks rg.
+# `branchyard search` exits 1 if it finds nothing, so a search that failed must exit otherwise. CONTROL=1 asks rg.
 . "$(dirname "$0")/../lib.sh"
 up; land 'echo needle >file'
 search='branchyard search'; [ -z "${CONTROL:-}" ] || search=rg

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# S9, G13. Each command must print what the real program does: with /dev/stdin beside a directory, with its output appended to a file that it
+# Each command must print what the real program does: with /dev/stdin beside a directory, with its output appended to a file that it
 # would search, and with a directory that is missing. CONTROL=1: a plain search.
 . "$(dirname "$0")/../lib.sh"
 up; land 'mkdir d; echo needle >d/file'

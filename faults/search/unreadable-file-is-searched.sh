@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# S9. grep -r prints what the real program does. That cannot read a file of mode 000. CONTROL=1: the file can be read.
+# Grep -r prints what the real program does. That cannot read a file of mode 000. CONTROL=1: the file can be read.
 . "$(dirname "$0")/../lib.sh"
 up; land "echo needle >file; chmod $([ -n "${CONTROL:-}" ] && echo 644 || echo 000) file"
 answers=$(by run --dry-run -- sh -c 'for grep in grep /usr/bin/grep; do $grep -r needle . 2>/dev/null | wc -l; done' 2>/dev/null | uniq | xargs)

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# K2, D15. A store's sync fails, and Linux keeps the pages readable. After a restart the store must not take them for stored:
+# A store's sync fails, and Linux keeps the pages readable. After a restart the store must not take them for stored:
 # once the kernel's cache is gone, as after a power loss, its replica must be whole. Needs root, for a loop device. CONTROL=1: no sync fails.
 . "$(dirname "$0")/../lib.sh"
 d=$BRANCHYARD_DIR/data/store-3

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# X15. A run that reserves opens a file that is named after a secret. `reservations` must mask it, as a receipt does. CONTROL=1: it opens another.
+# A run that reserves opens a file that is named after a secret. `reservations` must mask it, as a receipt does. CONTROL=1: it opens another.
 . "$(dirname "$0")/../lib.sh"
 up; must by tenant set red --secret TOKEN=hunter2hunter2
 name='$TOKEN'; [ -z "${CONTROL:-}" ] || name=plain

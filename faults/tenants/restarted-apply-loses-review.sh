@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# X14, E5. The operator applies the changes of a tenant that may only make dry runs, and the worker dies during the check.
+# The operator applies the changes of a tenant that may only make dry runs, and the worker dies during the check.
 # The run starts again elsewhere, and must still count as reviewed. CONTROL=1: no worker dies.
 . "$(dirname "$0")/../lib.sh"
 must by up --sequencers 1 --stores 1 --gateways 1 --workers 2

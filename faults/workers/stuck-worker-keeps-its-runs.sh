@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# E4, E5. One of two workers is cut off from the stores while it has runs, and still reaches the gateway. They must start again on the other,
+# One of two workers is cut off from the stores while it has runs, and still reaches the gateway. They must start again on the other,
 # and not wait for their time limit. With CASE=disk its disk hangs instead. With CASE=all both are cut off for 25 s, and no run may be lost.
 # Needs root, `unshare`, `setpriv` and `nft`. CONTROL=1: nothing is cut.
 # Other cases: disk all

@@ -5,12 +5,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -91,11 +89,8 @@ func Family(name, short string, commands ...*cobra.Command) *cobra.Command {
 	return parent
 }
 
-// release is set by the linker in a release archive.
-var release string
+// release is a number in the changelog. Between releases it names the next one, and an archive's linker may set it.
+var release = "0.4-dev"
 
-// Version returns the release, or else what the build says of its source.
-func Version() string {
-	info, _ := debug.ReadBuildInfo()
-	return cmp.Or(release, info.Main.Version)
-}
+// Version returns the release's number.
+func Version() string { return release }

@@ -1,9 +1,0 @@
-# Endless output took another tenant's CPU
-
-- **Found by.** A tester of workers under stress, a model that wrote none of the code, found it at 9887434.
-- **How it showed.** A tenant that was owed 90% got 60%.
-- **Cause.** The worker read and masked it all, on threads with no weight.
-- **Fix.** Past the limit nothing is masked, and a pipe is read at most 500 times a second.
-- **Test.** [faults/workers/output-takes-uncounted-cpu.sh](../faults/workers/output-takes-uncounted-cpu.sh), which fails at 9887434.
-
-Not masking was not enough: under load the tenant still got 68%.

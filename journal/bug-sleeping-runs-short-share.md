@@ -1,9 +1,0 @@
-# Sleeping runs fall short of their share
-
-- **Found by.** A tester of the whole cluster under load and faults, a model that wrote none of the code, found it at 9887434.
-- **How it showed.** They got 42%, with idle CPU.
-- **Cause.** They need more sandboxes than there are.
-- **Fix.** None yet: it is a [known issue](../README.md#known-issues).
-- **Test.** [faults/load/k21-sleeping-runs-short-share.sh](../faults/load/k21-sleeping-runs-short-share.sh), which is expected to fail.
-
-No fix is possible without preempting or idling another tenant.

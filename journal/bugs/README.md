@@ -1,0 +1,287 @@
+# Bugs
+
+The fixes were tried with the finders' own scripts. Nobody but their author has yet reviewed them, or the tests that changed with them.
+
+| bug | area | state |
+| --- | --- | --- |
+| [What an agent did after `submit` landed](work-after-submit-lands.md) | branch | fixed |
+| [A repair hid a rival's context value](repair-hides-listed-context.md) | branch | fixed |
+| [A typed rename lost writes to a mapping](typed-rename-loses-mapped-writes.md) | branch | fixed |
+| [A check saw a wrong mailbox](check-misreads-mailbox.md) | branch | fixed |
+| [A repair that ignored a stale directory committed](repair-skips-stale-directory.md) | branch | fixed |
+| [A repair counted twice](repair-keeps-stale-increment.md) | branch | fixed |
+| [A check saw files' times in another order](check-reorders-times.md) | branch | fixed |
+| [A merged edit moved a file's time back](edit-moves-time-back.md) | branch | fixed |
+| [The mount missed files after a typed rename](typed-rename-stale-mount.md) | branch | fixed |
+| [An ignored file landed](ignored-name-stays-tracked.md) | branch | fixed |
+| [`append` in a run went to another file](append-lands-in-another-file.md) | branch | fixed |
+| [Small files filled a branch](small-files-fill-the-branch.md) | branch | fixed |
+| [Puts to one key counted as many changes](overwritten-puts-count.md) | branch | fixed |
+| [`make` commits a stale output](make-commits-stale-output.md) | branch | partly fixed |
+| [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |
+| [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
+| [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |
+| [A run committed nothing after a restart that nobody heard of](unheard-restart-commits-nothing.md) | branch | fixed |
+| [`open` with `O_CREAT` failed with `EEXIST`](create-races-a-typed-write.md) | branch | fixed |
+| [An open branch committed empty after a conflict that nobody heard of](unheard-conflict-commits.md) | clients | fixed |
+| [An import that deleted and put one path lost it](import-delete-then-put.md) | clients | fixed |
+| [`message receive` masked the message](receive-masks-secret.md) | clients | fixed |
+| [`message receive` gave an empty message](receive-gives-empty-message.md) | clients | fixed |
+| [`run` said aborted for a run that committed](revoked-run-exits-aborted.md) | clients | fixed |
+| [`Watch` dropped commits](watch-skips-after-visit-error.md) | clients | fixed |
+| [Python ran a slow call twice](python-call-times-out.md) | clients | fixed |
+| [Python returned another file's content](python-replies-out-of-step.md) | clients | fixed |
+| [`log PATH` left out commits](log-omits-commits.md) | clients | fixed |
+| [`runs` missed a run that had just been aborted](runs-misses-ended-run.md) | clients | fixed |
+| [`logs` of a live run was cut short](live-logs-cut-short.md) | clients | fixed |
+| [`exec` exited 137 when its branch ended](exec-137-when-branch-ends.md) | clients | fixed |
+| [A repeated import reported nothing written](import-reports-nothing.md) | clients | fixed |
+| [A name that is not UTF-8 broke lists in JSON](json-not-utf8.md) | clients | fixed |
+| [A lost gateway could end `branch exec`](lost-gateway-ends-an-exec.md) | clients | fixed |
+| [An open branch could never commit](branch-never-commits.md) | clients | fixed |
+| [A branch owed a file that it could not read](branch-owes-hidden-gitignore.md) | clients | fixed |
+| [`cat` never ended on a slow link](slow-link.md) | clients | fixed |
+| [Clients gave up in a rolling restart](rolling-restart-gives-up.md) | clients | fixed |
+| [`exec` into `head` froze its command](exec-closed-pipe.md) | clients | fixed |
+| [`branch close` hung behind a reservation](close-waits-for-reservation.md) | clients | fixed |
+| [Python said `unavailable` of a commit that could land](python-commit-says-unavailable.md) | clients | fixed |
+| [`ExportDir` kept the directory in its names](export-path-with-final-slash.md) | clients | fixed |
+| [Forked Python processes got each other's files](python-fork-crosses-replies.md) | clients | fixed |
+| [A long message was taken and not returned](long-message-is-not-returned.md) | clients | fixed |
+| [A page of a file's log led to collected history](log-pages-past-the-horizon.md) | clients | fixed |
+| [`log` listed a commit twice under `retain`](log-repeats-commits.md) | clients | fixed |
+| [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
+| ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
+| [The dashboard kept old facts, and left others out](dashboard-keeps-old-facts.md) | dashboard | fixed |
+| [The dashboard took a run that gave up for a reader](advice-takes-a-loser-for-a-reader.md) | dashboard | partly fixed |
+| [A store said `up` before it had rebuilt](store-up-before-rebuilt.md) | disks | fixed |
+| [A log that nobody needed was never trimmed](log-never-trimmed.md) | disks | fixed |
+| [Removing a sequencer beside a full one stopped all commits](removal-beside-full-disk-stops-commits.md) | disks | fixed |
+| [A bad sector was never healed](bad-sector-never-healed.md) | disks | fixed |
+| [A store stayed behind for good](store-never-copies-past-trim.md) | disks | fixed |
+| [A full follower stopped shards from moving](full-follower-stops-shard-moves.md) | disks | fixed |
+| [A sequencer with a bad sector exited at each start](sequencer-with-bad-sector.md) | disks | fixed |
+| [A worker whose disk had just filled took a run](full-worker-takes-a-run.md) | disks | fixed |
+| [A test gave a disk's room back late](test-frees-a-disk-late.md) | disks | fixed |
+| [The operator read an old head](operator-reads-an-old-head.md) | disks | fixed |
+| [A lone sequencer on an old disk acknowledged commits that were never applied](old-lone-sequencer-loses-commits.md) | disks | fixed |
+| [A store with no inodes said `up`](store-without-inodes-says-up.md) | disks | fixed |
+| [A one-line pull request deleted the rest of the workspace](partial-export-deletes-rest.md) | git | fixed |
+| [`import --tenant` undid an agent's commit](import-as-tenant-forgets-exports.md) | git | fixed |
+| [After `restore` and `retain`, an import undid commits](restored-import-forgets-exports.md) | git | fixed |
+| [A shallow clone was merged as unrelated](shallow-import-not-refused.md) | git | fixed |
+| [After an upgrade, a second tenant's import lost its base](upgraded-import-loses-base.md) | git | fixed |
+| [`git restore` undid a rival's commit](restore-undoes-rival.md) | git | fixed |
+| [`git checkout HEAD~1` dropped the agent's commit](checkout-drops-commit.md) | git | fixed |
+| [`git mv a docs/` made a file called `docs`](mv-into-missing-folder.md) | git | fixed |
+| [Two imports at once gave what no order would](stacked-imports-race.md) | git | fixed |
+| [Two folder imports mixed](folder-imports-mix.md) | git | fixed |
+| [The first export overwrote an ignored file](first-export-overwrites-ignored.md) | git | fixed |
+| [Part of a reverted import never came back](reverted-import-stays-out.md) | git | fixed |
+| [A revert in a stack of imports stayed out](revert-in-a-stack-stays-out.md) | git | fixed |
+| [An export skipped files for good](export-skips-for-good.md) | git | fixed |
+| [`git mv` and `git rm` accepted what git refuses](mv-and-rm-accept-too-much.md) | git | fixed |
+| [A squashed export rewrote imported blobs](squash-rewrites-imported-blob.md) | git | partly fixed |
+| [An export wiped a submodule's folder](export-wipes-submodule.md) | git | fixed |
+| [An import took what a submodule ignores](subfolder-takes-submodule-ignored.md) | git | fixed |
+| [Exporting a collected version exited 0](export-at-collected-exits-0.md) | git | fixed |
+| [Imports of an appended file conflicted for good](append-import-conflicts-for-good.md) | git | fixed |
+| [A mirror jammed on a CRLF blob](mirror-jams-on-crlf-blob.md) | git | fixed |
+| [Dropping an attribute blocked imports](attribute-removed-blocks-imports.md) | git | fixed |
+| [An interrupted export jammed the mirror](interrupted-export-jams.md) | git | fixed |
+| [An odd name made a mirror unpushable](forbidden-path-poisons-mirror.md) | git | fixed |
+| [An export was quadratic in attribute files](export-quadratic-in-attributes.md) | git | fixed |
+| [An edit of a large file was invisible to git](large-edit-invisible.md) | git | fixed |
+| [`git rm` left tracked files that are ignored](rm-leaves-tracked-files.md) | git | fixed |
+| [`git diff --output` wrote nothing](diff-output-vanishes.md) | git | fixed |
+| [`git clean` emptied a nested clone](clean-empties-nested-clone.md) | git | fixed |
+| [`git reset --hard` failed midway](reset-deletes-midway.md) | git | fixed |
+| [`git clean` left junk](clean-leaves-junk.md) | git | fixed |
+| [`git log`, `diff` and `show` answered wrongly](history-answers-wrongly.md) | git | fixed |
+| [Git's edits refused ids and full paths](edits-refuse-ids-and-full-paths.md) | git | fixed |
+| [`git checkout` changed a file's mode](checkout-changes-mode.md) | git | fixed |
+| [git in a run gave other answers than the real one](shim-answers-differ.md) | git | fixed |
+| [A renamed LFS file became a pointer](renamed-lfs-file-becomes-pointer.md) | git | fixed |
+| [A bad URL in `.gitmodules` jammed a mirror](bad-submodule-url-jams-mirror.md) | git | fixed |
+| [`git apply --index` failed with a wrong reason](apply-index-misleads.md) | git | fixed |
+| [An old clone's pull request brought back a change that had been undone](stale-clone-gets-old-base.md) | git | fixed |
+| [An import failed once the workspace had very many revisions](merge-base-overflows-arguments.md) | git | fixed |
+| [An import of over a million unchanged files lost to any commit](huge-import-depends-on-everything.md) | git | fixed |
+| [An export moved a branch without its working tree](moved-worktree-is-left-behind.md) | git | fixed |
+| [Parked commits became one entry that could not be sent](parked-commits-one-entry.md) | ledger | fixed |
+| [A deep import grew three sequencers to 116 GB](deep-import-stops-cluster.md) | ledger | fixed |
+| [A large commit deposed each leader on a slow link](large-commit-topples-leaders.md) | ledger | fixed |
+| [A run lost a sixth conflict](sixth-conflict-abort.md) | ledger | fixed |
+| [`kill --tenant` missed a lost worker's queue](kill-tenant-misses-lost-queue.md) | ledger | fixed |
+| [A holder with no sandbox deadlocked a worker](holder-without-sandbox-deadlocks.md) | ledger | fixed |
+| [Waiting for a sandbox used the time limit](sandbox-wait-uses-time-limit.md) | ledger | fixed |
+| [A paused tenant blocked another's reader](paused-tenant-blocks-batch.md) | ledger | fixed |
+| [A refused run could be accepted later](late-copy-after-forgotten-refusal.md) | ledger | fixed |
+| [A store that was down counted as having room](dead-store-counts-as-room.md) | ledger | fixed |
+| [Sequencers stalled with a majority up, since a restarted one ignored a candidate](rejoined-voter-drops-pre-votes.md) | ledger | fixed |
+| [The log outgrows a slow replica while another is down](log-outgrows-a-slow-replica.md) | ledger | open |
+| [An import is published in one step](import-published-in-one-step.md) | ledger | open |
+| [Passing a flood's line filled the leader's thread](passing-a-line-fills-the-thread.md) | ledger | fixed |
+| [A check hid excused reads](check-hides-excused-read.md) | load | fixed |
+| [A waiting receiver blocked its sender](waiting-receiver-blocks-sender.md) | load | fixed |
+| [A worker with no stores took runs and killed them](worker-without-stores-kills-runs.md) | load | fixed |
+| [A reserved tree parked another tenant for good](reserved-tree-parks-others.md) | load | fixed |
+| [A hung run came to reserve](hung-run-reserves.md) | load | fixed |
+| [A tenant's only run was refused](lone-run-refused.md) | load | fixed |
+| [Long runs were killed for a flood](long-runs-killed-beside-flood.md) | load | fixed |
+| [A jam with idle workers starved long readers](jam-with-idle-workers.md) | load | open |
+| [A pause killed a holder that could be aborted](pause-kills-abortable-holder.md) | load | fixed |
+| [A run with 110 reads did not reserve](hundred-reads-hold-nothing.md) | load | open |
+| [The read quota is counted for each attempt](read-quota-per-attempt.md) | load | fixed |
+| [A detached run is not restarted after the gateways have been](no-restart-after-gateway-restart.md) | load | fixed |
+| [An import dies with its gateway](import-dies-with-gateway.md) | load | open |
+| [Throughput collapses with slow stores](slow-stores-collapse.md) | load | open |
+| [An import starves](import-starves.md) | load | open |
+| [Sleeping runs fall short of their share](sleeping-runs-short-share.md) | load | open |
+| [A reservation stopped a tenant for ten seconds after a burst](squatter-after-a-burst.md) | load | fixed |
+| [Last attempts were killed for a jam](last-attempt-killed-for-a-jam.md) | load | fixed |
+| [`chaos` blamed a run that had started again](chaos-misses-a-restart.md) | load | fixed |
+| [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | open |
+| [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | open |
+| [The audit excused too much](audit-excuses-too-much.md) | load | fixed |
+| [Some tenants get less than their share](short-shares.md) | load | open |
+| [The manual's repair command dropped a dependency](repair-example-drops-dependency.md) | lockfiles | fixed |
+| [One run's entries swapped places](own-entries-swap.md) | lockfiles | fixed |
+| [Merged pins lacked a package](pins-lose-a-dependency.md) | lockfiles | fixed |
+| [Pins with one-line comments merged wrongly](pins-with-inline-via.md) | lockfiles | fixed |
+| [A release merged with a new member](cargo-release-and-new-member.md) | lockfiles | fixed |
+| [Removing a dependency's features merged](cargo-removed-features-merge.md) | lockfiles | fixed |
+| [Members of a workspace drifted apart](cargo-members-drift-apart.md) | lockfiles | fixed |
+| [A change of index merged](uv-index-change-merges.md) | lockfiles | fixed |
+| [A member's new version merged with a new user](member-version-merges.md) | lockfiles | fixed |
+| [A plugin got another copy of its peer](pnpm-peer-gets-another-copy.md) | lockfiles | fixed |
+| [`apply` split a project's requirements](apply-splits-requirements.md) | lockfiles | fixed |
+| [A project's first lockfile landed stale](first-lockfile-is-stale.md) | lockfiles | fixed |
+| [An included group merged with a change to it](uv-included-group-merges.md) | lockfiles | fixed |
+| [The suggested check skipped nested modules](suggested-check-skips-module.md) | lockfiles | fixed |
+| [The suggested check committed a binary](suggested-check-commits-binary.md) | lockfiles | fixed |
+| [Yarn 1's lockfile kept an unused package](yarn1-keeps-unused.md) | lockfiles | fixed |
+| [A merged `package-lock.json` was out of order](npm-lock-out-of-order.md) | lockfiles | fixed |
+| [A lockfile took a worker's memory](lockfile-update-eats-the-worker.md) | lockfiles | fixed |
+| [A pin that was added by hand merged with an upgrade](hand-pin-merges-with-upgrade.md) | lockfiles | fixed |
+| [`apply` ignored a package manager's settings](apply-ignores-tool-settings.md) | lockfiles | fixed |
+| [Yarn rewrote a merged `package.json`](yarn-order-of-dependencies.md) | lockfiles | fixed |
+| [A backup during an upgrade had no messages](backup-before-upgrade-drops-messages.md) | operator | fixed |
+| [An old client's backup saved another tenant's mailbox](old-client-backup-wrong-mailbox.md) | operator | fixed |
+| [`restore` refused a good backup](restore-refuses-own-backup.md) | operator | fixed |
+| [One long mailbox name stopped all backups](backup-long-mailbox.md) | operator | fixed |
+| [`verify` named a healthy store](verify-names-healthy-store.md) | operator | fixed |
+| [A restore was charged to `default`](restore-charges-default.md) | operator | fixed |
+| [Changes of membership hung after a port had moved](moved-sequencer-membership-hangs.md) | operator | fixed |
+| [A second drain hung](drain-two-stores-hangs.md) | operator | fixed |
+| [`init` bracketed an IPv6 address twice](init-brackets-twice.md) | operator | fixed |
+| [A backup's name was not synced](backup-name-not-synced.md) | operator | fixed |
+| [`status` invented a lag](status-invents-a-lag.md) | operator | fixed |
+| [A restart ended a worker's removal](restart-ends-a-removal.md) | operator | fixed |
+| [eb55a06's `node remove` does not return](old-node-remove-hangs.md) | operator | open |
+| [A repair kept half of a rename](repair-halves-a-rename.md) | other | fixed |
+| [`apply` overwrote a context key](apply-overwrites-context.md) | other | fixed |
+| [A message that could not be written looked like none](receive-to-full-disk.md) | other | fixed |
+| [An open branch kept its old limits](open-branch-keeps-old-limits.md) | other | fixed |
+| [A review hid context keys, increments and messages](review-hides-values.md) | other | fixed |
+| [A failed merge could be applied unchecked](apply-skips-rule-check.md) | other | fixed |
+| [What `git log` showed was not validated](git-log-is-not-validated.md) | other | fixed |
+| [An `apply` of eb55a06 took effect twice](old-apply-twice.md) | other | fixed |
+| [`append` joined two lines](append-joins-lines.md) | other | fixed |
+| [An ignored backup of `sed -i.bak` landed](sed-backup-lands.md) | other | fixed |
+| [An append of about 1 MiB aborted](append-one-mebibyte.md) | other | fixed |
+| [`git apply` refused a diff](diff-of-link-not-applicable.md) | other | fixed |
+| [`diff` of kept changes ignored read prefixes](kept-diff-ignores-read-prefix.md) | other | fixed |
+| [Three sequencers stall with two up](majority-stalls.md) | other | open |
+| [A `revert` of eb55a06 takes effect twice](old-revert-twice.md) | other | fixed |
+| [An import replaces a file without its rule's check](import-skips-rule-check.md) | other | open |
+| [`apply` glued appends to a replaced log](apply-merges-replaced-log.md) | rules | fixed |
+| [An edit that another run had also made was lost](shared-edit-lost.md) | rules | fixed |
+| [A typed set was forgotten after a write in the mount](typed-set-forgotten.md) | rules | fixed |
+| [A key landed in another `[[array]]` table](toml-key-changes-table.md) | rules | fixed |
+| [An item moved under an equal heading](changelog-item-changes-section.md) | rules | fixed |
+| [An item was swept into a release](changelog-swept-into-release.md) | rules | fixed |
+| [An equal release was dropped](changelog-equal-release-dropped.md) | rules | fixed |
+| [An increment in TOML was lost](toml-count-lost.md) | rules | fixed |
+| [A revert reordered a log](revert-reorders-log.md) | rules | fixed |
+| [`set_entry` wrote the wrong format](entry-wrong-format.md) | rules | fixed |
+| [`entry` missed entries that were there](entry-not-found.md) | rules | fixed |
+| [Cargo refused a merged manifest](cargo-refuses-merged-manifest.md) | rules | fixed |
+| [A corrected item moved](changelog-edited-item-moves.md) | rules | fixed |
+| [`set_entry` added a final line feed](set-entry-adds-line-feed.md) | rules | fixed |
+| [A dotted key took a worker's memory](toml-key-exhausts-worker.md) | rules | fixed |
+| [A long TOML array hung a run](toml-array-hangs-worker.md) | rules | fixed |
+| [Releases with leading zeros were not sorted](changelog-calendar-releases-unsorted.md) | rules | fixed |
+| [A release's own item jumped the queue](release-item-out-of-order.md) | rules | fixed |
+| [A policy with many unknown keys took quadratic memory](policy-with-many-unknown-keys.md) | rules | fixed |
+| [A search of the run's own files missed a changed ignore file](own-hit-ignores-ignore-files.md) | search | fixed |
+| [Another search paid for a stale one](repair-other-search-same-name.md) | search | fixed |
+| [`git grep` from a subfolder missed the rest](git-grep-from-a-subfolder.md) | search | fixed |
+| [`rg` in a clone missed files](rg-in-a-clone-misses-files.md) | search | fixed |
+| [`rg` ignored an ignore file that is a link](linked-ignore-file.md) | search | fixed |
+| [`rg` into `head` exited 141](rg-into-head-exits-141.md) | search | fixed |
+| [A stale search blamed version 1](stale-search-blames-version-1.md) | search | fixed |
+| [A glob's braces took 1.6 GB](glob-braces-eat-the-worker.md) | search | fixed |
+| [Large files escaped a search's limit](large-files-escape-result-limit.md) | search | fixed |
+| [A long glob stopped everyone's searches](long-glob-stops-all-searches.md) | search | fixed |
+| [A large ignore file outlasted a run](ignore-file-outlasts-time-limit.md) | search | fixed |
+| [A search of a removed directory was owed for ever](search-of-removed-directory-owed.md) | search | fixed |
+| [Searches escaped `--max-bytes`](searches-escape-max-bytes.md) | search | fixed |
+| [A confined searcher stopped everyone](confined-searcher-stops-others.md) | search | fixed |
+| [A parked searcher lost its turn](parked-searcher-loses-its-turn.md) | search | fixed |
+| [A search conflicts with a merged edit](search-conflicts-with-merged-edit.md) | search | fixed |
+| [An old gateway's `verify` raises a false alarm](old-gateway-verify-false-alarm.md) | search | open |
+| [A failed search read as no match](error-reads-as-no-match.md) | search | fixed |
+| [An unreadable file is searched](unreadable-file-is-searched.md) | search | fixed |
+| [`rg`, `grep` and `git` in a run mistook their streams](shims-mistake-their-streams.md) | search | fixed |
+| [The tests failed beside a newer git or ripgrep](tests-need-old-tools.md) | search | fixed |
+| [`retain` filled the disks that it should free](retain-fills-the-disk.md) | store | fixed |
+| [A failed import's bodies were never freed](failed-import-fills-the-disk.md) | store | fixed |
+| [Adding stores freed nothing](adding-stores-frees-nothing.md) | store | fixed |
+| [Backups and exports failed under `retain`](backup-under-retain.md) | store | fixed |
+| [Kept changes were unreadable at once under `retain`](kept-changes-under-retain.md) | store | fixed |
+| [Large merged files were fetched again and again](large-merged-files-thrash.md) | store | fixed |
+| [A full joiner blocked repair](full-joiner-blocks-repair.md) | store | fixed |
+| [Collected output stayed after a copy](outputs-leak-after-a-copy.md) | store | fixed |
+| [A store has no room to heal](no-room-to-heal.md) | store | fixed |
+| [Removed bytes stay on the stores' disks](removed-bytes-stay.md) | store | fixed |
+| [A restart could trust pages that the disk never got](failed-sync-is-trusted.md) | store | fixed |
+| [Seventy empty files stopped the cluster](deep-paths-poison-the-log.md) | tenants | fixed |
+| [Receipts had no bound](huge-receipt-breaks-runs.md) | tenants | fixed |
+| [A tenant planted git configuration in the operator's checkout](export-writes-dot-git.md) | tenants | fixed |
+| [A commit landed just after `--dry-runs-only`](commit-just-after-limit-lands.md) | tenants | fixed |
+| [A tenant's queued `apply` skipped review](queued-apply-skips-review.md) | tenants | fixed |
+| [Open calls outlived limits and tokens](open-calls-outlive-limits.md) | tenants | fixed |
+| [The operator's `apply` skipped the required check](operator-apply-skips-required-check.md) | tenants | fixed |
+| [A new secret appeared in a receipt](new-secret-in-receipt.md) | tenants | fixed |
+| [The tenant `default` read the operator's messages](default-tenant-reads-mail.md) | tenants | fixed |
+| [A request of 31 KB took 1.8 GB](small-request-eats-the-gateway.md) | tenants | fixed |
+| [A pattern of 136 bytes took a core for good](pattern-eats-the-worker.md) | tenants | fixed |
+| [One commit broke `log` for everyone](quoted-paths-break-log.md) | tenants | fixed |
+| [An import named another tenant's private key](import-names-private-keys.md) | tenants | fixed |
+| [A new tenant took a mailbox after a change of leader](mailbox-taken-after-failover.md) | tenants | fixed |
+| [A restarted `apply` was no longer the operator's](restarted-apply-loses-review.md) | tenants | fixed |
+| [`reservations` showed a secret](reservation-shows-a-secret.md) | tenants | fixed |
+| [A worker's write error committed zeros](spill-write-error-commits-zeros.md) | workers | fixed |
+| [A failed truncate left its zeros](failed-truncate-commits-zeros.md) | workers | fixed |
+| [An empty disk founded a second cluster](interrupted-up-founds-again.md) | workers | fixed |
+| [A large commit was sent through gateways for ever](relayed-large-commit-never-lands.md) | workers | fixed |
+| [Two restores at once doubled the data](two-restores-double-the-data.md) | workers | fixed |
+| [`merge-file --write` truncated its file](merge-file-truncates.md) | workers | fixed |
+| [A receipt left out CPU time](cpu-left-out.md) | workers | fixed |
+| [Typed writes killed a worker](typed-writes-eat-the-worker.md) | workers | fixed |
+| [A branch's names killed a worker](branch-names-eat-the-worker.md) | workers | fixed |
+| [A worker ignored its container's limit](container-limit-ignored.md) | workers | fixed |
+| [Cached names killed every run of a tenant](name-cache-kills-every-run.md) | workers | fixed |
+| [One tenant's connections aborted another's runs](sockets-use-up-descriptors.md) | workers | fixed |
+| [A worker that could only answer hung its runs](one-way-cut-worker-hangs-runs.md) | workers | fixed |
+| [A worker with a broken disk aborted runs](broken-disk-worker-aborts-runs.md) | workers | fixed |
+| [`fallocate` hung for good](fallocate-hangs.md) | workers | fixed |
+| [Removing caches broke runs](freed-cache-breaks-runs.md) | workers | fixed |
+| [Two removals barred the last two workers](two-removes-damage-the-folder.md) | workers | fixed |
+| [A revoked token got the status](revoked-token-gets-status.md) | workers | fixed |
+| [An ioctl took 19 GiB at once](ioctl-skips-allocation-pace.md) | workers | fixed |
+| [Endless output took another tenant's CPU](output-takes-uncounted-cpu.md) | workers | fixed |
+| [A descriptor reaches a later run](descriptor-reaches-later-run.md) | workers | fixed |
+| [A stuck worker kept its runs until their time limits](stuck-worker-keeps-its-runs.md) | workers | fixed |
+| [Measuring a cache read all of its names into memory](cache-listing-fills-memory.md) | workers | fixed |
