@@ -64,6 +64,14 @@ const (
 	QuotaWorkerDisk = "worker_disk" // no worker has room on its disk
 )
 
+// What the durable queue adds to the reasons and the quotas.
+const (
+	ReasonPredecessorFailed = "predecessor_failed" // aborted: a run that it had to wait for did not succeed
+	ReasonCancelled         = "cancelled"          // killed: its campaign was cancelled before it started
+	QuotaPaused             = "paused"             // the tenant is paused
+	QuotaQueuedRuns         = "queued_runs"        // it has as many runs in the durable queue as it may
+)
+
 // DryRunSucceeded reports whether the run was a dry run whose agent succeeded. Its outcome is Aborted, since nothing landed.
 func (r *Receipt) DryRunSucceeded() bool {
 	return r.GetReason() == ReasonDryRun && r.GetExitCode() == 0

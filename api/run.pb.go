@@ -539,7 +539,9 @@ type Receipt struct {
 	// The operator's typed calls, or a restore. Only the operator sees such a run, and no tenant is charged for it.
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// It looked at the history, as git does in a run. Only the files that it named there were validated.
-	ReadHistory   bool `protobuf:"varint,61,opt,name=read_history,json=readHistory,proto3" json:"read_history,omitempty"`
+	ReadHistory bool `protobuf:"varint,61,opt,name=read_history,json=readHistory,proto3" json:"read_history,omitempty"`
+	// The durable queue saved its own state. Lists of runs and of commits leave such a run out.
+	Bookkeeping   bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +789,13 @@ func (x *Receipt) GetOperators() bool {
 func (x *Receipt) GetReadHistory() bool {
 	if x != nil {
 		return x.ReadHistory
+	}
+	return false
+}
+
+func (x *Receipt) GetBookkeeping() bool {
+	if x != nil {
+		return x.Bookkeeping
 	}
 	return false
 }
@@ -1150,7 +1159,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\x95\a\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xb7\a\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1185,7 +1194,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12!\n" +
-	"\fread_history\x18= \x01(\bR\vreadHistory\"d\n" +
+	"\fread_history\x18= \x01(\bR\vreadHistory\x12 \n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"d\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +

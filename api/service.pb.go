@@ -197,7 +197,9 @@ type RunRequest struct {
 	// RunMany: names the request in its result.
 	Tag uint64 `protobuf:"varint,3,opt,name=tag,proto3" json:"tag,omitempty"`
 	// An earlier try may have been accepted. The gateway then looks for the run before it makes it wait for a worker.
-	Resent        bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
+	Resent bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
+	// If the workers have no room, store the run in the durable queue instead of refusing it.
+	QueueIfBusy   bool `protobuf:"varint,80,opt,name=queue_if_busy,json=queueIfBusy,proto3" json:"queue_if_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -256,6 +258,13 @@ func (x *RunRequest) GetTag() uint64 {
 func (x *RunRequest) GetResent() bool {
 	if x != nil {
 		return x.Resent
+	}
+	return false
+}
+
+func (x *RunRequest) GetQueueIfBusy() bool {
+	if x != nil {
+		return x.QueueIfBusy
 	}
 	return false
 }
@@ -4828,14 +4837,15 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"z\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"\x9e\x01\n" +
 	"\n" +
 	"RunRequest\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12\x16\n" +
 	"\x06detach\x18\x02 \x01(\bR\x06detach\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06resent\x18\n" +
-	" \x01(\bR\x06resent\"\xb8\x02\n" +
+	" \x01(\bR\x06resent\x12\"\n" +
+	"\rqueue_if_busy\x18P \x01(\bR\vqueueIfBusy\"\xb8\x02\n" +
 	"\tRunResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x1b\n" +

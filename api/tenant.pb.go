@@ -55,7 +55,9 @@ type Tenant struct {
 	// It may only make dry runs, so that only the operator lands its work.
 	DryRunsOnly bool `protobuf:"varint,24,opt,name=dry_runs_only,json=dryRunsOnly,proto3" json:"dry_runs_only,omitempty"`
 	// The tenants that had a mailbox of this tenant's name when it was made. For them the name still means their own.
-	ShadowedFor   []string `protobuf:"bytes,25,rep,name=shadowed_for,json=shadowedFor,proto3" json:"shadowed_for,omitempty"`
+	ShadowedFor []string `protobuf:"bytes,25,rep,name=shadowed_for,json=shadowedFor,proto3" json:"shadowed_for,omitempty"`
+	// Runs in the durable queue that have no receipt yet.
+	MaxQueuedRuns uint32 `protobuf:"varint,80,opt,name=max_queued_runs,json=maxQueuedRuns,proto3" json:"max_queued_runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,11 +232,18 @@ func (x *Tenant) GetShadowedFor() []string {
 	return nil
 }
 
+func (x *Tenant) GetMaxQueuedRuns() uint32 {
+	if x != nil {
+		return x.MaxQueuedRuns
+	}
+	return 0
+}
+
 var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\x8e\x05\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xb6\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -258,7 +267,8 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\x0emax_timeout_ms\x18\x11 \x01(\rR\fmaxTimeoutMs\x12!\n" +
 	"\ftoken_hashes\x18\x12 \x03(\fR\vtokenHashes\x12\"\n" +
 	"\rdry_runs_only\x18\x18 \x01(\bR\vdryRunsOnly\x12!\n" +
-	"\fshadowed_for\x18\x19 \x03(\tR\vshadowedForB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
+	"\fshadowed_for\x18\x19 \x03(\tR\vshadowedFor\x12&\n" +
+	"\x0fmax_queued_runs\x18P \x01(\rR\rmaxQueuedRunsB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
 	file_branchyard_v1_tenant_proto_rawDescOnce sync.Once

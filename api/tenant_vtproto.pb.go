@@ -38,6 +38,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.ScratchBytes = m.ScratchBytes
 	r.MaxTimeoutMs = m.MaxTimeoutMs
 	r.DryRunsOnly = m.DryRunsOnly
+	r.MaxQueuedRuns = m.MaxQueuedRuns
 	if rhs := m.ReadPrefixes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -196,6 +197,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 			return false
 		}
 	}
+	if this.MaxQueuedRuns != that.MaxQueuedRuns {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -235,6 +239,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxQueuedRuns != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueuedRuns))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.ShadowedFor) > 0 {
 		for iNdEx := len(m.ShadowedFor) - 1; iNdEx >= 0; iNdEx-- {
@@ -484,6 +495,9 @@ func (m *Tenant) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxQueuedRuns != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueuedRuns))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1018,6 +1032,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ShadowedFor = append(m.ShadowedFor, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueuedRuns", wireType)
+			}
+			m.MaxQueuedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxQueuedRuns |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1600,6 +1633,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ShadowedFor = append(m.ShadowedFor, stringValue)
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxQueuedRuns", wireType)
+			}
+			m.MaxQueuedRuns = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxQueuedRuns |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Queued runs
@@ -90,20 +90,22 @@ func (q *runQueue) leaving(id string) <-chan struct{} {
 	return nil
 }
 
-// find returns the runs that a request names, of those offered by some time. For a kill it claims them, and returns
+// find returns the runs that a request names, of those offered by some time. To kill or withdraw it claims them, and returns
 // instead a channel for each that was claimed already, which is closed when that run is removed.
 func (q *runQueue) find(request *pb.Queued, by time.Time) (found []*queuedRun, leaving []chan struct{}) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	claims := request.Kill || request.Withdraw
 	for run := range q.runs {
 		switch spec := run.request.Spec; {
 		case request.Run != "" && request.Run != spec.GetId() || request.Tenant != "" && request.Tenant != spec.GetTenant():
 		case run.offered.After(by), run.request.Restart: // the sequencer knows a run that restarts
-		case request.Kill && run.claimed:
+		case request.Withdraw && !run.request.Background:
+		case claims && run.claimed:
 			run.left = cmp.Or(run.left, make(chan struct{}))
 			leaving = append(leaving, run.left)
 		default:
-			found, run.claimed = append(found, run), run.claimed || request.Kill
+			found, run.claimed = append(found, run), run.claimed || claims
 		}
 	}
 	return found, leaving
@@ -123,13 +125,17 @@ func (w *worker) queued(ctx context.Context, request *pb.Queued) (*api.RunList, 
 		}
 	}
 	runs, leaving := w.queue.find(request, arrived)
-	if !request.Kill {
+	if !request.Kill && !request.Withdraw {
 		return w.describeQueued(runs, int(request.Limit)), nil
 	}
 	var kills errgroup.Group
 	kills.SetLimit(killsAtOnce)
 	for _, run := range runs {
-		kills.Go(func() error { return w.killQueued(run) })
+		if request.Withdraw {
+			w.withdraw(run)
+		} else {
+			kills.Go(func() error { return w.killQueued(run) })
+		}
 	}
 	err := kills.Wait()
 	for _, left := range leaving {
@@ -156,7 +162,14 @@ func (w *worker) describeQueued(runs []*queuedRun, limit int) *api.RunList {
 
 func (w *worker) summary(spec *api.RunSpec) string {
 	settings, _ := w.sequencer.Settings(context.Background(), 0) // it does not wait, so it cannot fail
-	return lifecycle.Summary(spec, settings.Tenants[spec.Tenant])
+	return summary.Of(spec, settings.Tenants[spec.Tenant])
+}
+
+// withdraw refuses a run that the caller has claimed. It stays in the durable queue.
+func (w *worker) withdraw(run *queuedRun) {
+	w.queue.remove(run)
+	refusal := &pb.Refusal{Quota: api.QuotaPaused, Detail: "a campaign was paused"}
+	run.answer(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal})
 }
 
 // killQueued ends a run that the caller has claimed. After an error, the run's gateway may send it to another worker.

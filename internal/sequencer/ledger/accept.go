@@ -36,6 +36,9 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	if accept.Run == "" || len(accept.Run) > limits.NameLength || len(accept.Summary) > summaryLength {
 		return invalid(fmt.Errorf("a run's id must have 1 to %d bytes, and its summary at most %d", limits.NameLength, summaryLength))
 	}
+	if err := checkEnding(accept.Ending); err != nil {
+		return invalid(err)
+	}
 	if s.mayHaveEnded(accept.Run, accept.AbsentAtIndex) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
@@ -43,7 +46,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 		return fenced
 	}
 	t := s.tenants[cmp.Or(c.request.Tenant, api.DefaultTenant)]
-	if refusal := l.admit(t, accept.Killed); refusal != nil {
+	if refusal := l.admit(t, accept); refusal != nil {
 		return refusal
 	}
 	if doubt := l.refusals.doubt(accept); doubt != nil {
@@ -55,10 +58,23 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, l.now.UnixNano(), r.Accepted
 	s.add(r, t)
 	l.record().Kind = kind
-	if accept.Killed {
+	if accept.Killed && accept.Ending != nil {
+		return l.finish(r, &pb.Finish{Receipt: accept.Ending})
+	} else if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
 	return l.started(r)
+}
+
+// checkEnding accepts no ending, or one that finish will.
+func checkEnding(ending *api.Receipt) error {
+	if ending == nil {
+		return nil
+	}
+	if ending.Outcome != api.Aborted && ending.Outcome != api.Killed {
+		return fmt.Errorf("a run that never starts is aborted or killed, not %q", ending.Outcome)
+	}
+	return checkReceipt(ending)
 }
 
 // newRun returns all of a run that is known before its acceptance.
@@ -97,13 +113,14 @@ func (l *Leader) recall(recall *pb.Recall) *pb.Response {
 }
 
 // admit returns the refusal of a tenant's new run, or nil. One that is killed already needs only room for its receipt.
-func (l *Leader) admit(t *tenant, killed bool) *pb.Response {
+func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
+	killed := accept.Killed || accept.Bookkeeping
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
 	case t.Paused && !killed:
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
 	case t.live >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
-	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes:
+	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && !accept.Bookkeeping:
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",
 			t.Name, t.bytes, t.attached.bytes, t.MaxBytes))
 	case l.diskLow != "":

@@ -54,6 +54,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(kind.Accept), !kind.Accept.Restart && !kind.Accept.Killed
+		at.startsRun = at.startsRun && !kind.Accept.Bookkeeping
 	case *pb.Request_Check:
 		c.read = kind.Check.GetKeys()
 	case *pb.Request_Reserve:

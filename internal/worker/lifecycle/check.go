@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Checks
@@ -162,5 +163,5 @@ func (s *session) runCheck(c check) error {
 		return err
 	}
 	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code, detail: fmt.Sprintf(
-		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", c.what, shellWords(c.argv), code, s.spec.Id)}
+		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", c.what, summary.ShellWords(c.argv), code, s.spec.Id)}
 }

@@ -19,8 +19,6 @@ import (
 const (
 	// keptBytes bounds the changes that a run keeps, which are held in memory to store and to apply.
 	keptBytes = 256 << 20
-	// summaryLength bounds a receipt's summary, in characters.
-	summaryLength = 200
 	// detailLength bounds its detail, which may quote the caller's input.
 	detailLength = 32 << 10
 )
@@ -144,55 +142,4 @@ func (s *session) keeping(e *ending) error {
 	}
 	e.kept, e.ignored = kept, s.effects.Ignored
 	return e
-}
-
-// Summary says in one line what a run does, without its tenant's secrets.
-func Summary(spec *api.RunSpec, tenant *api.Tenant) string {
-	hidden := secretsOf(tenant)
-	var text string
-	switch {
-	case spec.Open:
-		return "open branch"
-	case len(spec.InlineScript) > 0:
-		return "inline script"
-	case len(spec.Command) > 0:
-		argv := make([]string, min(len(spec.Command), summaryLength))
-		for i := range argv {
-			argv[i] = hidden.mask(spec.Command[i])
-		}
-		text = shellWords(argv)
-	case spec.Apply != nil:
-		text = "apply " + spec.Apply.Run
-	case spec.Revert.GetRun() != "":
-		text = "revert " + spec.Revert.Run
-	case spec.Revert != nil:
-		text = fmt.Sprintf("revert tenant %s since version %d", spec.Revert.Tenant, spec.Revert.Since)
-	case len(spec.Effects) > 0:
-		kind := strings.TrimPrefix(spec.Effects[0].Kind.String(), "KIND_")
-		text = strings.ToLower(strings.ReplaceAll(kind, "_", " ")) + " " + hidden.mask(spec.Effects[0].Key)
-	}
-	return shorten(text, summaryLength)
-}
-
-// shorten returns valid text of about so many characters at most.
-func shorten(text string, length int) string {
-	short := fmt.Sprintf("%.*s", length, text)
-	if len(short) < len(text) {
-		short += "…"
-	}
-	return strings.ToValidUTF8(short, "\ufffd")
-}
-
-// shellWords joins arguments as a shell would read them back.
-func shellWords(argv []string) string {
-	special := func(r rune) bool {
-		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("-_./=:,+@%", r)
-	}
-	words := make([]string, len(argv))
-	for i, word := range argv {
-		if words[i] = word; word == "" || strings.ContainsFunc(word, special) {
-			words[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(words, " ")
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // finish gets a run that did not commit its receipt. why is the reason that it ended.
@@ -41,7 +42,7 @@ func (r *Run) fetchReceipt() error {
 func (r *Run) sendFinish(e *ending) error {
 	receipt := r.newReceipt()
 	receipt.Outcome, receipt.Reason, receipt.ExitCode, receipt.Fork = e.outcome, e.reason, int32(e.exitCode), r.fork
-	receipt.Detail, receipt.Conflicts = shorten(r.Output.secrets.mask(e.detail), detailLength), e.conflicts
+	receipt.Detail, receipt.Conflicts = summary.Shorten(r.Output.secrets.Mask(e.detail), detailLength), e.conflicts
 	receipt.Ignored, receipt.IgnoredPaths = uint32(e.ignored.Files), r.shown(e.ignored.Names)
 	finish := &pb.Finish{Receipt: receipt}
 	var uploads []storeclient.Upload

@@ -84,7 +84,7 @@ func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 	for _, item := range stale {
 		conflict.Stale = append(conflict.Stale, &api.StalePath{
 			Path: o.session.shown([]string{item.Path})[0], Version: item.Version, Run: item.Run,
-			Diff: strings.ToValidUTF8(o.session.Output.secrets.mask(item.Diff), "\uFFFD"),
+			Diff: strings.ToValidUTF8(o.session.Output.secrets.Mask(item.Diff), "\uFFFD"),
 		})
 	}
 	return conflict

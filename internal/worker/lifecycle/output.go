@@ -8,6 +8,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // Output is a run's output over all its attempts, with its tenant's secrets masked.
 // What passes the limit is dropped. It is safe for concurrent use.
 type Output struct {
-	secrets secrets // set before anything is written
+	secrets secrets.Set // set before anything is written
 
 	mu      sync.Mutex
 	frames  []*pb.Output_Frame
@@ -35,7 +36,7 @@ type Output struct {
 	catchUp func() // has the latest program's pipes emptied into this
 }
 
-func (o *Output) hide(hidden secrets) { o.secrets = hidden }
+func (o *Output) hide(hidden secrets.Set) { o.secrets = hidden }
 
 func (o *Output) setCatchUp(catchUp func()) {
 	o.mu.Lock()
@@ -69,7 +70,7 @@ func (s stream) Write(p []byte) (int, error) {
 		held = &o.held[1]
 	}
 	var safe []byte
-	safe, *held = o.secrets.maskStream(append(*held, p...))
+	safe, *held = o.secrets.MaskStream(append(*held, p...))
 	o.add(s.stderr, safe)
 	return len(p), nil
 }
@@ -79,7 +80,7 @@ func (o *Output) flush() {
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
 	for i, held := range o.held {
-		o.add(i == 1, []byte(o.secrets.mask(string(held))))
+		o.add(i == 1, []byte(o.secrets.Mask(string(held))))
 		o.held[i] = nil
 	}
 }
@@ -161,7 +162,7 @@ func (o *Output) encode(result []byte) []byte {
 		o.mu.Lock()
 	}
 	frames := o.frames
-	for i, rest := range [...][]byte{[]byte(o.secrets.mask(string(o.held[0]))), []byte(o.secrets.mask(string(o.held[1]))), result} {
+	for i, rest := range [...][]byte{[]byte(o.secrets.Mask(string(o.held[0]))), []byte(o.secrets.Mask(string(o.held[1]))), result} {
 		if len(rest) > 0 {
 			frames = append(slices.Clip(frames), &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: rest})
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
 // drain returns all the text of an output, which it closes.
@@ -27,7 +28,7 @@ func drain(o *Output) string {
 }
 
 func TestSecretsAreMaskedHoweverTheyAreSplit(t *testing.T) {
-	hidden := secretsOf(&api.Tenant{Secrets: []string{"A=abab", "B=abc", "C=bca", "EMPTY="}})
+	hidden := secrets.Of(&api.Tenant{Secrets: []string{"A=abab", "B=abc", "C=bca", "EMPTY="}})
 	rapid.Check(t, func(t *rapid.T) {
 		pieces := rapid.SliceOf(rapid.StringMatching("[abcx]{0,5}")).Draw(t, "pieces")
 		o := &Output{secrets: hidden}
@@ -40,7 +41,7 @@ func TestSecretsAreMaskedHoweverTheyAreSplit(t *testing.T) {
 				t.Fatalf("%q became %q, which shows %q", whole, got, secret)
 			}
 		}
-		if strings.Count(got, "x") != strings.Count(whole, "x") || (hidden.mask(whole) == whole && got != whole) {
+		if strings.Count(got, "x") != strings.Count(whole, "x") || (hidden.Mask(whole) == whole && got != whole) {
 			t.Fatalf("%q became %q, which has lost more than secrets", whole, got)
 		}
 	})

@@ -38,7 +38,7 @@ func (r *Run) prepare() error {
 func (r *Run) nameReserved() error {
 	b := r.look(r.ctx, r.attempt.Load().head)
 	defer b.Close()
-	write := func(file string) { r.footprint.Add(keys.File(file), reservation.Write, r.Output.secrets.mask(file)) }
+	write := func(file string) { r.footprint.Add(keys.File(file), reservation.Write, r.Output.secrets.Mask(file)) }
 	for _, pattern := range r.spec.Reserve {
 		matches, err := b.Glob(pattern)
 		if err != nil {
@@ -57,7 +57,7 @@ func (r *Run) nameReserved() error {
 
 func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
 	b.Footprint(stale, func(key keys.Key, use reservation.Use, name string) {
-		r.footprint.Add(key, use, r.Output.secrets.mask(name))
+		r.footprint.Add(key, use, r.Output.secrets.Mask(name))
 	})
 }
 

@@ -18,6 +18,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 	"github.com/branchyard/branchyard/internal/workspace/script"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
 )
 
 // Run is one run on one worker.
@@ -153,7 +155,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	r.tenant = settings.Tenants[r.spec.Tenant]
 	verdict, err := accept.Run(r.lease, r.host.Sequencer, r.host.Stores.Receipt, r.spec.Tenant, &pb.Accept{
 		Run: r.spec.Id, Node: r.host.Name, Incarnation: r.incarnation, AbsentAtIndex: r.request.AbsentAtIndex, Nonce: nonce,
-		Summary: Summary(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
+		Summary: summary.Of(r.spec, r.tenant), TimeoutMs: uint32(r.timeLimit().Milliseconds()), Killed: killed,
 		DryRun: r.spec.DryRun, PlainRetry: r.spec.PlainRetry, Digest: r.request.Digest, MaxAttempts: r.fewerAttempts(), Restart: r.request.Restart,
 		Operators: r.request.Operator && len(r.spec.Effects) > 0,
 	})
@@ -167,7 +169,7 @@ func (r *Run) accept(nonce uint64, killed bool) *pb.Executed {
 	}
 	r.serial, r.tenant = verdict.Start.Serial, cmp.Or(settings.Tenants[r.spec.Tenant], &api.Tenant{Name: r.spec.Tenant})
 	r.tenants = settings.Tenants
-	r.Output.hide(secretsOf(r.tenant))
+	r.Output.hide(secrets.Of(r.tenant))
 	r.begin(verdict, nil)
 	return nil
 }

@@ -1,73 +1,13 @@
 package lifecycle
 
 import (
-	"bytes"
-	"cmp"
 	"io"
-	"slices"
-	"strconv"
-	"strings"
 
-	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
-// maskText stands where a secret was.
-const maskText = "***"
-
-// secrets holds the values to hide, longest first. Masking guards against a slip, such as `env` in a
-// script. It cannot stop an agent that encodes a secret before printing it.
-type secrets [][]byte
-
-func secretsOf(tenant *api.Tenant) (values secrets) {
-	for _, pair := range tenant.GetSecrets() {
-		if _, value, _ := strings.Cut(pair, "="); value != "" {
-			values = append(values, []byte(value))
-			if quoted := strconv.Quote(value); quoted[1:len(quoted)-1] != value { // as errors show it
-				values = append(values, []byte(quoted[1:len(quoted)-1]))
-			}
-		}
-	}
-	slices.SortStableFunc(values, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
-	return values
-}
-
-func (s secrets) mask(text string) string {
-	if len(s) == 0 {
-		return text
-	}
-	safe, _ := s.scan([]byte(text), false)
-	return string(safe)
-}
-
-// maskStream masks text that more may follow. It holds back an end that could be the start of a secret.
-func (s secrets) maskStream(text []byte) (safe, held []byte) { return s.scan(text, true) }
-
-func (s secrets) scan(text []byte, more bool) (safe, held []byte) {
-	safe = make([]byte, 0, len(text))
-	// Secrets may overlap, so each position is tried, and hiddenTo is where the matches so far end.
-	for at, hiddenTo := 0, 0; at < len(text); at++ {
-		rest := text[at:]
-		for _, secret := range s {
-			switch {
-			case secret[0] != rest[0]:
-			case bytes.HasPrefix(rest, secret):
-				if at >= hiddenTo {
-					safe = append(safe, maskText...)
-				}
-				hiddenTo = max(hiddenTo, at+len(secret))
-			case more && at >= hiddenTo && bytes.HasPrefix(secret, rest):
-				return safe, bytes.Clone(rest)
-			}
-		}
-		if at >= hiddenTo {
-			safe = append(safe, text[at])
-		}
-	}
-	return safe, nil
-}
-
 type masking struct {
-	secrets secrets
+	secrets secrets.Set
 	to      io.Writer
 	held    []byte
 }
@@ -75,14 +15,14 @@ type masking struct {
 func (m *masking) Write(p []byte) (int, error) {
 	safe := p
 	if len(m.secrets) > 0 {
-		safe, m.held = m.secrets.maskStream(append(m.held, p...))
+		safe, m.held = m.secrets.MaskStream(append(m.held, p...))
 	}
 	_, err := m.to.Write(safe)
 	return len(p), err
 }
 
 func (m *masking) Close() error {
-	_, err := io.WriteString(m.to, m.secrets.mask(string(m.held)))
+	_, err := io.WriteString(m.to, m.secrets.Mask(string(m.held)))
 	m.held = nil
 	return err
 }

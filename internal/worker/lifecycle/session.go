@@ -192,7 +192,7 @@ func (j judge) Reserve(ctx context.Context, wanted *pb.Footprint, since uint64, 
 	defer j.watch.pause()()
 	names := make([]string, len(wanted.Names))
 	for i, name := range wanted.Names {
-		names[i] = j.Output.secrets.mask(name)
+		names[i] = j.Output.secrets.Mask(name)
 	}
 	wanted.Names = names
 	response, err := j.wait(ctx, &pb.Request{Call: &pb.Request_Reserve{Reserve: &pb.Reserve{Wanted: wanted, Since: since, Served: served}}})

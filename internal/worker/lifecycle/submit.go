@@ -80,7 +80,7 @@ func (s *session) submit(staged func()) error {
 		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	})
 	if barred, ok := errors.AsType[*ending](err); ok && barred.reason == api.ReasonForbidden {
-		barred.detail = s.Output.secrets.mask(barred.detail)
+		barred.detail = s.Output.secrets.Mask(barred.detail)
 		return s.keepingIfAble(barred)
 	} else if err != nil {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
@@ -163,7 +163,7 @@ func (r *Run) runBody(uploads []storeclient.Upload, data []byte) (*pb.Body, []st
 func (r *Run) newReceipt() *api.Receipt {
 	own, _ := r.ownMessage.Load().(string)
 	return &api.Receipt{
-		Message: r.Output.secrets.mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
+		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
 		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
 		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}
@@ -172,7 +172,7 @@ func (r *Run) newReceipt() *api.Receipt {
 // shown returns paths as a receipt gives them.
 func (r *Run) shown(paths []string) (texts []string) {
 	for i, size := 0, 0; i < min(len(paths), namedPaths) && size < namedBytes; i++ {
-		texts = append(texts, api.QuotePath(r.Output.secrets.mask(paths[i])))
+		texts = append(texts, api.QuotePath(r.Output.secrets.Mask(paths[i])))
 		size += len(texts[i])
 	}
 	return texts

@@ -146,7 +146,9 @@ type Node struct {
 	Cores uint32 `protobuf:"varint,7,opt,name=cores,proto3" json:"cores,omitempty"`
 	Slots uint32 `protobuf:"varint,8,opt,name=slots,proto3" json:"slots,omitempty"`
 	// Where clients reach a gateway, and where any node serves health and metrics.
-	HttpAddress   string `protobuf:"bytes,9,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	HttpAddress string `protobuf:"bytes,9,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// A gateway that can schedule tenants' queues. Those of release 0.3 cannot.
+	Schedules     bool `protobuf:"varint,80,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Node) GetHttpAddress() string {
 	return ""
 }
 
+func (x *Node) GetSchedules() bool {
+	if x != nil {
+		return x.Schedules
+	}
+	return false
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -321,7 +330,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
 	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
-	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\xe9\x01\n" +
+	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\x87\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -331,7 +340,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\bdraining\x18\x06 \x01(\bR\bdraining\x12\x14\n" +
 	"\x05cores\x18\a \x01(\rR\x05cores\x12\x14\n" +
 	"\x05slots\x18\b \x01(\rR\x05slots\x12!\n" +
-	"\fhttp_address\x18\t \x01(\tR\vhttpAddress\"W\n" +
+	"\fhttp_address\x18\t \x01(\tR\vhttpAddress\x12\x1c\n" +
+	"\tschedules\x18P \x01(\bR\tschedules\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +

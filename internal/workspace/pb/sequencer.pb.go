@@ -1114,7 +1114,12 @@ type Accept struct {
 	// Take over the run with this id and digest, which has lost its worker. Nothing else is accepted.
 	Restart bool `protobuf:"varint,52,opt,name=restart,proto3" json:"restart,omitempty"`
 	// The run is the operator's own: its tenant neither sees it nor is charged for it.
-	Operators     bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	// The run starts no agent: it saves the durable queue's state, or ends a run that was accepted into that queue.
+	// Only a full disk refuses it.
+	Bookkeeping bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
+	// With killed: the outcome, reason and detail to end with instead.
+	Ending        *api.Receipt `protobuf:"bytes,81,opt,name=ending,proto3" json:"ending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1257,20 @@ func (x *Accept) GetOperators() bool {
 		return x.Operators
 	}
 	return false
+}
+
+func (x *Accept) GetBookkeeping() bool {
+	if x != nil {
+		return x.Bookkeeping
+	}
+	return false
+}
+
+func (x *Accept) GetEnding() *api.Receipt {
+	if x != nil {
+		return x.Ending
+	}
+	return nil
 }
 
 // Footprint is a set of keys. Reads are held shared and writes exclusively. A blind write (a new name in a
@@ -2856,7 +2875,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\aRefusal\x12\x14\n" +
 	"\x05quota\x18\x01 \x01(\tR\x05quota\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xaa\x03\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xfc\x03\n" +
 	"\x06Accept\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12 \n" +
@@ -2875,7 +2894,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06digest\x182 \x01(\x06R\x06digest\x12!\n" +
 	"\fmax_attempts\x183 \x01(\rR\vmaxAttempts\x12\x18\n" +
 	"\arestart\x184 \x01(\bR\arestart\x12\x1c\n" +
-	"\toperators\x18< \x01(\bR\toperators\"}\n" +
+	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12.\n" +
+	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\"}\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
@@ -3088,32 +3109,33 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	21, // 27: branchyard.cluster.Response.use:type_name -> branchyard.cluster.TenantUse
 	34, // 28: branchyard.cluster.Response.changes:type_name -> branchyard.cluster.Changes
 	35, // 29: branchyard.cluster.Start.files:type_name -> branchyard.cluster.Entry
-	9,  // 30: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
-	36, // 31: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
-	30, // 32: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
-	37, // 33: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
-	12, // 34: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
-	38, // 35: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
-	14, // 36: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
-	39, // 37: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
-	9,  // 38: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
-	30, // 39: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
-	37, // 40: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
-	37, // 41: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
-	12, // 42: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
-	40, // 43: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
-	12, // 44: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
-	41, // 45: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
-	20, // 46: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
-	21, // 47: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
-	19, // 48: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
-	42, // 49: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
-	42, // 50: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	30, // 30: branchyard.cluster.Accept.ending:type_name -> branchyard.v1.Receipt
+	9,  // 31: branchyard.cluster.Reserve.wanted:type_name -> branchyard.cluster.Footprint
+	36, // 32: branchyard.cluster.Submit.commit:type_name -> branchyard.cluster.Commit
+	30, // 33: branchyard.cluster.Submit.receipt:type_name -> branchyard.v1.Receipt
+	37, // 34: branchyard.cluster.Submit.output:type_name -> branchyard.cluster.Body
+	12, // 35: branchyard.cluster.Submit.proofs:type_name -> branchyard.cluster.StageProof
+	38, // 36: branchyard.cluster.Submit.searched:type_name -> branchyard.cluster.Searched
+	14, // 37: branchyard.cluster.Submit.permit:type_name -> branchyard.cluster.Permit
+	39, // 38: branchyard.cluster.Retry.conflicts:type_name -> branchyard.v1.Conflict
+	9,  // 39: branchyard.cluster.Retry.footprint:type_name -> branchyard.cluster.Footprint
+	30, // 40: branchyard.cluster.Finish.receipt:type_name -> branchyard.v1.Receipt
+	37, // 41: branchyard.cluster.Finish.output:type_name -> branchyard.cluster.Body
+	37, // 42: branchyard.cluster.Finish.kept_changes:type_name -> branchyard.cluster.Body
+	12, // 43: branchyard.cluster.Finish.proofs:type_name -> branchyard.cluster.StageProof
+	40, // 44: branchyard.cluster.AddChunk.mutations:type_name -> branchyard.cluster.Mutation
+	12, // 45: branchyard.cluster.AddChunk.proofs:type_name -> branchyard.cluster.StageProof
+	41, // 46: branchyard.cluster.Heartbeat.node:type_name -> branchyard.cluster.Node
+	20, // 47: branchyard.cluster.Heartbeat.shards:type_name -> branchyard.cluster.ShardProgress
+	21, // 48: branchyard.cluster.Heartbeat.use:type_name -> branchyard.cluster.TenantUse
+	19, // 49: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
+	42, // 50: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
+	42, // 51: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }

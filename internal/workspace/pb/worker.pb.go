@@ -41,7 +41,9 @@ type Execute struct {
 	// The operator asked for this apply, so it lands even if its tenant may only make dry runs.
 	Reviewed bool `protobuf:"varint,60,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	// The configuration that the gateway had. The worker's must be no older, or it could miss a secret.
-	ConfigEpoch   uint64 `protobuf:"varint,61,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
+	ConfigEpoch uint64 `protobuf:"varint,61,opt,name=config_epoch,json=configEpoch,proto3" json:"config_epoch,omitempty"`
+	// The run is a campaign's, and waits behind its tenant's other runs.
+	Background    bool `protobuf:"varint,70,opt,name=background,proto3" json:"background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +132,13 @@ func (x *Execute) GetConfigEpoch() uint64 {
 		return x.ConfigEpoch
 	}
 	return 0
+}
+
+func (x *Execute) GetBackground() bool {
+	if x != nil {
+		return x.Background
+	}
+	return false
 }
 
 type Executed struct {
@@ -453,7 +462,9 @@ type Queued struct {
 	// End them as killed instead, and answer once none of them is queued.
 	Kill bool `protobuf:"varint,4,opt,name=kill,proto3" json:"kill,omitempty"`
 	// A kill ends nothing unless this is still open once it has arrived.
-	Fence         *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence *Fence `protobuf:"bytes,30,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Refuse those that are campaigns' runs instead, and answer once none of them is queued.
+	Withdraw      bool `protobuf:"varint,80,opt,name=withdraw,proto3" json:"withdraw,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +532,13 @@ func (x *Queued) GetFence() *Fence {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *Queued) GetWithdraw() bool {
+	if x != nil {
+		return x.Withdraw
+	}
+	return false
 }
 
 // Kept is the stored form of the changes that an ended run did not commit.
@@ -989,7 +1007,7 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\x82\x02\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xa2\x02\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
@@ -998,7 +1016,10 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x06digest\x182 \x01(\x06R\x06digest\x12\x18\n" +
 	"\arestart\x183 \x01(\bR\arestart\x12\x1a\n" +
 	"\breviewed\x18< \x01(\bR\breviewed\x12!\n" +
-	"\fconfig_epoch\x18= \x01(\x04R\vconfigEpoch\"\xaf\x02\n" +
+	"\fconfig_epoch\x18= \x01(\x04R\vconfigEpoch\x12\x1e\n" +
+	"\n" +
+	"background\x18F \x01(\bR\n" +
+	"background\"\xaf\x02\n" +
 	"\bExecuted\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x125\n" +
@@ -1023,13 +1044,14 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x04Stop\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\"\x19\n" +
 	"\x05Await\x12\x10\n" +
-	"\x03run\x18\x01 \x01(\tR\x03run\"\x8d\x01\n" +
+	"\x03run\x18\x01 \x01(\tR\x03run\"\xa9\x01\n" +
 	"\x06Queued\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
-	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\"\x93\x01\n" +
+	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\x93\x01\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +

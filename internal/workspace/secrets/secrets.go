@@ -1,0 +1,69 @@
+// Package secrets hides a tenant's secrets in text.
+package secrets
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// maskText stands where a secret was.
+const maskText = "***"
+
+// Set holds the values to hide, longest first. Masking guards against a slip, such as `env` in a
+// script. It cannot stop an agent that encodes a secret before printing it.
+type Set [][]byte
+
+// Of returns a tenant's secrets.
+func Of(tenant *api.Tenant) (values Set) {
+	for _, pair := range tenant.GetSecrets() {
+		if _, value, _ := strings.Cut(pair, "="); value != "" {
+			values = append(values, []byte(value))
+			if quoted := strconv.Quote(value); quoted[1:len(quoted)-1] != value { // as errors show it
+				values = append(values, []byte(quoted[1:len(quoted)-1]))
+			}
+		}
+	}
+	slices.SortStableFunc(values, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
+	return values
+}
+
+// Mask replaces each secret in text.
+func (s Set) Mask(text string) string {
+	if len(s) == 0 {
+		return text
+	}
+	safe, _ := s.scan([]byte(text), false)
+	return string(safe)
+}
+
+// MaskStream masks text that more may follow. It holds back an end that could be the start of a secret.
+func (s Set) MaskStream(text []byte) (safe, held []byte) { return s.scan(text, true) }
+
+func (s Set) scan(text []byte, more bool) (safe, held []byte) {
+	safe = make([]byte, 0, len(text))
+	// Secrets may overlap, so each position is tried, and hiddenTo is where the matches so far end.
+	for at, hiddenTo := 0, 0; at < len(text); at++ {
+		rest := text[at:]
+		for _, secret := range s {
+			switch {
+			case secret[0] != rest[0]:
+			case bytes.HasPrefix(rest, secret):
+				if at >= hiddenTo {
+					safe = append(safe, maskText...)
+				}
+				hiddenTo = max(hiddenTo, at+len(secret))
+			case more && at >= hiddenTo && bytes.HasPrefix(secret, rest):
+				return safe, bytes.Clone(rest)
+			}
+		}
+		if at >= hiddenTo {
+			safe = append(safe, text[at])
+		}
+	}
+	return safe, nil
+}

@@ -1,0 +1,65 @@
+// Package summary describes a run in one line, for receipts and listings.
+package summary
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/secrets"
+)
+
+// length bounds a summary, in characters.
+const length = 200
+
+// Of says in one line what a run does, without its tenant's secrets.
+func Of(spec *api.RunSpec, tenant *api.Tenant) string {
+	hidden := secrets.Of(tenant)
+	var text string
+	switch {
+	case spec.Open:
+		return "open branch"
+	case len(spec.InlineScript) > 0:
+		return "inline script"
+	case len(spec.Command) > 0:
+		argv := make([]string, min(len(spec.Command), length))
+		for i := range argv {
+			argv[i] = hidden.Mask(spec.Command[i])
+		}
+		text = ShellWords(argv)
+	case spec.Apply != nil:
+		text = "apply " + spec.Apply.Run
+	case spec.Revert.GetRun() != "":
+		text = "revert " + spec.Revert.Run
+	case spec.Revert != nil:
+		text = fmt.Sprintf("revert tenant %s since version %d", spec.Revert.Tenant, spec.Revert.Since)
+	case len(spec.Effects) > 0:
+		kind := strings.TrimPrefix(spec.Effects[0].Kind.String(), "KIND_")
+		text = strings.ToLower(strings.ReplaceAll(kind, "_", " ")) + " " + hidden.Mask(spec.Effects[0].Key)
+	}
+	return Shorten(text, length)
+}
+
+// Shorten returns valid text of about so many characters at most.
+func Shorten(text string, characters int) string {
+	short := fmt.Sprintf("%.*s", characters, text)
+	if len(short) < len(text) {
+		short += "…"
+	}
+	return strings.ToValidUTF8(short, "\ufffd")
+}
+
+// ShellWords joins arguments as a shell would read them back.
+func ShellWords(argv []string) string {
+	special := func(r rune) bool {
+		return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("-_./=:,+@%", r)
+	}
+	words := make([]string, len(argv))
+	for i, word := range argv {
+		if words[i] = word; word == "" || strings.ContainsFunc(word, special) {
+			words[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(words, " ")
+}
