@@ -4,6 +4,10 @@ package agent
 //
 // The commits are those up to the version at which the attempt started. Version Uncommitted is the branch itself.
 type History interface {
+	// Trunk returns the version at which the attempt started. In a check, the next version is the run's own commit.
+	Trunk() (version uint64, checking bool, err error)
+	// InTrunk reports whether that version has a file or directory at a path.
+	InTrunk(path string) (bool, error)
 	// Log lists, newest first, at most limit commits up to version newest that changed a file at or under one
 	// of the paths, or any file if there are none. It looks through a bounded number of versions, so the list
 	// may be short: next is the version to continue from, and 0 at the end.
@@ -37,6 +41,21 @@ type Side struct {
 }
 
 var _ History = (*Client)(nil)
+
+// Trunk implements History.
+func (c *Client) Trunk() (version uint64, checking bool, err error) {
+	f, err := c.call(2, "trunk")
+	if len(f) == 0 {
+		return 0, false, err
+	}
+	return uint64(number(f[0])), number(f[1]) != 0, nil
+}
+
+// InTrunk implements History.
+func (c *Client) InTrunk(path string) (bool, error) {
+	f, err := c.call(1, "in_trunk", []byte(path))
+	return len(f) > 0 && number(f[0]) != 0, err
+}
 
 // Log implements History.
 func (c *Client) Log(newest uint64, limit int, paths []string) ([]Commit, uint64, error) {

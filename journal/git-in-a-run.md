@@ -40,3 +40,5 @@ Agents end with `git add -A; git commit`, and took exit 128 for a failure of the
 
 New files are not marked as by `add -N` for these commands, as they are for `status`: `git restore .` would empty them.
 `mv` and `rm` are written out, because they act on unchanged files, which the throwaway repository does not have.
+
+What a check sees, and the ids of an agent's commits, have [changed since](a-check-starts-as-ci.md).

@@ -36,7 +36,9 @@ func (b *Branch) DependOnPast(path string) error {
 }
 
 // ChangedFiles lists, in order, the files that differ from the snapshot's, without those that are scratch.
-func (b *Branch) ChangedFiles() ([]string, error) {
+func (b *Branch) ChangedFiles() ([]string, error) { return b.listChanges(b.differsFromSnapshot) }
+
+func (b *Branch) listChanges(differs func(e *entry, scratch bool) (bool, error)) ([]string, error) {
 	b.sync("")
 	return call(b, nil, "list the changes in", ".", func() (paths []string, err error) {
 		scratch, _, err := b.findScratch()
@@ -44,25 +46,28 @@ func (b *Branch) ChangedFiles() ([]string, error) {
 			return nil, err
 		}
 		for _, e := range b.entries {
-			var unchanged bool
-			switch {
-			case !e.changed || e.file == nil:
-				unchanged = !e.changed || !e.wasFile()
-			case !e.wasFile():
-				unchanged = scratch[e]
-			case e.file.mode == e.base.Mode:
-				unchanged, err = b.sameContent(e.file, b.originOf(e))
-			}
-			if err != nil {
+			if changed, err := differs(e, scratch[e]); err != nil {
 				return nil, err
-			}
-			if !unchanged && b.rules.CanRead(e.path) {
+			} else if changed && b.rules.CanRead(e.path) {
 				paths = append(paths, e.path)
 			}
 		}
 		slices.Sort(paths)
 		return paths, nil
 	})
+}
+
+func (b *Branch) differsFromSnapshot(e *entry, scratch bool) (bool, error) {
+	switch {
+	case !e.changed || e.file == nil:
+		return e.changed && e.wasFile(), nil
+	case !e.wasFile():
+		return !scratch, nil
+	case e.file.mode != e.base.Mode:
+		return true, nil
+	}
+	same, err := b.sameContent(e.file, b.originOf(e))
+	return !same, err
 }
 
 // ChangedFile returns a changed file as the snapshot has it and as the branch has it.
@@ -73,21 +78,35 @@ func (b *Branch) ChangedFile(path string) (before, after agent.Side, err error) 
 		if e == nil || !e.changed || !b.rules.CanRead(path) {
 			return syscall.ENOENT
 		}
-		if e.base.GetKind() == pb.Entry_FILE {
-			b.rely(e, excusable)
-			if before, err = b.side(&file{mode: e.base.Mode, origin: b.originOf(e)}); err != nil {
-				return err
-			}
-		}
-		if e.file != nil {
-			after, err = b.side(e.file)
-		}
+		before, after, err = b.sides(e, b.storedFile(e), e.file)
 		return err
 	})
 	return before, after, err
 }
 
+// storedFile returns the snapshot's file at an entry, or nil.
+func (b *Branch) storedFile(e *entry) *file {
+	if !e.wasFile() {
+		return nil
+	}
+	return &file{mode: e.base.Mode, origin: b.originOf(e)}
+}
+
+// sides shows two versions of the file at an entry, either of which may be nil. That is a read of the snapshot's.
+func (b *Branch) sides(e *entry, old, current *file) (before, after agent.Side, err error) {
+	if e.wasFile() {
+		b.rely(e, excusable)
+	}
+	if before, err = b.side(old); err == nil {
+		after, err = b.side(current)
+	}
+	return before, after, err
+}
+
 func (b *Branch) side(f *file) (side agent.Side, err error) {
+	if f == nil {
+		return side, nil
+	}
 	if side.Mode, side.Size = f.mode, f.size(); side.Size <= agent.MaxSideSize {
 		side.Data, err = b.readAll(f)
 	}

@@ -169,3 +169,12 @@ func (p Past) side(ctx context.Context, version uint64, path string) (side agent
 	}
 	return side, err
 }
+
+// Has reports whether the head has a file or directory that the tenant may see.
+func (p Past) Has(ctx context.Context, path string) (bool, error) {
+	if fits := limits.CheckPath(path) == nil; !fits || !p.Rules.CanSee(path) {
+		return false, nil
+	}
+	entries, err := p.History.At(p.Rules.Tenant.GetName(), p.Head).Lookup(ctx, []string{path}, false)
+	return err == nil && entries[0].Kind != pb.Entry_MISSING, err
+}

@@ -60,7 +60,10 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		}),
 	}
 	if !isAgent {
-		command.Socket = checkSocket{socket{s.branch, s}}
+		var err error
+		if command.Socket, err = s.newCheckoutSocket(); err != nil {
+			return 0, err
+		}
 	} else if s.spec.SocketOnly {
 		command.Mount = nil
 	}

@@ -17,6 +17,10 @@ func (k socket) past() history.Past {
 	return history.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.currentTenant()}, Head: k.Origin()}
 }
 
+func (k socket) Trunk() (version uint64, checking bool, err error) { return k.Origin(), false, nil }
+
+func (k socket) InTrunk(path string) (bool, error) { return k.past().Has(k.session.ctx, path) }
+
 func (k socket) Log(newest uint64, limit int, paths []string) ([]agent.Commit, uint64, error) {
 	for _, path := range paths {
 		if err := k.DependOnPast(path); err != nil {

@@ -10,7 +10,7 @@ import (
 
 // The verbs of agent.History, for a Branch that implements it.
 func init() {
-	addHistoryVerb("log", anyNumber, func(h agent.History, newest uint64, f fields) (fields, error) {
+	addVersionVerb("log", anyNumber, func(h agent.History, newest uint64, f fields) (fields, error) {
 		if len(f) == 0 {
 			return nil, invalid(errors.New("log takes a version, a limit and any paths"))
 		}
@@ -27,19 +27,22 @@ func init() {
 			return fields{decimal(int64(c.Version)), decimal(c.UnixNs), []byte(c.Run), []byte(c.Tenant), []byte(c.Message)}
 		})...), err
 	})
-	addHistoryVerb("changed", 1, func(h agent.History, version uint64, _ fields) (fields, error) {
+	addVersionVerb("changed", 1, func(h agent.History, version uint64, _ fields) (fields, error) {
 		paths, err := h.Changed(version)
 		return each(paths, func(path string) fields { return fields{[]byte(path)} }), err
 	})
-	describe := verbs["describe"]
-	describe.arguments, describe.call = 1, func(b Branch, f fields) (fields, error) {
-		if history, ok := b.(agent.History); ok {
-			return nil, history.SetMessage(string(f[0]))
-		}
-		return nil, invalid(errors.New("describe needs a branch that has a history"))
-	}
-	verbs["describe"] = describe
-	addHistoryVerb("sides", 2, func(h agent.History, version uint64, f fields) (fields, error) {
+	addHistoryVerb("describe", 1, func(h agent.History, f fields) (fields, error) {
+		return nil, h.SetMessage(string(f[0]))
+	})
+	addHistoryVerb("trunk", 0, func(h agent.History, _ fields) (fields, error) {
+		version, checking, err := h.Trunk()
+		return fields{decimal(int64(version)), flag(checking)}, err
+	})
+	addHistoryVerb("in_trunk", 1, func(h agent.History, f fields) (fields, error) {
+		found, err := h.InTrunk(string(f[0]))
+		return fields{flag(found)}, err
+	})
+	addVersionVerb("sides", 2, func(h agent.History, version uint64, f fields) (fields, error) {
 		before, after, err := h.Sides(version, string(f[0]))
 		return each([]agent.Side{before, after}, func(side agent.Side) fields {
 			return fields{decimal(int64(side.Mode)), decimal(side.Size), side.Data}
@@ -47,22 +50,31 @@ func init() {
 	})
 }
 
-// addHistoryVerb adds a verb whose first argument is a version.
-func addHistoryVerb(name string, arguments int, call func(h agent.History, version uint64, rest fields) (fields, error)) {
+func addHistoryVerb(name string, arguments int, call func(h agent.History, f fields) (fields, error)) {
 	verb := verbs[name]
 	verb.arguments = arguments
 	verb.call = func(b Branch, f fields) (fields, error) {
 		history, ok := b.(agent.History)
-		if !ok || len(f) == 0 {
-			return nil, invalid(fmt.Errorf("%s needs a version, and a branch that has a history", name))
+		if !ok {
+			return nil, invalid(fmt.Errorf("%s needs a branch that has a history", name))
+		}
+		return call(history, f)
+	}
+	verbs[name] = verb
+}
+
+// addVersionVerb adds a verb whose first argument is a version.
+func addVersionVerb(name string, arguments int, call func(agent.History, uint64, fields) (fields, error)) {
+	addHistoryVerb(name, arguments, func(h agent.History, f fields) (fields, error) {
+		if len(f) == 0 {
+			return nil, invalid(fmt.Errorf("%s needs a version", name))
 		}
 		version, err := natural(f[0])
 		if err != nil {
 			return nil, err
 		}
-		return call(history, version, f[1:])
-	}
-	verbs[name] = verb
+		return call(h, version, f[1:])
+	})
 }
 
 func natural(field []byte) (uint64, error) {

@@ -11,16 +11,9 @@ import (
 )
 
 func (s *shim) status(args []string) error {
-	a, err := s.parse(args)
+	a, err := s.parseWith(args, func(string, bool) (bool, error) { return false, nil }) // it takes no revision
 	if err != nil {
 		return err
-	}
-	for _, word := range a.revisions { // status takes none, so these are paths
-		path, err := s.workspacePath(word)
-		if err != nil {
-			return err
-		}
-		a.paths = append(a.paths, path)
 	}
 	return s.compare("status", []uint64{agent.Uncommitted}, a)
 }
@@ -39,7 +32,7 @@ func (s *shim) diff(args []string) error {
 	}
 	switch reversed := slices.Contains(a.options, "-R"); {
 	case len(ends) < 2 || ends[0] <= ends[1]:
-	case strings.Contains(a.revisions[0], "..."): // from their merge base, which is the older
+	case strings.Contains(a.revisions[0], "...") || slices.Contains(a.options, "--merge-base"): // which is the older
 		ends[0] = ends[1]
 	default:
 		turned := []string{"--src-prefix=b/", "--dst-prefix=a/"}
@@ -78,42 +71,14 @@ func (s *shim) apply(args []string) error {
 func (s *shim) branch(args []string) error {
 	switch strings.Join(args, " ") {
 	case "--show-current":
-		fmt.Println(branchName)
+		fmt.Println(s.local.branch())
 	case "", "-a", "--all", "--list":
-		fmt.Println("*", branchName)
+		fmt.Println("*", s.local.branch())
+		if s.local.checking {
+			fmt.Println(" ", trunkBranch)
+		}
 	default:
 		return unsupported("git branch " + args[0])
-	}
-	return nil
-}
-
-func (s *shim) revParse(args []string) error {
-	prefix := strings.TrimPrefix(s.dir+"/", "/")
-	facts := map[string]string{
-		"--show-toplevel": confine.Workspace, "--show-prefix": prefix, "--show-cdup": strings.Repeat("../", strings.Count(prefix, "/")),
-		"--is-inside-work-tree": "true", "--is-inside-git-dir": "false", "--is-bare-repository": "false", "--is-shallow-repository": "false",
-	}
-	width, named := longID, false
-	for _, word := range args {
-		switch fact, known := facts[word]; {
-		case known:
-			fmt.Println(fact)
-		case word == "--verify" || word == "--quiet" || word == "-q":
-		case word == "--abbrev-ref":
-			named = true
-		case word == "--short" || strings.HasPrefix(word, "--short="):
-			width = shortID
-		case strings.HasPrefix(word, "-"):
-			return unsupported("git rev-parse " + word)
-		case named && word == "HEAD":
-			fmt.Println(branchName)
-		default:
-			version, err := s.version(word)
-			if err != nil {
-				return err
-			}
-			fmt.Println(id(version, width))
-		}
 	}
 	return nil
 }

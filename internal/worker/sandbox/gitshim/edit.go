@@ -55,8 +55,9 @@ func (s *shim) edit(args, named []string) error {
 			return err
 		}
 		text := printed.String()
-		if rest, committed := strings.CutPrefix(text, "["+branchName+" "); committed {
-			text = "[" + branchName + " " + id(s.local.Base+uint64(len(s.local.Commits)), shortID) + rest[max(0, strings.Index(rest, "]")):]
+		if rest, committed := strings.CutPrefix(text, "["+s.local.branch()+" "); committed {
+			head := s.local.id(s.local.Base+uint64(len(s.local.Commits)), shortID)
+			text = "[" + s.local.branch() + " " + head + rest[max(0, strings.Index(rest, "]")):]
 		}
 		fmt.Print(text)
 		return outcome
@@ -94,8 +95,12 @@ func (e *edit) build(named []string, cleans bool) (dir string, err error) {
 			return "", err
 		}
 	}
+	base, err := l.newest(l.Base)
+	if err != nil {
+		return "", err
+	}
 	for count := range len(l.Commits) + 1 {
-		message := "before"
+		message := messageOf(base)
 		if count > 0 {
 			message = string(l.Commits[count-1].Message)
 		}
@@ -111,7 +116,7 @@ func (e *edit) build(named []string, cleans bool) (dir string, err error) {
 	}
 	dir, err = e.newTree(e.filesAfter(0, e.working))
 	for _, clone := range clones {
-		err = cmp.Or(err, makeRepository(filepath.Join(dir, clone, ".git")))
+		err = cmp.Or(err, makeRepository(filepath.Join(dir, clone, ".git"), trunkBranch))
 	}
 	return dir, err
 }
@@ -189,8 +194,8 @@ func (e *edit) differences(files tree, commits int) tree {
 // takeOver does what git did in the throwaway repository.
 func (e *edit) takeOver(dir string) error {
 	l, message := e.local, e.local.message()
-	if head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD"); head != "refs/heads/"+branchName { // it fails if there is no branch
-		return unsupported("Leaving the branch " + branchName)
+	if head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD"); head != "refs/heads/"+l.branch() { // it fails if there is no branch
+		return unsupported("Leaving the branch " + l.branch())
 	}
 	index, err := e.staged()
 	if err != nil {
@@ -230,9 +235,14 @@ func (e *edit) readCommits() (commits []localCommit, err error) {
 		if err != nil {
 			return nil, err
 		}
-		commit := localCommit{[]byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
+		commit := localCommit{newID(), []byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
 		if i <= len(e.local.Commits) {
-			commit.UnixNs = e.local.Commits[i-1].UnixNs
+			old := e.local.Commits[i-1]
+			commit.UnixNs = old.UnixNs
+			sameParent := i == 1 || commits[i-2].ID == e.local.Commits[i-2].ID
+			if sameParent && bytes.Equal(commit.Message, old.Message) && len(e.differences(files, i)) == 0 {
+				commit.ID = old.ID
+			}
 		}
 		commits = append(commits, commit)
 	}

@@ -7,6 +7,7 @@
 package gitshim
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -22,10 +23,10 @@ import (
 	"github.com/branchyard/branchyard/internal/worker/sandbox/searchshim"
 )
 
-const (
-	branchName = "main"
-	exitFatal  = 128 // as git's
-)
+const exitFatal = 128 // as git's
+
+// errNo is the answer of a command that says no by exiting 1.
+var errNo = errors.New("no")
 
 // A shim is one command.
 type shim struct {
@@ -40,6 +41,9 @@ func Main(args []string) int {
 	err := run(args)
 	if exit, ok := err.(*exec.ExitError); ok { //nolint:errorlint // a wrapped one is a failure of ours
 		return exit.ExitCode()
+	}
+	if errors.Is(err, errNo) {
+		return 1
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "fatal:", err)
@@ -85,29 +89,31 @@ func run(args []string) error {
 }
 
 var commands = map[string]func(*shim, []string) error{
-	"status":    (*shim).status,
-	"diff":      (*shim).diff,
-	"log":       (*shim).log,
-	"show":      (*shim).show,
-	"apply":     (*shim).apply,
-	"ls-files":  (*shim).listFiles,
-	"grep":      (*shim).grep,
-	"rev-parse": (*shim).revParse,
-	"branch":    (*shim).branch,
-	"add":       (*shim).add,
-	"rm":        (*shim).remove,
-	"mv":        (*shim).move,
-	"checkout":  (*shim).checkout,
-	"restore":   edits("restore"),
-	"reset":     edits("reset"),
-	"clean":     edits("clean"),
-	"commit":    edits("commit"),
+	"status":     (*shim).status,
+	"diff":       (*shim).diff,
+	"log":        (*shim).log,
+	"show":       (*shim).show,
+	"apply":      (*shim).apply,
+	"ls-files":   (*shim).listFiles,
+	"grep":       (*shim).grep,
+	"rev-parse":  (*shim).revParse,
+	"rev-list":   (*shim).revList,
+	"merge-base": (*shim).mergeBase,
+	"branch":     (*shim).branch,
+	"add":        (*shim).add,
+	"rm":         (*shim).remove,
+	"mv":         (*shim).move,
+	"checkout":   (*shim).checkout,
+	"restore":    edits("restore"),
+	"reset":      edits("reset"),
+	"clean":      edits("clean"),
+	"commit":     edits("commit"),
 }
 
 func unsupported(what string) error {
 	return fmt.Errorf(`%s does not work in %s, which is a Branchyard branch and not a git repository.
 There are no other branches, and nothing to push: every change lands when the agent exits 0.
-These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, add, mv, rm, restore, reset, clean and commit.
+These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, rev-list, merge-base, add, mv, rm, restore, reset, clean and commit.
 All of git works in other folders, such as /tmp`, what, confine.Workspace)
 }
 

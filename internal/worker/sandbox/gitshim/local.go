@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -52,8 +53,10 @@ func (t *tree) UnmarshalJSON(data []byte) error {
 // local is the index and the commits that the agent has made. It is also the history with those commits on top.
 // None of it decides what lands, which is always the files as they are.
 type local struct {
-	history agent.History
-	changed []string // in the branch, when it was last asked
+	history  agent.History
+	trunk    uint64   // the version that the branch is on
+	checking bool     // the version after that is the run's commit
+	changed  []string // in the branch, when it was last asked
 	saved
 }
 
@@ -68,6 +71,8 @@ type saved struct {
 }
 
 type localCommit struct {
+	// ID is never used again, unlike the version, which an amended commit or one that has landed since may take.
+	ID      string
 	Message []byte
 	UnixNs  int64
 	Files   tree // those that are not original
@@ -75,6 +80,10 @@ type localCommit struct {
 
 func loadLocal(history agent.History) (*local, error) {
 	l := &local{history: history, saved: saved{Original: tree{}}}
+	var err error
+	if l.trunk, l.checking, err = history.Trunk(); err != nil {
+		return nil, err
+	}
 	data, err := os.ReadFile(localFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
@@ -87,24 +96,54 @@ func loadLocal(history agent.History) (*local, error) {
 	return l, l.followRepair()
 }
 
-// landed returns the newest version that the branch's history has.
-func (l *local) landed() (uint64, error) {
-	for newest := uint64(agent.Uncommitted); newest > 0; {
-		commits, next, err := l.history.Log(newest, 1, nil)
-		if err != nil {
-			return 0, err
-		} else if len(commits) > 0 {
-			return commits[0].Version, nil
-		}
-		newest = next
+// newID returns an id that starts with a letter, and so is no version's.
+func newID() string {
+	return fmt.Sprintf("%x%016x%016x%07x", 10+rand.N(6), rand.Uint64(), rand.Uint64(), rand.N(1<<28))
+}
+
+// id returns a commit's id, in its long or short form.
+func (l *local) id(version uint64, width int) string {
+	if number := l.number(version); number > 0 {
+		return l.Commits[number-1].ID[:width]
 	}
-	return 0, nil
+	return fmt.Sprintf("%0*d", width, version)
+}
+
+// branch returns the name of the one that is checked out.
+func (l *local) branch() string {
+	if l.checking {
+		return checkBranch
+	}
+	return trunkBranch
+}
+
+// landed returns the trunk's last commit, or the zero commit.
+func (l *local) landed() (agent.Commit, error) { return newestOf(l.history.Log, l.trunk) }
+
+// newest returns the last commit up to a version, or the zero commit.
+func (l *local) newest(version uint64) (agent.Commit, error) { return newestOf(l.Log, version) }
+
+func newestOf(log func(uint64, int, []string) ([]agent.Commit, uint64, error), version uint64) (agent.Commit, error) {
+	for version > 0 {
+		commits, next, err := log(version, 1, nil)
+		if err != nil {
+			return agent.Commit{}, err
+		} else if len(commits) > 0 {
+			return commits[0], nil
+		}
+		version = next
+	}
+	return agent.Commit{}, nil
 }
 
 // followRepair puts the agent's commits on top of the history, if a conflict has moved that on. It drops their
 // changes to the files that others have changed, or restoring one of those would undo the other's commit.
 func (l *local) followRepair() error {
-	head, err := l.landed()
+	if l.checking { // it is never repaired
+		return nil
+	}
+	landed, err := l.landed()
+	head := landed.Version
 	if err != nil || head == l.Base {
 		return err
 	}
@@ -122,6 +161,9 @@ func (l *local) followRepair() error {
 		}
 	}
 	l.Base = head
+	for i := range l.Commits {
+		l.Commits[i].ID = newID()
+	}
 	return l.save()
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -106,45 +107,75 @@ func orPattern(earlier *regexp.Regexp, basic string) (*regexp.Regexp, error) {
 func (s *shim) log(args []string) error { return s.printLog(args, logOptions{count: math.MaxInt}) }
 
 func (s *shim) show(args []string) error {
-	if len(args) == 1 && strings.HasPrefix(args[0], "HEAD:") {
-		return s.showOriginal(strings.TrimPrefix(args[0], "HEAD:"))
-	}
-	if i := slices.IndexFunc(args, func(word string) bool {
-		revision, _, found := strings.Cut(word, ":")
-		return found && revisionPattern().MatchString(revision)
-	}); i >= 0 {
-		return unsupported("git show " + args[i])
+	for _, word := range args {
+		revision, path, found := strings.Cut(word, ":")
+		if !found || !revisionPattern().MatchString(revision) {
+			continue
+		} else if len(args) > 1 {
+			return unsupported("git show " + word + " with other arguments")
+		}
+		return s.showFile(revision, path)
 	}
 	return s.printLog(args, logOptions{count: math.MaxInt, single: true, diff: []string{"--patch"}})
 }
 
-// showOriginal prints a file as it was before the branch changed it. An unchanged file is read as cat would.
-func (s *shim) showOriginal(path string) (err error) {
-	if strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../") {
-		if path, err = s.workspacePath(path); err != nil {
-			return err
-		}
+// showFile prints a file as a revision has it.
+func (s *shim) showFile(revision, path string) error {
+	version, err := s.version(revision)
+	if err == nil && (strings.HasPrefix(path, "./") || strings.HasPrefix(path, "../")) {
+		path, err = s.workspacePath(path)
 	}
-	changed, err := s.local.Changed(agent.Uncommitted)
 	if err != nil {
 		return err
 	}
-	var side agent.Side
-	if !slices.Contains(changed, path) {
-		if target, notLink := os.Readlink(confine.Workspace + "/" + path); notLink == nil {
-			side.Data = []byte(target)
-		} else {
-			side.Data, err = os.ReadFile(confine.Workspace + "/" + path)
-		}
-	} else if side, _, err = s.local.Sides(agent.Uncommitted, path); err == nil && side.Mode == 0 {
-		err = fmt.Errorf("path %q exists on disk, but not in HEAD", path)
-	} else if isLarge(side) {
-		err = fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)
-	}
-	if err == nil {
+	switch side, err := s.fileAt(version, path); {
+	case err != nil:
+		return err
+	case side.Mode == 0:
+		return fmt.Errorf("%s has no file %q", revision, path)
+	case isLarge(side):
+		return fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)
+	default:
 		_, err = os.Stdout.Write(side.Data)
+		return err
 	}
-	return err
+}
+
+// fileAt returns a file as a commit has it. One that is the same in the branch is read as cat would.
+func (s *shim) fileAt(version uint64, path string) (side agent.Side, err error) {
+	l := s.local
+	trunk, err := l.landed()
+	if err != nil {
+		return side, err
+	} else if version < trunk.Version {
+		_, side, err = l.Sides(version, path)
+		return side, err
+	}
+	later := []uint64{agent.Uncommitted}
+	for commit, err := range s.commits(version, agent.Uncommitted, nil) {
+		if err != nil {
+			return side, err
+		}
+		later = append(later, commit.Version)
+	}
+	for _, next := range slices.Backward(later) {
+		if changed, err := l.Changed(next); err != nil {
+			return side, err
+		} else if slices.Contains(changed, path) {
+			side, _, err = l.Sides(next, path)
+			return side, err
+		}
+	}
+	full := filepath.Join(confine.Workspace, path)
+	if committed, err := l.isCommitted(path); err != nil || !committed || relative(full) != path {
+		return side, err
+	}
+	if target, notLink := os.Readlink(full); notLink == nil {
+		return agent.Side{Mode: agent.ModeLink, Data: []byte(target)}, nil
+	}
+	side.Data, err = os.ReadFile(full)
+	side.Mode = agent.ModeFile
+	return side, err
 }
 
 func (s *shim) printLog(args []string, defaults logOptions) error {
@@ -156,10 +187,15 @@ func (s *shim) printLog(args []string, defaults logOptions) error {
 	if err != nil {
 		return err
 	}
+	return s.printChosen(a, o)
+}
+
+func (s *shim) printChosen(a arguments, o logOptions) error {
 	printed := 0
 	printCommit := func(commit agent.Commit) error {
 		printed++
-		if err := o.style.print(commit, printed == 1, o.diff != nil); err != nil || o.diff == nil {
+		shown := shownCommit{commit, s.local.id(commit.Version, longID), s.local.id(commit.Version, shortID)}
+		if err := o.style.print(shown, printed == 1, o.diff != nil); err != nil || o.diff == nil {
 			return err
 		}
 		return s.compare("diff", []uint64{commit.Version}, arguments{options: o.diff, paths: a.paths})
@@ -168,7 +204,7 @@ func (s *shim) printLog(args []string, defaults logOptions) error {
 		return s.choose(a, o, printCommit)
 	}
 	var chosen []agent.Commit
-	err = s.choose(a, o, func(commit agent.Commit) error {
+	err := s.choose(a, o, func(commit agent.Commit) error {
 		chosen = append(chosen, commit)
 		return nil
 	})

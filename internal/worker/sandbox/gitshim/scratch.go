@@ -14,11 +14,12 @@ import (
 	"github.com/branchyard/branchyard/agent"
 )
 
-// Git's hints would name commands that do not work here.
+// Git's hints would name commands that do not work here, and its reflog would tell how the repository was made.
 const scratchConfig = `[advice]
 statusHints = false
 [core]
 compression = 0
+logAllRefUpdates = false
 [maintenance]
 auto = false
 [user]
@@ -40,7 +41,7 @@ func (s *shim) withScratch(use func(scratch) error) error {
 	defer os.RemoveAll(root)
 	r := scratch{s, root}
 	err = errors.Join(
-		makeRepository(root+"/repository"),
+		makeRepository(root+"/repository", s.local.branch()),
 		// A workspace keeps bytes as they are.
 		writeFile(root+"/repository/info/attributes", []byte("* -text -filter -ident -working-tree-encoding\n"), 0o666),
 		writeFile(root+"/repository/config", []byte(scratchConfig), 0o666))
@@ -51,8 +52,8 @@ func (s *shim) withScratch(use func(scratch) error) error {
 }
 
 // makeRepository writes the least that git takes for its own folder.
-func makeRepository(dir string) error {
-	return errors.Join(os.MkdirAll(dir+"/objects", 0o777), os.MkdirAll(dir+"/refs", 0o777), writeFile(dir+"/HEAD", []byte("ref: refs/heads/"+branchName+"\n"), 0o666))
+func makeRepository(dir, branch string) error {
+	return errors.Join(os.MkdirAll(dir+"/objects", 0o777), os.MkdirAll(dir+"/refs", 0o777), writeFile(dir+"/HEAD", []byte("ref: refs/heads/"+branch+"\n"), 0o666))
 }
 
 func (r scratch) command(dir string, args ...string) *exec.Cmd {
@@ -89,7 +90,8 @@ func (r scratch) printTo(out io.Writer, dir string, args []string) error {
 
 // compare runs git in a repository whose one commit holds the files that some versions changed as they were
 // before, and whose work tree holds them as they were after. The versions come oldest first.
-// New files are marked as by `git add -N`, because they will land like any other change.
+// New files are marked as by `git add -N`, because they will land like any other change. To a check they are
+// untracked, as in CI.
 func (s *shim) compare(name string, versions []uint64, a arguments) error {
 	before, after, err := s.sides(versions, a)
 	if err != nil {
@@ -115,6 +117,12 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		// A file that gave way to a directory has left the index, so only the commit has it.
 		a.options = append(slices.Clone(a.options), "HEAD")
 	}
+	untracked := s.local.checking && slices.Contains(versions, agent.Uncommitted)
+	if untracked && name == "status" {
+		if err := s.markTrackedDirs(before, index, after); err != nil {
+			return err
+		}
+	}
 	return s.withScratch(func(r scratch) error {
 		err := r.commit(before, "before")
 		if err == nil && staging {
@@ -124,7 +132,7 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 			return err
 		}
 		dir, err := r.newTree(after)
-		if err == nil {
+		if err == nil && !untracked {
 			_, err = r.prepare(dir, "add", "--intent-to-add", "--ignore-removal", "--force", ".")
 		}
 		if err != nil {
@@ -132,6 +140,32 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		}
 		return r.print(dir, slices.Concat([]string{name}, a.options, a.pathspecs()))
 	})
+}
+
+// markTrackedDirs makes up an unchanged file in each directory of HEAD that has a new file under it.
+// Git would otherwise list the directory as untracked, and not the file.
+func (s *shim) markTrackedDirs(before, index, after tree) error {
+	committed, err := s.local.Changed(s.local.trunk + 1)
+	if err != nil {
+		return err
+	}
+	seen := map[string]bool{".": true}
+	for _, path := range slices.Collect(maps.Keys(after)) {
+		for dir := filepath.Dir(path); index[path].Mode == 0 && !seen[dir]; dir = filepath.Dir(dir) {
+			seen[dir] = true
+			tracked, err := s.local.history.InTrunk(dir)
+			if err != nil {
+				return err
+			}
+			next, _ := slices.BinarySearch(committed, dir+"/")
+			tracked = tracked || next < len(committed) && within(committed[next], dir)
+			if _, changed := before[dir]; tracked && !changed {
+				file := agent.Side{Mode: agent.ModeFile}
+				before[dir+"/"+marker], index[dir+"/"+marker], after[dir+"/"+marker] = file, file, file
+			}
+		}
+	}
+	return nil
 }
 
 // sides returns the files that some versions changed, before the first and after the last.

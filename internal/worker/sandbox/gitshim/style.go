@@ -50,8 +50,18 @@ func (s *style) setDate(name string) error {
 	return nil
 }
 
-func (s style) print(commit agent.Commit, first, diffFollows bool) error {
-	message := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
+func messageOf(commit agent.Commit) string {
+	return cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
+}
+
+// A shownCommit is a commit with its ids.
+type shownCommit struct {
+	agent.Commit
+	long, short string
+}
+
+func (s style) print(commit shownCommit, first, diffFollows bool) error {
+	message := messageOf(commit.Commit)
 	text := s.expand(cmp.Or(s.format, "commit %H%nAuthor: %an <%ae>%nDate:   %ad%n%n"), commit, message)
 	if s.format == "" {
 		text += "    " + strings.ReplaceAll(message, "\n", "\n    ") + "\n"
@@ -70,10 +80,10 @@ func (s style) print(commit agent.Commit, first, diffFollows bool) error {
 }
 
 // expand leaves a placeholder that it does not know as it is, like git.
-func (s style) expand(format string, commit agent.Commit, message string) string {
+func (s style) expand(format string, commit shownCommit, message string) string {
 	subject, body, _ := strings.Cut(message+"\n", "\n\n")
 	values := map[string]string{
-		"H": id(commit.Version, longID), "h": id(commit.Version, shortID), "n": "\n", "%": "%",
+		"H": commit.long, "h": commit.short, "n": "\n", "%": "%",
 		"s": strings.ReplaceAll(strings.TrimSpace(subject), "\n", " "), "b": body, "B": message + "\n",
 	}
 	return placeholder().ReplaceAllStringFunc(format, func(match string) string {

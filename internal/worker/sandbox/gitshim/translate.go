@@ -1,6 +1,7 @@
 package gitshim
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -57,12 +58,15 @@ func (s *shim) translate(command string, args []string) (translated, named []str
 		switch takes, _ := takesValue(command, word); {
 		case !onlyPaths && takes:
 			i++
+		case !onlyPaths && command == "restore" && (word == "-s" || word == "--source") && i+1 < len(args):
+			i++
+			translated[i], err = s.revisionInScratch(args[i])
 		case !onlyPaths && strings.HasPrefix(word, "--source="):
 			word, err = s.revisionInScratch(strings.TrimPrefix(word, "--source="))
 			translated[i] = "--source=" + word
 		case !onlyPaths && strings.HasPrefix(word, "-"):
 			onlyPaths = word == "--"
-		case !onlyPaths && command != "add" && command != "commit" && isID(word):
+		case !onlyPaths && (command == "reset" || command == "checkout") && s.isRevision(word):
 			translated[i], err = s.revisionInScratch(word)
 		default:
 			if filepath.IsAbs(word) && within(filepath.Clean(word), confine.Workspace) {
@@ -77,18 +81,21 @@ func (s *shim) translate(command string, args []string) (translated, named []str
 	return append([]string{command}, translated...), named, nil
 }
 
-func isID(word string) bool { return revisionPattern().MatchString(word) && word[0] == '0' }
+func (s *shim) isRevision(word string) bool {
+	_, err := s.version(word)
+	return word != "" && !errors.Is(err, errBadRevision)
+}
 
 // revisionInScratch names a commit by its distance from HEAD. Only the agent's own are there, and the one below them.
 func (s *shim) revisionInScratch(revision string) (string, error) {
-	if !isID(revision) {
+	if !s.isRevision(revision) || s.local.refOf(revision) == s.local.branch() && !strings.ContainsAny(revision, "~^") {
 		return revision, nil
 	}
 	ends, err := s.versions([]string{revision, "HEAD"})
 	if err != nil {
 		return "", err
-	} else if ends[1]-ends[0] > uint64(len(s.local.Commits)) {
-		return "", unsupported(fmt.Sprintf("Going back to %s, which had landed before this run,", revision))
+	} else if ends[0] != ends[1] && (len(s.local.Commits) == 0 || ends[0] < s.local.Base) {
+		return "", unsupported(fmt.Sprintf("Going back to %s, past the commits that this program has made,", revision))
 	}
 	return fmt.Sprint("HEAD~", ends[1]-ends[0]), nil
 }

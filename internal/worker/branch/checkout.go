@@ -1,0 +1,137 @@
+package branch
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"syscall"
+
+	"github.com/branchyard/branchyard/agent"
+)
+
+// A Checkout shows the branch of a check as CI has a clone: the run's change is a commit, and only what the check
+// itself writes is uncommitted. It is safe for concurrent use.
+type Checkout struct {
+	branch *Branch
+	// committed has each path that the run changes, and its file when the check began. Nil stands for a removal.
+	committed map[string]*file
+}
+
+// NewCheckout takes the changes that a branch has so far for a commit. It fetches nothing, and records no read.
+func NewCheckout(b *Branch) (*Checkout, error) {
+	c := &Checkout{branch: b, committed: map[string]*file{}}
+	return c, b.do(nil, "check out", ".", func() (err error) {
+		for _, e := range b.entries {
+			switch {
+			case !e.changed:
+			case e.file != nil:
+				if c.committed[e.path], err = c.copyOf(e.file); err != nil {
+					return err
+				}
+			case e.wasFile():
+				c.committed[e.path] = nil
+			}
+		}
+		return nil
+	})
+}
+
+// copyOf returns a file that later writes do not change. It shares the origin, so only a merged edit has bytes to copy.
+func (c *Checkout) copyOf(f *file) (*file, error) {
+	copied := &file{mode: f.mode}
+	if f.draft == nil {
+		copied.origin = f.origin
+	}
+	step := make([]byte, min(f.size()-copied.size(), copyStep))
+	for copied.size() < f.size() {
+		n, err := c.branch.readAt(f, step, copied.size())
+		if err != nil {
+			return nil, err
+		}
+		if err := copied.own.write(&c.branch.space, step[:n], copied.own.size); err != nil {
+			return nil, err
+		}
+	}
+	return copied, nil
+}
+
+// CommittedFiles lists, in order, the files that the run changes.
+func (c *Checkout) CommittedFiles() ([]string, error) {
+	b := c.branch
+	return call(b, nil, "list the changes in", ".", func() ([]string, error) {
+		paths := slices.Sorted(maps.Keys(c.committed))
+		return slices.DeleteFunc(paths, func(path string) bool { return !b.rules.CanRead(path) }), nil
+	})
+}
+
+// CommittedFile returns one of those as the head has it, and as the run leaves it.
+func (c *Checkout) CommittedFile(path string) (before, after agent.Side, err error) {
+	b := c.branch
+	err = b.do(nil, "compare", path, func() (err error) {
+		committed, found := c.committed[path]
+		if !found || !b.rules.CanRead(path) {
+			return syscall.ENOENT
+		}
+		e := b.paths[path]
+		before, after, err = b.sides(e, b.storedFile(e), committed)
+		return err
+	})
+	return before, after, err
+}
+
+// ChangedFiles lists, in order, the files that the check has changed, without those that are scratch.
+func (c *Checkout) ChangedFiles() ([]string, error) {
+	return c.branch.listChanges(func(e *entry, scratch bool) (bool, error) {
+		committed, found := c.committed[e.path]
+		switch {
+		case !found:
+			return c.branch.differsFromSnapshot(e, scratch)
+		case committed == nil || e.file == nil:
+			return committed != e.file, nil
+		}
+		same, err := c.sameFile(committed, e.file)
+		return !same, err
+	})
+}
+
+// ChangedFile returns one of those as the run left it, and as it is now.
+func (c *Checkout) ChangedFile(path string) (before, after agent.Side, err error) {
+	b := c.branch
+	committed, found := c.committed[path]
+	if !found {
+		return b.ChangedFile(path)
+	}
+	b.sync(path)
+	err = b.do(nil, "compare", path, func() (err error) {
+		if !b.rules.CanRead(path) {
+			return syscall.ENOENT
+		}
+		e := b.paths[path]
+		before, after, err = b.sides(e, committed, e.file)
+		return err
+	})
+	return before, after, err
+}
+
+// sameFile compares modes and bytes. It does not fetch an origin that the two share.
+func (c *Checkout) sameFile(committed, now *file) (bool, error) {
+	size := now.size()
+	if committed.mode != now.mode || committed.size() != size {
+		return false, nil
+	}
+	var offset int64
+	if now.draft == nil && committed.origin.stored == now.origin.stored {
+		offset = now.origin.size()
+	}
+	old, current := make([]byte, min(size-offset, copyStep)), make([]byte, min(size-offset, copyStep))
+	for ; offset < size; offset += copyStep {
+		n, err := c.branch.readAt(committed, old, offset)
+		if err != nil {
+			return false, err
+		}
+		if _, err := c.branch.readAt(now, current, offset); err != nil || !bytes.Equal(old[:n], current[:n]) {
+			return false, err
+		}
+	}
+	return true, nil
+}
