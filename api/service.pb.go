@@ -4121,8 +4121,10 @@ type NodeStatus struct {
 	Leader bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Note   string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
 	// CPU time of the process so far.
-	CpuUs         uint64 `protobuf:"varint,8,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	DiskLow       bool   `protobuf:"varint,9,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	CpuUs   uint64 `protobuf:"varint,8,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	DiskLow bool   `protobuf:"varint,9,opt,name=disk_low,json=diskLow,proto3" json:"disk_low,omitempty"`
+	// Empty if the operator named none.
+	Zone          string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4218,6 +4220,13 @@ func (x *NodeStatus) GetDiskLow() bool {
 		return x.DiskLow
 	}
 	return false
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type ShardStatus struct {
@@ -5150,7 +5159,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x1a.branchyard.v1.ShardStatusR\x06shards\x125\n" +
 	"\atenants\x18\x04 \x03(\v2\x1b.branchyard.v1.TenantStatusR\atenants\x12\x12\n" +
 	"\x04note\x18\x05 \x01(\tR\x04note\x12#\n" +
-	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\"\xe5\x01\n" +
+	"\rkeep_versions\x18\x06 \x01(\x04R\fkeepVersions\"\xf9\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -5161,7 +5170,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x06leader\x18\x06 \x01(\bR\x06leader\x12\x12\n" +
 	"\x04note\x18\a \x01(\tR\x04note\x12\x15\n" +
 	"\x06cpu_us\x18\b \x01(\x04R\x05cpuUs\x12\x19\n" +
-	"\bdisk_low\x18\t \x01(\bR\adiskLow\"]\n" +
+	"\bdisk_low\x18\t \x01(\bR\adiskLow\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"]\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\breplicas\x18\x02 \x03(\v2\x1c.branchyard.v1.ReplicaStatusR\breplicas\"\x95\x01\n" +

@@ -40,13 +40,17 @@ const DefaultShards = 12
 const maxNodes = 2000
 
 // Create makes a new cluster in dir without starting it. Nodes are named for their role: "store-1".
-func Create(dir string, size Size, options identity.Options) (*Cluster, error) {
+// Zones may be 0, for none.
+func Create(dir string, size Size, zones int, options identity.Options) (*Cluster, error) {
 	options.Stores = size[identity.Store]
 	c, err := wrap(&identity.Cluster{Dir: dir, Options: options, Local: true})
 	if err != nil {
 		return nil, err
 	}
 	if err := c.Grow(size); err != nil {
+		return nil, err
+	}
+	if err := c.Divide(zones); err != nil {
 		return nil, err
 	}
 	return c, identity.Create(c.Cluster)
@@ -86,7 +90,7 @@ func (c *Cluster) Grow(size Size) error {
 
 // Add adds one member on free ports. The caller saves the cluster.
 func (c *Cluster) Add(role string) (identity.Member, error) {
-	c.Members = append(c.Members, identity.Member{Name: c.NewName(role), Role: role})
+	c.Members = append(c.Members, identity.Member{Name: c.NewName(role), Role: role, Zone: c.emptiestZone(role)})
 	member := &c.Members[len(c.Members)-1]
 	return *member, c.findPorts(member)
 }

@@ -32,7 +32,7 @@ func Run(ctx context.Context, out io.Writer) (report *bench.Report, err error) {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	cluster, err := local.Create(dir, local.DefaultSize(), identity.Options{Shards: local.DefaultShards, NoCgroups: !works[sandbox.CheckCgroups]})
+	cluster, err := local.Create(dir, local.DefaultSize(), 0, identity.Options{Shards: local.DefaultShards, NoCgroups: !works[sandbox.CheckCgroups]})
 	if err != nil {
 		return nil, err
 	}

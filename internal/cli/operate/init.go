@@ -1,10 +1,13 @@
 package operate
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -26,10 +29,14 @@ func newInit() *cobra.Command {
 		Long: `Make a new cluster's identity in BRANCHYARD_DIR, with one file for each node under nodes/.
 Copy each node's file to its machine, and run "branchyard serve" there. Keep the folder: it signs new nodes.
 
-A node is HOST or HOST:PORT. It listens for other nodes on its port, and serves HTTP on the next one.
+A node is HOST[:PORT][@ZONE]. It listens for other nodes on its port, and serves HTTP on the next one.
 The default ports are 7410 (sequencer), 7420 (store), 7430 (gateway) and 7440 (worker).
-Without --sequencers, the first five hosts of stores, gateways and workers also run a sequencer.`,
-		Example: "  branchyard init --stores s1,s2,s3 --gateways g1,g2 --workers w1,w2,w3",
+Nodes with the same HOST are on one machine, so spell each machine one way. Its zone need be given only once.
+
+Without --sequencers, up to five of the hosts also run a sequencer, spread over the zones.
+No machine may hold a majority of the sequencers, unless it is the only one. Nor may one zone of three or more.`,
+		Example: "  branchyard init --stores s1,s2,s3 --gateways g1,g2 --workers w1,w2,w3\n" +
+			"  branchyard init --stores s1@east,s2@west,s3@north --gateways s1,s2 --workers w1@east,w2@west",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			dir, err := identity.Default()
@@ -38,68 +45,116 @@ Without --sequencers, the first five hosts of stores, gateways and workers also 
 			}
 			cluster := &identity.Cluster{Dir: dir, Options: givenOptions(command.Flags(), nil)}
 			cluster.Stores = len(*hosts[identity.Store])
-			if len(*hosts[identity.Sequencer]) == 0 {
-				*hosts[identity.Sequencer] = firstHosts(safeSequencers, *hosts[identity.Store], *hosts[identity.Gateway], *hosts[identity.Worker])
-			}
-			for _, role := range identity.Roles {
-				for _, host := range *hosts[role] {
-					if _, err := addMember(cluster, role, host); err != nil {
-						return err
-					}
-				}
+			if err := addFirstMembers(cluster, hosts); err != nil {
+				return err
 			}
 			if err := identity.Exclusively(dir, func() error { return identity.Create(cluster) }); err != nil {
 				return err
 			}
 			return cli.Report(command, map[string]any{"dir": dir, "nodes": cluster.Members}, func(out io.Writer) {
-				cli.Row(out, "NODE", "ADDRESS", "HTTP", "FILE")
+				cli.Row(out, "NODE", "ZONE", "ADDRESS", "HTTP", "FILE")
 				for _, member := range cluster.Members {
-					cli.Row(out, member.Name, member.Address, member.HTTPAddress, cluster.SettingsPath(member.Name))
+					cli.Row(out, member.Name, cmp.Or(member.Zone, "-"), member.Address, member.HTTPAddress,
+						cluster.SettingsPath(member.Name))
 				}
 				fmt.Fprintln(out, "\nOn each machine: branchyard serve --config FILE --data DIR. Give sequencers --bootstrap the first time.")
 			})
 		},
 	}
 	for _, role := range identity.Roles {
-		hosts[role] = command.Flags().StringSlice(role+"s", nil, "the "+role+"s' hosts")
+		hosts[role] = command.Flags().StringSlice(role+"s", nil, "the "+role+"s, each as HOST[:PORT][@ZONE]")
 	}
 	optionFlags(command.Flags(), new(identity.Options))
 	return command
 }
 
-// firstHosts returns up to limit different hosts, without their ports.
-func firstHosts(limit int, lists ...[]string) (hosts []string) {
-	seen := map[string]bool{}
-	for _, list := range lists {
-		for _, host := range list {
-			if bare, _, err := net.SplitHostPort(host); err == nil {
-				host = bare
-			}
-			if !seen[host] && len(hosts) < limit {
-				seen[host], hosts = true, append(hosts, host)
+func addFirstMembers(cluster *identity.Cluster, hosts map[string]*[]string) error {
+	for _, role := range identity.Roles {
+		for _, host := range *hosts[role] {
+			if err := addMember(cluster, role, host); err != nil {
+				return err
 			}
 		}
+	}
+	if err := cluster.InheritZones(); err != nil {
+		return cli.UsageError("%v", err)
+	}
+	if len(*hosts[identity.Sequencer]) == 0 {
+		others := len(cluster.Members)
+		for _, host := range sequencerHosts(cluster.Members) {
+			if err := addMember(cluster, identity.Sequencer, host); err != nil {
+				return err
+			}
+		}
+		cluster.Members = slices.Concat(cluster.Members[others:], cluster.Members[:others])
+	}
+	for _, member := range cluster.Members {
+		if err := cluster.CheckPlace(member); err != nil {
+			return cli.UsageError("%v", err)
+		}
+	}
+	return nil
+}
+
+// sequencerHosts takes up to safeSequencers machines, from each zone in turn. Of three zones or more, it leaves a
+// majority outside each.
+func sequencerHosts(members []identity.Member) (hosts []string) {
+	var zones []string
+	machines := map[string][]string{}
+	for _, member := range members {
+		zone, host := member.Zone, member.Machine()
+		if zone != "" {
+			host += "@" + zone
+		}
+		if machines[zone] == nil {
+			zones = append(zones, zone)
+		}
+		if !slices.Contains(machines[zone], host) {
+			machines[zone] = append(machines[zone], host)
+		}
+	}
+	if len(zones) > 1 {
+		zones = slices.DeleteFunc(zones, func(zone string) bool { return zone == "" })
+	}
+	for round := range safeSequencers {
+		for _, zone := range zones {
+			if round < len(machines[zone]) {
+				hosts = append(hosts, machines[zone][round])
+			}
+		}
+	}
+	hosts = hosts[:min(len(hosts), safeSequencers)]
+	outside := func(zone string) int {
+		return len(slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return strings.HasSuffix(host, "@"+zone) }))
+	}
+	if len(zones) >= 3 && slices.ContainsFunc(zones, func(zone string) bool { return outside(zone) <= len(hosts)/2 }) {
+		return hosts[:3]
 	}
 	return hosts
 }
 
-func addMember(cluster *identity.Cluster, role, address string) (identity.Member, error) {
+// addMember adds the node at HOST[:PORT][@ZONE].
+func addMember(cluster *identity.Cluster, role, place string) error {
+	address, zone, hasZone := strings.Cut(place, "@")
+	if err := identity.CheckZoneName(zone); hasZone && err != nil {
+		return cli.UsageError("in %q: %v", place, err)
+	}
 	host, port := address, defaultPorts[role]
 	if bare, text, err := net.SplitHostPort(address); err == nil {
 		if port, err = strconv.Atoi(text); err != nil || port < 1 || port > 65534 {
-			return identity.Member{}, cli.UsageError("%q does not end in a port from 1 to 65534", address)
+			return cli.UsageError("%q does not end in a port from 1 to 65534", address)
 		}
 		host = bare
 	} else if bare, _, err := net.SplitHostPort(address + ":"); err == nil {
 		host = bare // it may be in brackets
 	}
 	if host == "" {
-		return identity.Member{}, cli.UsageError("the address %q has no host", address)
+		return cli.UsageError("the address %q has no host", address)
 	}
 	member := identity.Member{
-		Name: cluster.NewName(role), Role: role,
+		Name: cluster.NewName(role), Role: role, Zone: zone,
 		Address: net.JoinHostPort(host, strconv.Itoa(port)), HTTPAddress: net.JoinHostPort(host, strconv.Itoa(port+1)),
 	}
 	cluster.Members = append(cluster.Members, member)
-	return member, nil
+	return nil
 }

@@ -27,11 +27,13 @@ func openFolder() (*identity.Cluster, error) {
 
 func newNodeAdd() *cobra.Command {
 	return &cobra.Command{
-		Use:   "add ROLE [HOST[:PORT]]",
+		Use:   "add ROLE [HOST[:PORT][@ZONE]]",
 		Short: "Add a sequencer, store, gateway or worker while the cluster serves",
 		Long: `Add a node. A local cluster starts it at once. For a cluster from init, name its host, copy the
-new file there and run "branchyard serve". A new store takes over its part of the shards by itself.`,
-		Example: "  branchyard node add worker\n  branchyard node add store s4",
+new file there and run "branchyard serve". A new store takes over its part of the shards by itself.
+A sequencer is refused if its machine, or its zone of three or more, would then hold a majority of them.
+In a local cluster with zones, the node goes to the zone that has the fewest of its role.`,
+		Example: "  branchyard node add worker\n  branchyard node add store s4@east",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: cli.Connected(func(c cli.Call) error {
 			cluster, err := openFolder()
@@ -62,7 +64,7 @@ new file there and run "branchyard serve". A new store takes over its part of th
 
 func addRemote(c cli.Call, cluster *identity.Cluster) (member identity.Member, err error) {
 	if err := cluster.Edit(func() (err error) {
-		member, err = addMember(cluster, c.Operands[0], c.Operands[1])
+		member, err = addLaterMember(cluster, c.Operands[0], c.Operands[1])
 		return err
 	}); err != nil {
 		return member, err
@@ -71,6 +73,20 @@ func addRemote(c cli.Call, cluster *identity.Cluster) (member identity.Member, e
 		fmt.Fprintf(c.ErrOrStderr(), "waiting for %s: serve %s on its machine, without --bootstrap\n", member.Name, cluster.SettingsPath(member.Name))
 	}
 	return member, seat(c.Context(), cluster, member)
+}
+
+func addLaterMember(cluster *identity.Cluster, role, place string) (identity.Member, error) {
+	if err := addMember(cluster, role, place); err != nil {
+		return identity.Member{}, err
+	}
+	if err := cluster.InheritZones(); err != nil {
+		return identity.Member{}, cli.UsageError("%v", err)
+	}
+	member := cluster.Members[len(cluster.Members)-1]
+	if err := cluster.CheckPlace(member); err != nil {
+		return identity.Member{}, cli.UsageError("%v", err)
+	}
+	return member, nil
 }
 
 func addLocal(c cli.Call, _ *identity.Cluster) (identity.Member, error) {

@@ -9,7 +9,8 @@ import (
 )
 
 func newNode() *cobra.Command {
-	return cli.Family("node", "Start, stop, add and remove nodes", newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove())
+	return cli.Family("node", "Start, stop, add and remove nodes",
+		newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove(), newNodeZone())
 }
 
 func newNodeStart() *cobra.Command {

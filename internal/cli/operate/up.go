@@ -22,6 +22,7 @@ const startTimeout = 5 * time.Minute
 
 func newUp() *cobra.Command {
 	sizes := map[string]*int{}
+	var zones count
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a local cluster, or restart it with its data",
@@ -30,7 +31,7 @@ A cluster outside the default folder gets a loopback address of its own, so that
 
 On a cluster that exists, up starts the nodes that are not running. Options that are not given keep their
 values, a changed option restarts the nodes, and a larger number of stores, gateways or workers adds some.`,
-		Example: "  branchyard up\n  branchyard up --workers 4 --allow-inline",
+		Example: "  branchyard up\n  branchyard up --workers 4 --allow-inline\n  branchyard up --zones 3 --stores 6",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			dir, err := identity.Default()
@@ -41,9 +42,9 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 			if err := identity.Exclusively(dir, func() (err error) {
 				switch cluster, err = local.Open(dir); {
 				case errors.Is(err, identity.ErrNoCluster):
-					cluster, err = createLocal(dir, command.Flags(), sizes)
+					cluster, err = createLocal(dir, command.Flags(), sizes, int(zones))
 				case err == nil:
-					err = resizeLocal(cluster, command.Flags(), sizes)
+					err = resizeLocal(cluster, command.Flags(), sizes, int(zones))
 				}
 				if err != nil {
 					return err
@@ -66,6 +67,7 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 	for role, size := range local.DefaultSize() {
 		sizes[role] = command.Flags().Int(role+"s", size, "how many "+role+"s")
 	}
+	command.Flags().Var(&zones, "zones", "deal each role's nodes out to this many zones, to try the loss of one")
 	optionFlags(command.Flags(), new(identity.Options))
 	return command
 }
@@ -116,17 +118,17 @@ func openLocal() (*local.Cluster, error) {
 	return local.Open(dir)
 }
 
-func createLocal(dir string, flags *pflag.FlagSet, sizes map[string]*int) (*local.Cluster, error) {
+func createLocal(dir string, flags *pflag.FlagSet, sizes map[string]*int, zones int) (*local.Cluster, error) {
 	size := local.Size{}
 	for role, wanted := range sizes {
 		if size[role] = *wanted; *wanted < 1 {
 			return nil, cli.UsageError("--%ss must be at least 1", role)
 		}
 	}
-	return local.Create(dir, size, givenOptions(flags, nil))
+	return local.Create(dir, size, zones, givenOptions(flags, nil))
 }
 
-func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]*int) error {
+func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]*int, zones int) error {
 	options := givenOptions(flags, &cluster.Options)
 	if options.Shards != cluster.Shards {
 		return cli.UsageError("the cluster in %s has %d shards, and that cannot change: back it up and restore it into a new one", cluster.Dir, cluster.Shards)
@@ -142,13 +144,20 @@ func resizeLocal(cluster *local.Cluster, flags *pflag.FlagSet, sizes map[string]
 		}
 		size[role] = *wanted
 	}
-	if options != cluster.Options {
-		if err := cluster.Down(); err != nil {
+	if err := cluster.Grow(size); err != nil {
+		return err
+	}
+	rezoned := flags.Changed("zones") && zones != len(cluster.Zones())
+	if rezoned {
+		if err := cluster.Divide(zones); err != nil {
 			return err
 		}
-		cluster.Options = options
 	}
-	return cluster.Grow(size)
+	if options == cluster.Options && !rezoned {
+		return nil
+	}
+	cluster.Options = options
+	return cluster.Down()
 }
 
 func newDown() *cobra.Command {

@@ -23,6 +23,8 @@ type Member struct {
 	// Address is for other nodes. HTTPAddress serves health and metrics, and on a gateway the API.
 	Address     string `json:"address"`
 	HTTPAddress string `json:"http_address"`
+	// Zone names the machines that may fail together with this node's. It may be empty.
+	Zone string `json:"zone,omitempty"`
 }
 
 // Options are the choices that all nodes of a cluster start with.

@@ -106,7 +106,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	beat := &pb.Heartbeat{
 		Node: &pb.Node{
 			Name: settings.Name, Role: settings.Role, Address: settings.Address, HttpAddress: settings.HTTPAddress,
-			Incarnation: current.incarnation, Cores: uint32(goruntime.Cores),
+			Incarnation: current.incarnation, Cores: uint32(goruntime.Cores), Zone: settings.Zone,
 		},
 		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(goruntime.CPU().Microseconds()),
 	}

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -85,13 +86,13 @@ func (l *Leader) drain(name string) error {
 	if (node.Role == roleWorker || node.Role == roleGateway) && !slices.ContainsFunc(l.state.config.Nodes, stays) {
 		return fmt.Errorf("%s is the only %s that is not leaving: add another first", name, node.Role)
 	}
-	usable := l.usableStores()
-	for i, shard := range l.state.config.Shards {
-		free := slices.DeleteFunc(slices.Clone(usable), func(other string) bool { return slices.Contains(shard.Replicas, other) })
-		draining := slices.DeleteFunc(slices.Clone(shard.Replicas), func(other string) bool { return !l.state.nodes[other].Draining })
-		if slices.Contains(shard.Replicas, name) && len(free) <= len(draining) {
-			return fmt.Errorf("shard %d of %s has nowhere to go: add a store first", i, name)
-		}
+	stores := l.stores()
+	for i := range stores {
+		stores[i].Draining = stores[i].Draining || stores[i].Name == name
+	}
+	if shard, stranded := placement.Stranded(l.state.config.Shards, stores, name); stranded {
+		return fmt.Errorf("shard %d of %s has nowhere to go: add a store first, on a machine without its other replicas",
+			shard, name)
 	}
 	node = node.CloneVT()
 	node.Draining = true

@@ -148,7 +148,9 @@ type Node struct {
 	// Where clients reach a gateway, and where any node serves health and metrics.
 	HttpAddress string `protobuf:"bytes,9,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	// A gateway that can schedule tenants' queues. Those of release 0.3 cannot.
-	Schedules     bool `protobuf:"varint,80,opt,name=schedules,proto3" json:"schedules,omitempty"`
+	Schedules bool `protobuf:"varint,80,opt,name=schedules,proto3" json:"schedules,omitempty"`
+	// The machines that may fail together with its own. Empty if the operator named none.
+	Zone          string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -253,6 +255,13 @@ func (x *Node) GetSchedules() bool {
 	return false
 }
 
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +339,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
 	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
-	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\x87\x02\n" +
+	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\x9b\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -341,7 +350,8 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x05cores\x18\a \x01(\rR\x05cores\x12\x14\n" +
 	"\x05slots\x18\b \x01(\rR\x05slots\x12!\n" +
 	"\fhttp_address\x18\t \x01(\tR\vhttpAddress\x12\x1c\n" +
-	"\tschedules\x18P \x01(\bR\tschedules\"W\n" +
+	"\tschedules\x18P \x01(\bR\tschedules\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +

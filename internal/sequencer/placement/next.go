@@ -1,0 +1,180 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Moving a shard
+//
+// A store first joins: it copies the shard and follows the log, and counts for nothing. Once it has caught up
+// it takes a replica's place in one record, and that replica is leaving. From that record on, stage proofs
+// need a majority of the new replicas. Bodies committed before it may be only on the old ones, so the leaver
+// serves until every new replica has made the log durable past the swap. A shard makes one move at a time.
+
+// joinsPerStore bounds the shards that one store copies at once.
+const joinsPerStore = 4
+
+type planner struct {
+	stores   group
+	named    map[string]*store
+	machines int
+}
+
+func newPlanner(stores []Store) planner {
+	p := planner{stores: index(stores), named: make(map[string]*store, len(stores))}
+	for i, s := range p.stores {
+		p.named[s.Name] = s
+		p.machines += count(s.machine == i)
+	}
+	return p
+}
+
+func (p planner) group(names []string) group {
+	g := make(group, len(names))
+	for i, name := range names {
+		g[i] = p.named[name]
+	}
+	return g
+}
+
+// Next returns the shards after one more step of each. A shard that takes no step is the same pointer as before.
+// Stores must include all that the shards name. CaughtUp reports whether a store has made a shard durable as far as
+// the record of that shard's last step.
+func Next(shards []*pb.Shard, stores []Store, caughtUp func(shard int, store string) bool) []*pb.Shard {
+	p := newPlanner(stores)
+	groups, risks := make([]group, len(shards)), make([]risk, len(shards))
+	for i, shard := range shards {
+		groups[i] = p.group(shard.Replicas)
+		risks[i] = groups[i].risk()
+		for _, s := range groups[i] {
+			s.load++
+		}
+	}
+	next := slices.Clone(shards)
+	var idle []int
+	for i, shard := range shards {
+		behind := func(name string) bool { return !caughtUp(i, name) }
+		switch {
+		case len(shard.Joining) > 0:
+			next[i] = p.continueJoin(shard, groups[i], behind)
+		case len(shard.Leaving) > 0 && !slices.ContainsFunc(shard.Replicas, behind):
+			next[i] = &pb.Shard{Replicas: shard.Replicas}
+		case len(shard.Replicas) > 0:
+			idle = append(idle, i)
+		}
+	}
+	// The shards at most risk have the first claim on the stores.
+	slices.SortStableFunc(idle, func(a, b int) int { return risks[b].compare(risks[a]) })
+	for _, i := range idle {
+		next[i] = p.startJoin(shards[i], groups[i])
+	}
+	return next
+}
+
+func (p planner) continueJoin(shard *pb.Shard, g group, behind func(string) bool) *pb.Shard {
+	joiner := p.named[shard.Joining[0]]
+	m, wanted := p.stillWanted(g, joiner)
+	if !wanted {
+		return &pb.Shard{Replicas: shard.Replicas, Leaving: shard.Leaving}
+	}
+	m.book()
+	if joiner.Health != Healthy || behind(joiner.Name) {
+		joiner.joins++
+		return shard
+	}
+	leaving := shard.Leaving
+	if m.out != nil {
+		leaving = slices.Concat(leaving, []string{m.out.Name})
+	}
+	return &pb.Shard{Replicas: g.with(m).names(), Leaving: leaving}
+}
+
+// stillWanted returns the move that a joiner would make now, unless that does harm or keeps a repair waiting.
+func (p planner) stillWanted(g group, joiner *store) (move, bool) {
+	before := g.risk()
+	m, found := g.admit(joiner, before)
+	if !found || !joiner.takesShards() || m.after.compare(before) > 0 {
+		return move{}, false
+	}
+	if before.missing == 0 || m.after.repairs(before) {
+		return m, true
+	}
+	other, found := p.bestMove(g)
+	return m, !found || !other.after.repairs(before)
+}
+
+func (p planner) startJoin(shard *pb.Shard, g group) *pb.Shard {
+	m, found := p.bestMove(g)
+	if !found || !m.in.canStartCopy() {
+		return shard
+	}
+	unsettled := len(shard.Leaving) > 0 || slices.ContainsFunc(g, func(s *store) bool { return s.Health == Absent })
+	if unsettled && !m.after.repairs(g.risk()) {
+		return shard
+	}
+	m.book()
+	m.in.joins++
+	leaving := slices.DeleteFunc(slices.Clone(shard.Leaving), func(name string) bool { return name == m.in.Name })
+	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving}
+}
+
+func (s *store) takesShards() bool { return s.Health != Failed && !s.Draining && !s.DiskLow }
+
+func (s *store) canStartCopy() bool { return s.Health == Healthy && s.joins < joinsPerStore }
+
+// bestMove returns the move that lowers a group's risk most, or else evens the load most. Its store may be absent or
+// busy, and is then worth waiting for. A move that lowers the risk waits only if no other store would lower it as far.
+func (p planner) bestMove(g group) (best move, found bool) {
+	before, heaviest := g.risk(), 0
+	for _, s := range g {
+		heaviest = max(heaviest, s.load)
+	}
+	delay := func(m move) int { return count(m.after != before && !m.in.canStartCopy()) }
+	for _, in := range p.stores {
+		mayEven := in.Health == Healthy && in.load+1 < heaviest
+		if before == (risk{}) && !mayEven || !in.takesShards() || slices.Contains(g, in) {
+			continue
+		}
+		m, possible := g.admit(in, before)
+		possible = possible && (p.machines < Replicas || m.after.sharedMachines <= before.sharedMachines)
+		useful := m.after.compare(before) < 0 || m.after == before && mayEven && m.evens() > 1
+		if !possible || !useful {
+			continue
+		}
+		if !found || cmp.Or(m.after.compare(best.after), delay(m)-delay(best), best.evens()-m.evens()) < 0 {
+			best, found = m, true
+		}
+	}
+	return best, found
+}
+
+// Stranded returns a shard of the named store that could not leave all its draining replicas, if there is one.
+func Stranded(shards []*pb.Shard, stores []Store, name string) (shard int, found bool) {
+	p := newPlanner(stores)
+	for i, shard := range shards {
+		if slices.Contains(shard.Replicas, name) && !p.canDrain(p.group(shard.Replicas)) {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+func (p planner) canDrain(g group) bool {
+	for _, out := range g {
+		if !out.Draining {
+			continue
+		}
+		i := slices.IndexFunc(p.stores, func(in *store) bool {
+			free := in.Health == Healthy && in.takesShards() && !slices.Contains(g, in)
+			return free && g.with(move{in: in, out: out}).risk().sharedMachines <= g.risk().sharedMachines
+		})
+		if i < 0 {
+			return false
+		}
+		g = g.with(move{in: p.stores[i], out: out})
+	}
+	return true
+}
