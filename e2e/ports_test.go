@@ -26,7 +26,7 @@ func TestOnlyTheUsersOwnClusterIsOnLocalhost(t *testing.T) {
 	t.Setenv("XDG_STATE_HOME", state)
 	var hosts []string
 	for _, name := range []string{"branchyard", "second", "third"} {
-		for _, member := range succeeds(local.Create(filepath.Join(state, name), local.DefaultSize(), identity.Options{Shards: 1}))(t).Members {
+		for _, member := range succeeds(local.Create(filepath.Join(state, name), local.DefaultSize(), 0, identity.Options{Shards: 1}))(t).Members {
 			for _, address := range []string{member.Address, member.HTTPAddress} {
 				if host, _, _ := net.SplitHostPort(address); !slices.Contains(hosts, host) {
 					hosts = append(hosts, host)

@@ -24,6 +24,8 @@ type auditor struct {
 	staged      map[[2]uint64][]byte    // by serial and ordinal
 	outputs     map[string][]byte       // by run
 	attempts    map[string]*pb.Attempt  // the latest that a worker was told to start, by run
+	shards      []*pb.Shard
+	shardsIndex uint64
 }
 
 type registration struct{ index, incarnation uint64 }
@@ -110,6 +112,7 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 	s.Note("entry %d is committed at %s: %016x", index, n.Name, hash)
 	for _, record := range batch.Records {
 		s.operator.noteEffect(index, record)
+		s.auditShards(index, record.GetReconfigured().GetShards())
 		if node := record.GetReconfigured().GetSetNode(); node != nil {
 			s.auditNode(index, node)
 		}

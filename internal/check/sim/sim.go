@@ -104,6 +104,7 @@ type shape struct {
 	keptVersions                        uint64
 	copyBytes, sandboxes                int
 	lateCopies                          float64
+	layout                              layout
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
@@ -173,6 +174,8 @@ func (s *simulation) build() {
 	if s.shape.sandboxes = world.Pick(w, 4, 16, 256, 256); storyOf(s.Seed).floods() {
 		s.shape.sandboxes = floodSandboxes
 	}
+	s.shape.layout = layoutOf(s.Seed)
+	s.shape.stores += 2 * (s.shape.layout.storesPerHost - 1)
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
 		s.addSequencer(true)

@@ -65,6 +65,7 @@ func (n *storeNode) boot() error {
 	n.AtDeath = func() { _ = r.Close() } // its disk may be failing
 	n.link = n.sim.startLink(n.Machine, identity.Store, func(beat *pb.Heartbeat) {
 		beat.Ready, beat.ShardsEpoch, beat.Shards, beat.Node.Incarnation = true, n.placedBy, r.Progress(), n.vouch()
+		n.sim.shape.layout.locate(slices.Index(n.sim.stores, n), beat.Node)
 	})
 	n.Spawn(n.assign)
 	n.Every(2*time.Second, func() {

@@ -37,7 +37,7 @@ Without --sequencers, up to five of the hosts also run a sequencer, spread over 
 No machine may hold a majority of the sequencers, unless it is the only one. Nor may one zone of three or more.`,
 		Example: "  branchyard init --stores s1,s2,s3 --gateways g1,g2 --workers w1,w2,w3\n" +
 			"  branchyard init --stores s1@east,s2@west,s3@north --gateways s1,s2 --workers w1@east,w2@west",
-		Args:    cobra.NoArgs,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			dir, err := identity.Default()
 			if err != nil {
@@ -100,21 +100,24 @@ func addFirstMembers(cluster *identity.Cluster, hosts map[string]*[]string) erro
 // majority outside each.
 func sequencerHosts(members []identity.Member) (hosts []string) {
 	var zones []string
-	machines := map[string][]string{}
+	machines, seen := map[string][]string{}, map[string]bool{}
 	for _, member := range members {
 		zone, host := member.Zone, member.Machine()
+		if seen[host] {
+			continue
+		}
+		seen[host] = true
 		if zone != "" {
 			host += "@" + zone
 		}
-		if machines[zone] == nil {
+		if machines[zone] == nil && zone != "" {
 			zones = append(zones, zone)
 		}
-		if !slices.Contains(machines[zone], host) {
-			machines[zone] = append(machines[zone], host)
-		}
+		machines[zone] = append(machines[zone], host)
 	}
-	if len(zones) > 1 {
-		zones = slices.DeleteFunc(zones, func(zone string) bool { return zone == "" })
+	zoned := len(zones) >= identity.SafeZones
+	if !zoned {
+		zones = append(zones, "")
 	}
 	for round := range safeSequencers {
 		for _, zone := range zones {
@@ -124,11 +127,11 @@ func sequencerHosts(members []identity.Member) (hosts []string) {
 		}
 	}
 	hosts = hosts[:min(len(hosts), safeSequencers)]
-	outside := func(zone string) int {
-		return len(slices.DeleteFunc(slices.Clone(hosts), func(host string) bool { return strings.HasSuffix(host, "@"+zone) }))
-	}
-	if len(zones) >= 3 && slices.ContainsFunc(zones, func(zone string) bool { return outside(zone) <= len(hosts)/2 }) {
-		return hosts[:3]
+	for _, zone := range zones {
+		inZone := func(host string) bool { return slices.Contains(machines[zone], host) }
+		if outside := slices.DeleteFunc(slices.Clone(hosts), inZone); zoned && len(outside) <= len(hosts)/2 {
+			return hosts[:identity.SafeZones]
+		}
 	}
 	return hosts
 }

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,6 +75,7 @@ func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeSt
 		if found := slices.IndexFunc(known, func(n *api.NodeStatus) bool { return n.Name == member.Name }); found >= 0 {
 			node = known[found]
 		}
+		node.Zone = cmp.Or(node.Zone, member.Zone)
 		nodes[i] = nodeStatus{node, cluster.PID(member.Name), cluster.DataDir(member.Name)}
 		group.Go(func() {
 			switch health, err := cluster.Health(ctx, member.Name); {
@@ -111,7 +113,7 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 		}
 		if len(nodes) > 0 {
 			fmt.Fprintln(out)
-			cli.Row(out, "NODE", "STATE", "ADDRESS", "HTTP", "NOTE")
+			cli.Row(out, "NODE", "STATE", "ZONE", "ADDRESS", "HTTP", "NOTE")
 		}
 		for _, node := range nodes {
 			state := node.State
@@ -121,7 +123,7 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 			if node.DiskLow {
 				state += ", disk low"
 			}
-			cli.Row(out, node.Name, state, node.Address, node.HttpAddress, node.Note)
+			cli.Row(out, node.Name, state, cmp.Or(node.Zone, "-"), node.Address, node.HttpAddress, node.Note)
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// safeZones is how many zones it takes for a majority to outlive the loss of any one.
-const safeZones = 3
+// SafeZones is how many zones it takes for a majority to outlive the loss of any one.
+const SafeZones = 3
 
 // Machine returns the member's host. Members with the same host fail together.
 func (m Member) Machine() string { return pb.Machine(m.Address) }
@@ -62,7 +62,7 @@ func (c *Cluster) CheckPlace(m Member) error {
 			return err
 		}
 	}
-	if m.Zone == "" || len(c.Zones()) < safeZones {
+	if m.Zone == "" || len(c.Zones()) < SafeZones {
 		return nil
 	}
 	return c.checkMinority(m, "zone", Member.zone)

@@ -76,6 +76,24 @@ func TestADeadStoresShardsMove(t *testing.T) {
 	c.configure(&pb.Configure{RemoveNode: "s2"}).ok()
 }
 
+func TestShardsMoveOffAMachineThatTwoReplicasShare(t *testing.T) {
+	c := withStores(t, 6)
+	for i, beat := range c.beats[1:] {
+		beat.Node.Address = fmt.Sprintf("host-%d:%d", i/2, i)
+	}
+	c.follow(time.Minute)
+	same(t, c.layout(), "map[s1:6 s2:6 s3:6 s4:6 s5:6 s6:6] 0")
+	for _, shard := range c.follower.Config().Shards {
+		hosts := map[string]bool{}
+		for _, name := range shard.Replicas {
+			hosts[pb.Machine(c.follower.nodes[name].Address)] = true
+		}
+		same(t, len(hosts), 3)
+	}
+	c.configure(&pb.Configure{DrainNode: "s1"}).ok()
+	c.configure(&pb.Configure{DrainNode: "s2"}).is(pb.Response_INVALID)
+}
+
 func TestAStoreLeavesAfterItsSuccessorsHaveEverything(t *testing.T) {
 	c := withStores(t, 3)
 	c.configure(&pb.Configure{DrainNode: "s1"}).is(pb.Response_INVALID)

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+)
+
+type placedStatus struct {
+	Nodes  []struct{ Name, Zone string }
+	Shards []struct {
+		Replicas []struct{ Node, State string }
+	}
+}
+
+// shardsInZones counts the shards that are at rest with their replicas in this many zones.
+func (c *cluster) shardsInZones(zones int) (count int) {
+	status, zoneOf := decode[placedStatus](c.t, c.ok("status", "--json")), map[string]string{}
+	for _, node := range status.Nodes {
+		zoneOf[node.Name] = node.Zone
+	}
+	for _, shard := range status.Shards {
+		seen := map[string]bool{}
+		for _, replica := range shard.Replicas {
+			seen[zoneOf[replica.Node]] = true
+		}
+		if len(shard.Replicas) == 3 && len(seen) == zones {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAClusterThatIsGivenZonesMovesItsShardsAndOutlivesOne(t *testing.T) {
+	c := up(t, "--stores", "6", "--workers", "2")
+	var files []string
+	for i := range 100 {
+		files = append(files, fmt.Sprintf("d%d/f", i), fmt.Sprintf("%2000d", i))
+	}
+	c.put(files...)
+	c.ok("up", "--zones", "3")
+	eventually(t, "every shard is in three zones", func() bool { return c.shardsInZones(3) == 12 })
+
+	var lost []string
+	for _, node := range decode[placedStatus](t, c.ok("status", "--json")).Nodes {
+		if node.Zone == "zone-1" {
+			c.ok("node", "stop", "--kill", node.Name)
+			lost = append(lost, node.Name)
+		}
+	}
+	if want := []string{"sequencer-1", "store-1", "store-4", "gateway-1", "worker-1"}; !slices.Equal(lost, want) {
+		t.Fatalf("zone-1 had %v, want %v", lost, want)
+	}
+	c.sh(`for i in $(seq 0 99); do test $(cat d$i/f) = $i; seq 1000 > d$i/g; done`)
+	c.ok("verify")
+}
