@@ -14,6 +14,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -222,11 +223,7 @@ func mutationOf(file *uploaded, old *pb.Entry, oldHash []byte, now int64) *pb.Mu
 	if exists && old.Mode == file.mode && bytes.Equal(oldHash, body.Sha256) {
 		return nil
 	}
-	// Build tools that compare only sizes and whole seconds must still see a change.
-	mtime := max(now, old.GetMtimeNs()+1)
-	if exists && old.Size == file.size {
-		mtime = max(now, time.Unix(0, old.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano())
-	}
+	mtime := filetime.Replacing(now, old, file.size)
 	retypes := exists && (old.Mode^file.mode)&syscall.S_IFMT != 0
 	return &pb.Mutation{Op: pb.Mutation_PUT_FILE, Key: file.path, Creates: !exists, Retypes: retypes, Mode: file.mode, MtimeNs: mtime, Body: body}
 }

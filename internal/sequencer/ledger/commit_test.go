@@ -127,7 +127,6 @@ func TestEditsAreRebased(t *testing.T) {
 	second.submit(nil, set("b", 10), note).commits()
 	logged := c.ends["second"].Commit.Mutations
 	same(t, fmt.Sprint(logged[0].Edit.BaseVersion, logged[0].Edit.Splices[0].Offset, logged[1].Edit.Splices[0].Offset), "2 13 3")
-	same(t, logged[0].MtimeNs > c.ends["first"].Commit.Mutations[0].MtimeNs, true)
 	same(t, loser.submit(nil, set("a", 0)).is(pb.Response_CONFLICT).Stale[0].Key, keys.Entry("lock", "a"))
 	c.start("replace").submit(nil, put("news")).commits()
 	same(t, late.submit(nil, note).is(pb.Response_CONFLICT).Stale[0].Key, keys.Base("news"))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/cost"
@@ -35,8 +34,7 @@ type prepared struct {
 	content     hashchain.Content
 	loggedBytes int
 	cost        uint32
-	staged      bool  // some body is
-	earliestNs  int64 // of the files that it writes whole
+	staged      bool // some body is
 }
 
 func prepare(commit *pb.Commit) prepared {
@@ -45,11 +43,8 @@ func prepare(commit *pb.Commit) prepared {
 	if len(commit.Reads) <= keysAhead { // nearly all are listed
 		p.implied = slices.DeleteFunc(p.implied, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}
-	p.changed, p.earliestNs = p.changed[:len(p.changed):len(p.changed)], math.MaxInt64
+	p.changed = p.changed[:len(p.changed):len(p.changed)]
 	for _, m := range commit.Mutations {
-		if m.Op == pb.Mutation_PUT_FILE {
-			p.earliestNs = min(p.earliestNs, m.MtimeNs)
-		}
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
 		p.staged = p.staged || m.Body.GetSerial() != 0
 	}

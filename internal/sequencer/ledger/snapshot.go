@@ -22,13 +22,8 @@ type snapshot struct {
 	header         *pb.LedgerSnapshot
 	runs           []pb.RunSnapshot
 	dirs           map[string]int64
-	edited         map[string]editSnapshot
+	edited         map[string]edit.Snapshot
 	changed, ended *versionTable
-}
-
-type editSnapshot struct {
-	history edit.Snapshot
-	mtimeNs int64
 }
 
 // Snapshot captures the state as of Index. It copies only the run table and the directory counts.
@@ -44,7 +39,7 @@ func (s *State) Snapshot() io.WriterTo {
 	}
 	snap := &snapshot{
 		header: header, runs: make([]pb.RunSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
-		edited: make(map[string]editSnapshot, len(s.edited)), changed: s.changed.frozen(), ended: s.ended.frozen(),
+		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.frozen(), ended: s.ended.frozen(),
 	}
 	for r := range s.runs.all() {
 		var held *pb.Held
@@ -58,7 +53,7 @@ func (s *State) Snapshot() io.WriterTo {
 		})
 	}
 	for path, file := range s.edited {
-		snap.edited[path] = editSnapshot{file.history.Snapshot(), file.mtimeNs}
+		snap.edited[path] = file.Snapshot()
 	}
 	return snap
 }
@@ -84,8 +79,8 @@ func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.number(uint64(len(snap.edited)))
 	for _, path := range slices.Sorted(maps.Keys(snap.edited)) {
 		e.bytes([]byte(path))
-		e.number(uint64(snap.edited[path].mtimeNs))
-		e.bytes(snap.edited[path].history.Encode())
+		e.number(0) // up to release 0.3, the file's time
+		e.bytes(snap.edited[path].Encode())
 	}
 	for _, table := range []*versionTable{snap.changed, snap.ended} {
 		slots := table.sorted()
@@ -130,9 +125,10 @@ func Restore(r io.Reader) (*State, error) {
 		s.dirs[dir] = int64(d.number())
 	}
 	for range d.list {
-		path, file := string(d.bytes()), &editedFile{mtimeNs: int64(d.number())}
+		path, file := string(d.bytes()), &edit.History{}
+		d.number()
 		if encoded := d.bytes(); d.err == nil {
-			file.history, d.err = edit.Restore(encoded)
+			file, d.err = edit.Restore(encoded)
 		}
 		s.addEdited(path, file)
 	}

@@ -24,9 +24,9 @@ type State struct {
 
 	changed     *versionTable // key to version
 	feed        changeFeed
-	dirs        map[string]int64       // how many files and directories each directory has
-	edited      map[string]*editedFile // files whose recent edits a live attempt may have missed
-	editedFiles keyFilter              // their File keys, and perhaps more
+	dirs        map[string]int64         // how many files and directories each directory has
+	edited      map[string]*edit.History // files whose recent edits a live attempt may have missed
+	editedFiles keyFilter                // their File keys, and perhaps more
 
 	runs         runTable
 	ended        *versionTable // hash of a run's id to the index of its end
@@ -48,11 +48,6 @@ type State struct {
 	lines  prefetch.List
 }
 
-type editedFile struct {
-	history *edit.History
-	mtimeNs int64
-}
-
 // NewState returns the state of an empty log. Its shards have no replicas until stores have registered.
 func NewState(shards int) *State {
 	config := &pb.Config{Epoch: 1, Tenants: []*api.Tenant{{Name: api.DefaultTenant, Weight: 1}}}
@@ -67,7 +62,7 @@ func newState(config *pb.Config) *State {
 		marks:        &pb.Marks{},
 		changed:      &versionTable{},
 		dirs:         map[string]int64{},
-		edited:       map[string]*editedFile{},
+		edited:       map[string]*edit.History{},
 		runs:         newRunTable(),
 		ended:        &versionTable{},
 		reservations: reservation.NewTable(),
@@ -230,14 +225,13 @@ func (s *State) markChanged(changed []keys.Key) {
 func (s *State) applyEdit(m *pb.Mutation) {
 	file := s.edited[m.Key]
 	if file == nil {
-		file = &editedFile{history: &edit.History{}}
+		file = &edit.History{}
 		s.addEdited(m.Key, file)
 	}
-	file.history.Add(s.head, m.Edit)
-	file.mtimeNs = m.MtimeNs
+	file.Add(s.head, m.Edit)
 }
 
-func (s *State) addEdited(path string, file *editedFile) {
+func (s *State) addEdited(path string, file *edit.History) {
 	s.edited[path] = file
 	s.editedFiles.add(keys.File(path))
 }
@@ -254,10 +248,10 @@ func (s *State) applyMarks(marks *pb.Marks) {
 		s.editedFiles = keyFilter{}
 		for path, file := range s.edited {
 			// Without a history, an edit's base is taken to be current. With an emptied one, an old base conflicts.
-			if file.history.Version() <= marks.OldestFork {
+			if file.Version() <= marks.OldestFork {
 				delete(s.edited, path)
 			} else {
-				file.history.ForgetBelow(marks.ForgottenVersion)
+				file.ForgetBelow(marks.ForgottenVersion)
 				s.editedFiles.add(keys.File(path))
 			}
 		}

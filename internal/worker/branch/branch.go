@@ -162,7 +162,7 @@ func (b *Branch) clear() {
 	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
 	b.dropped, b.owedSearches, b.excused = nil, nil, nil
 	b.space.retained, b.space.values, b.space.names = 0, 0, 0
-	b.searches, b.space.searches = nil, 0
+	b.searches, b.space.searches, b.times = nil, 0, times{}
 	b.pause = pause{lastKey: b.world.Now()}
 }
 

@@ -47,7 +47,7 @@ func (b *Branch) inherit(from *Branch) error {
 	b.moveTo(from.version)
 	b.otherReads, b.otherNames = slices.Clone(from.otherReads), maps.Clone(from.otherNames)
 	b.readCount, b.pinned, b.leftOut = from.readCount, from.pinned, from.sealed.Ignored
-	b.excused, b.times.builds = map[string]bool{}, from.times.builds
+	b.excused = map[string]bool{}
 	for _, path := range from.sealed.Excused {
 		b.excused[path] = true
 	}
@@ -68,7 +68,8 @@ func (b *Branch) inherit(from *Branch) error {
 			b.set(e, nil, false)
 		}
 	}
-	for _, m := range from.sealed.Mutations {
+	// The files are written again now, in their order, as a checkout would write them.
+	for _, m := range slices.SortedStableFunc(slices.Values(from.sealed.Mutations), byTime) {
 		var err error
 		switch m.Op {
 		case pb.Mutation_DELETE_FILE:
@@ -82,15 +83,13 @@ func (b *Branch) inherit(from *Branch) error {
 			return err
 		}
 	}
-	b.times.lastWritten, b.times.latestNs = from.times.lastWritten, from.times.latestNs
 	return nil
 }
 
 func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {
 	e, old := b.paths[m.Key], from.paths[m.Key].file
-	f := &file{mode: old.mode, mtimeNs: old.mtimeNs, byEntry: old.byEntry}
+	f := &file{mode: old.mode, byEntry: old.byEntry}
 	b.set(e, f, false)
-	f.writtenNs = old.writtenNs
 	e.tracked, e.replaced, f.edit = true, from.paths[m.Key].replaced, m.Edit
 	if m.Edit == nil || old.draft != nil || old.origin.stored != e.base {
 		f.origin = origin{lent{sealedFile: sealedFile{from, old}}, m.Key, &pb.Entry{Kind: pb.Entry_FILE, Size: uint64(old.size())}}

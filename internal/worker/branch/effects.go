@@ -27,9 +27,6 @@ type Effects struct {
 	// LoggedBytes is the size of the paths, edits and values, and FileBytes that of the contents.
 	LoggedBytes, FileBytes int64
 
-	// Builds says that a file may have been built from others, so that its time matters.
-	Builds bool
-
 	// WritePrefixes are the tenant's, as they were when the changes were held against them.
 	WritePrefixes []string
 
@@ -83,9 +80,9 @@ func (b *Branch) Seal() (*Effects, error) {
 		}
 	}
 	s.gatherReads()
+	s.stampEffects()
 	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
 	effects.WritePrefixes = b.rules.Tenant.GetWritePrefixes()
-	effects.Builds = b.times.builds && len(effects.Contents)+len(effects.Merged) > 0
 	effects.LoggedBytes += b.space.values
 	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
 		return nil, err
@@ -164,7 +161,7 @@ func (s *sealer) settleRewrite(e *entry) error {
 	case change != nil:
 		s.spare(e)
 		s.effects.Merged = append(s.effects.Merged, e.path)
-		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change, MtimeNs: e.file.commitTime()})
+		s.effects.Mutations = append(s.effects.Mutations, &pb.Mutation{Op: pb.Mutation_EDIT_FILE, Key: e.path, Edit: change})
 		return s.account(e.path, change.SizeVT())
 	case e.file.mode == e.base.Mode && e.file.byEntry:
 		if same, err := s.sameContent(e.file, s.originOf(e)); same || err != nil {
@@ -216,7 +213,7 @@ func (s *sealer) editOf(e *entry) (*pb.Edit, error) {
 
 func (s *sealer) put(e *entry, creates bool) error {
 	f := e.file
-	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, MtimeNs: f.commitTime(), Body: &pb.Body{Size: uint64(f.size())}}
+	m := &pb.Mutation{Key: e.path, Creates: creates, Mode: f.mode, Body: &pb.Body{Size: uint64(f.size())}}
 	m.Retypes = !creates && (f.mode^e.base.Mode)&agent.ModeType != 0
 	content := Content{Mutation: m, Replaced: e.base}
 	if int64(len(f.own.memory)) == f.size() {

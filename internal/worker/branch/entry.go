@@ -62,6 +62,9 @@ type entry struct {
 	// The entries directly under it whose names the branch added or removed, or that lead to such entries.
 	children map[string]*entry
 	mtimeNs  int64 // when the branch last changed a directory's names
+	shownNs  int64 // the time that was shown for the committed file; zero if none was
+	// The branch has moved to a version at which the file is no longer the one that it showed.
+	updated bool
 }
 
 var (
@@ -299,7 +302,7 @@ func (b *Branch) originOf(e *entry) origin { return origin{b.snapshot, e.path, e
 // fileOf returns the file at an entry that has one.
 func (b *Branch) fileOf(e *entry) *file {
 	if e.file == nil {
-		e.file = &file{entry: e, mode: e.base.Mode, mtimeNs: e.base.MtimeNs, origin: b.originOf(e)}
+		e.file = &file{entry: e, mode: e.base.Mode, origin: b.originOf(e)}
 	}
 	return e.file
 }
@@ -309,15 +312,15 @@ func (b *Branch) info(e *entry) (agent.Info, error) {
 	case e.isDir():
 		return agent.Info{Mode: agent.ModeDir | 0o755, MtimeNs: max(b.started, e.mtimeNs)}, nil
 	case e.file != nil && e.changed:
-		return e.file.info(), nil
+		return b.fileInfo(e.file), nil
 	case e.isFile():
-		return storedInfo(e.base), nil
+		return storedInfo(e.base, b.committedTime(e)), nil
 	}
 	return agent.Info{}, syscall.ENOENT
 }
 
-func storedInfo(file *pb.Entry) agent.Info {
-	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: file.MtimeNs}
+func storedInfo(file *pb.Entry, mtimeNs int64) agent.Info {
+	return agent.Info{Mode: file.Mode, Size: int64(file.Size), MtimeNs: mtimeNs}
 }
 
 // names returns what is directly under a path, hidden names included, and records the read.

@@ -25,7 +25,8 @@ type file struct {
 
 	mode      uint32
 	writtenNs int64 // when the branch last changed or moved it; zero if it has not
-	mtimeNs   int64 // the origin's time, or one that the agent set; zero if it follows writtenNs
+	mtimeNs   int64 // a time that the agent set or kept; zero if there is none
+	ownTime   bool  // the branch has given it a time, by more than a chmod
 
 	origin origin
 	own    buffer
@@ -57,22 +58,18 @@ func (f *file) size() int64 {
 
 func (f *file) isLink() bool { return f.mode&agent.ModeType == agent.ModeLink }
 
-func (f *file) info() agent.Info {
-	info := agent.Info{Mode: f.mode, Size: f.size(), MtimeNs: f.mtimeNs}
-	if info.MtimeNs == 0 {
-		info.MtimeNs = f.commitTime()
-	}
-	return info
+func (b *Branch) fileInfo(f *file) agent.Info {
+	return agent.Info{Mode: f.mode, Size: f.size(), MtimeNs: b.timeOf(f)}
 }
 
 // touch records that the branch changed a file's content.
 func (b *Branch) touch(f *file) {
-	f.mtimeNs = 0
+	f.mtimeNs, f.ownTime = 0, true
 	b.markChanged(f)
 }
 
 func (b *Branch) markChanged(f *file) {
-	f.writtenNs = b.times.stamp(f, b.world.Now())
+	b.stamp(f)
 	f.edit = nil
 	if f.entry != nil {
 		f.entry.changed = true

@@ -24,10 +24,11 @@ func (f FS) Forecast(path string) *Forecast {
 		return nil
 	}
 	found := b.atHand(path)
-	if found.GetKind() != pb.Entry_FILE || !found.HasContent {
+	if found.GetKind() != pb.Entry_FILE || !found.HasContent || b.paths[path] != nil && b.paths[path].updated {
 		return nil
 	}
-	return &Forecast{storedInfo(found), found.Content, path, b.version, found}
+	info := storedInfo(found, b.times.Committed(found.Version, found.MtimeNs))
+	return &Forecast{info, found.Content, path, b.version, found}
 }
 
 // Confirm is a Stat whose answer is ready. If the forecast still holds, it calls tell and records the read.
@@ -40,6 +41,7 @@ func (f FS) Confirm(forecast *Forecast, tell func()) bool {
 	}
 	tell()
 	b.learn(forecast.path, forecast.found, excusable)
+	b.paths[forecast.path].shownNs = forecast.Info.MtimeNs
 	delete(b.ahead, forecast.path)
 	delete(b.owed, forecast.path)
 	return true

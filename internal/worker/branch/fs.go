@@ -28,7 +28,6 @@ func (f FS) Stat(path string) (agent.Info, error) {
 		if err != nil {
 			return agent.Info{}, err
 		}
-		f.Branch.times.noteShown(e)
 		return f.Branch.info(e)
 	})
 }
@@ -45,7 +44,6 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 		if err != nil {
 			return err
 		}
-		f.Branch.times.noteShown(found.entry)
 		return body(found)
 	})
 }
@@ -68,7 +66,7 @@ func (f FS) Restat(path string) (agent.Info, error) {
 		if err != nil {
 			return agent.Info{}, err
 		}
-		return found.info(), nil
+		return b.fileInfo(found), nil
 	})
 }
 
@@ -124,7 +122,7 @@ func (f FS) Truncate(path string, size int64) error {
 // setAttribute changes a file's metadata. Directories keep none.
 func (f FS) setAttribute(verb, path string, change func(*file)) error {
 	err := f.withFile(verb, path, func(found *file) error {
-		found.mtimeNs = found.info().MtimeNs
+		found.mtimeNs = f.Branch.timeOf(found)
 		change(found)
 		f.Branch.markChanged(found)
 		return nil
@@ -146,7 +144,7 @@ func (f FS) Chmod(path string, permissions uint32) error {
 
 // SetMtime sets a file's modification time, as this branch sees it. On a directory it does nothing.
 func (f FS) SetMtime(path string, mtimeNs int64) error {
-	return f.setAttribute("touch", path, func(found *file) { found.mtimeNs = max(1, mtimeNs) })
+	return f.setAttribute("touch", path, func(found *file) { found.mtimeNs, found.ownTime = max(1, mtimeNs), true })
 }
 
 // add runs body at a path where nothing is yet, and describes what it leaves there.
@@ -270,7 +268,7 @@ type Handle struct {
 
 // Stat describes the file.
 func (h *Handle) Stat() (agent.Info, error) {
-	return call(h.branch, nil, "stat", h.path, func() (agent.Info, error) { return h.file.info(), nil })
+	return call(h.branch, nil, "stat", h.path, func() (agent.Info, error) { return h.branch.fileInfo(h.file), nil })
 }
 
 // ReadAt reads part of the file. A short count means its end.

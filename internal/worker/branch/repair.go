@@ -275,7 +275,8 @@ func (r *repair) forget(e *entry) {
 	if e.dirRead {
 		r.readCount--
 	}
-	*e = entry{path: e.path, listing: e.listing, namesRead: e.namesRead}
+	updated := !e.changed && (e.updated || e.shownNs != 0)
+	*e = entry{path: e.path, listing: e.listing, namesRead: e.namesRead, updated: updated}
 	r.notice(e.path)
 }
 

@@ -239,7 +239,7 @@ func (b *Branch) tryOwn(result *recordedSearch, e *entry) (agent.Hit, error) {
 	}
 	stored := rootDir
 	if e.file != nil {
-		info := e.file.info()
+		info := b.fileInfo(e.file)
 		stored = &pb.Entry{Kind: pb.Entry_FILE, Mode: info.Mode, Size: uint64(info.Size), MtimeNs: info.MtimeNs}
 	}
 	p := ownPath{e.path, search.KindOf(stored)}

@@ -2,70 +2,96 @@ package branch
 
 import (
 	"cmp"
-	"time"
+	"slices"
+
+	"github.com/branchyard/branchyard/internal/workspace/filetime"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// Build tools ask two things of a file's time. An equal size and time must mean equal content, and some count in whole
-// seconds, so a quick rewrite of the same size is stamped with the next second. And a later write must have a later time,
-// whichever file it is to. So a branch's later writes follow that stamp, and its commit waits until the stamp is past.
-//
-// That would hold a busy file to one commit a second, so it is done only where one file can have been built from
-// another: in a branch whose mount has shown several. Any other file may run ahead of the clock, as may one in which edits merge at once.
-
-const mostFraction = 100 * time.Millisecond
-
-// times is what a branch knows of the order of its writes.
+// times is what a branch knows of the times that it has shown. Package filetime has the rules.
 type times struct {
+	filetime.View
+	// lastWritten is the only file whose time may still move to the next second.
 	lastWritten *file
-	latestNs    int64 // of the writes before that one
-	firstShown  string
-	builds      bool // the mount has shown more than one file
 }
 
-func (t *times) noteShown(e *entry) {
-	if e.wasFile() {
-		t.firstShown = cmp.Or(t.firstShown, e.path)
-		t.builds = t.builds || e.path != t.firstShown
+// stamp gives a file the time of a write.
+func (b *Branch) stamp(f *file) {
+	if last := b.times.lastWritten; last != nil && last != f {
+		b.settleTime(last)
+	}
+	b.times.lastWritten = f
+	f.writtenNs = b.times.Write(b.world.Now().UnixNano(), b.version)
+}
+
+// settleTime moves the last write past the file that it replaces. That depends on its size, so it is put off until
+// the time is shown or another file is written.
+func (b *Branch) settleTime(f *file) {
+	if f != b.times.lastWritten || f.entry == nil || f.mtimeNs != 0 {
+		return
+	}
+	if ns := filetime.Replacing(f.writtenNs, f.entry.base, uint64(f.size())); ns != f.writtenNs {
+		f.writtenNs = b.times.Advance(b.world.Now().UnixNano(), ns)
 	}
 }
 
-// stamp returns the time of a write to a file.
-func (t *times) stamp(f *file, now time.Time) int64 {
-	if last := t.lastWritten; last != nil {
-		t.latestNs = max(t.latestNs, last.writtenNs)
-		if shown := last.commitTime(); t.builds && last != f && isNear(shown, now) {
-			t.latestNs = max(t.latestNs, shown)
-		}
-	}
-	t.lastWritten = f
-	return max(now.UnixNano(), t.latestNs+1, f.writtenNs+1)
-}
-
-// isNear reports whether a time is not ahead of the clock by more than one rewrite puts it.
-func isNear(ns int64, now time.Time) bool { return ns <= now.Add(time.Second+mostFraction).UnixNano() }
-
-// commitTime is the time that the file is committed with. It is later than the time of the file that it
-// replaces, whatever the clocks or the agent say, and in a later second if the size is the same.
-func (f *file) commitTime() int64 {
-	if f.entry == nil || !f.entry.wasFile() {
+// timeOf returns the time to show for a file.
+func (b *Branch) timeOf(f *file) int64 {
+	switch {
+	case f.mtimeNs != 0:
+		return f.mtimeNs
+	case f.writtenNs != 0:
+		b.settleTime(f)
 		return f.writtenNs
+	case f.entry != nil:
+		return b.committedTime(f.entry)
 	}
-	base := f.entry.base
-	// The fraction tells this write from others of its size, in this branch and in those that share its cache.
-	fraction := f.writtenNs / 1000 % int64(mostFraction)
-	earliest := base.MtimeNs + 1 + fraction%int64(100*time.Microsecond) // so little that a busy file does not run ahead by it
-	if int64(base.Size) == f.size() {
-		earliest = time.Unix(0, base.MtimeNs).Truncate(time.Second).Add(time.Second).UnixNano() + fraction
-	}
-	return max(f.writtenNs, earliest)
+	return b.times.Committed(f.origin.stored.GetVersion(), f.origin.stored.GetMtimeNs()) // it is open, and has no path
 }
 
-// Lead returns how long the commit has to wait, so that whatever is written after it has a later time.
-func (e *Effects) Lead(now time.Time) (lead time.Duration) {
-	for _, m := range e.Mutations {
-		if e.Builds && isNear(m.MtimeNs, now) {
-			lead = max(lead, time.Unix(0, m.MtimeNs).Sub(now))
+// committedTime returns the time to show for the committed file at an entry.
+func (b *Branch) committedTime(e *entry) int64 {
+	switch {
+	case e.shownNs != 0:
+	case e.updated:
+		// The branch may have built something from the old content, so the new one counts as written now.
+		b.stamp(&file{})
+		e.shownNs = b.times.lastWritten.writtenNs
+	default:
+		e.shownNs = b.times.Committed(e.base.Version, e.base.MtimeNs)
+	}
+	return e.shownNs
+}
+
+// inTimeOrder returns the indexes of some entries: those of directories first, and then of files from oldest to newest.
+func (b *Branch) inTimeOrder(entries []*entry) []int {
+	order, times := make([]int, len(entries)), make([]int64, len(entries))
+	for i, e := range entries {
+		if order[i] = i; e.isFile() {
+			times[i] = b.timeOf(b.fileOf(e))
 		}
 	}
-	return lead
+	slices.SortStableFunc(order, func(i, j int) int { return cmp.Compare(times[i], times[j]) })
+	return order
 }
+
+// stampEffects gives the written files the times that they are stored with: from now on, a nanosecond apart,
+// in the order of their writes.
+func (s *sealer) stampEffects() {
+	now := s.world.Now().UnixNano()
+	first := now
+	var written []*pb.Mutation
+	for _, m := range s.effects.Mutations {
+		if m.Op == pb.Mutation_PUT_FILE || m.Op == pb.Mutation_EDIT_FILE {
+			e := s.paths[m.Key]
+			first = max(first, filetime.Replacing(now, e.base, uint64(e.file.size())))
+			m.MtimeNs, written = e.file.writtenNs, append(written, m)
+		}
+	}
+	slices.SortStableFunc(written, byTime)
+	for i, m := range written {
+		m.MtimeNs = first + int64(i)
+	}
+}
+
+func byTime(a, b *pb.Mutation) int { return cmp.Compare(a.MtimeNs, b.MtimeNs) }

@@ -205,8 +205,8 @@ func (b *Branch) rename(source, target *entry) error {
 			return err
 		}
 	}
-	for i, e := range sources {
-		if e.isDir() {
+	for _, i := range b.inTimeOrder(sources) {
+		if e := sources[i]; e.isDir() {
 			b.set(targets[i], nil, true)
 			b.set(e, nil, false)
 		} else {
@@ -218,11 +218,15 @@ func (b *Branch) rename(source, target *entry) error {
 
 func (b *Branch) move(source, target *entry) {
 	f := b.fileOf(source)
-	f.mtimeNs = f.info().MtimeNs
-	written := f.writtenNs
+	// Another committed file may have had this one's time at the target, so it gets a new one. The time of a write
+	// is the file's alone, and stays, so that a rename does not change the order of writes.
+	written, last := f.writtenNs, b.times.lastWritten
+	if !f.ownTime {
+		f.mtimeNs, written = 0, 0
+	}
 	target = b.set(target, f, false)
-	if written != 0 { // a rename does not change the order in which files were written
-		f.writtenNs = written
+	if f.ownTime = true; written != 0 && f != last {
+		f.writtenNs, b.times.lastWritten = written, nil
 	}
 	if source.wasFile() || source.tracked {
 		if target.tracked, target.origin = true, source.origin; !source.tracked {

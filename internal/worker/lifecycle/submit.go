@@ -50,12 +50,6 @@ func (s *session) submit(staged func()) error {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}
 
-	if start := s.host.Clock.Now(); effects.Lead(start) > 0 {
-		if err := s.machine.ScriptClock(s.ctx).Sleep(effects.Lead(start)); err != nil {
-			return err
-		}
-		s.waitedSince(start)
-	}
 	rest, err := s.logChunks(effects)
 	if err != nil {
 		return err
@@ -70,7 +64,7 @@ func (s *session) submit(staged func()) error {
 	}
 	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
-	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt, Builds: effects.Builds}
+	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
 	if submit.OwnMailboxes = effects.OwnMailboxes; !s.request.Operator || s.spec.Apply != nil {
 		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
 	}

@@ -1559,9 +1559,7 @@ type Submit struct {
 	// Set if the commit has searches.
 	Searched *Searched `protobuf:"bytes,20,opt,name=searched,proto3" json:"searched,omitempty"`
 	// Unset if the run has the operator's rights.
-	Permit *Permit `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
-	// Some file may have been built from others.
-	Builds        bool `protobuf:"varint,61,opt,name=builds,proto3" json:"builds,omitempty"`
+	Permit        *Permit `protobuf:"bytes,60,opt,name=permit,proto3" json:"permit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1643,13 +1641,6 @@ func (x *Submit) GetPermit() *Permit {
 		return x.Permit
 	}
 	return nil
-}
-
-func (x *Submit) GetBuilds() bool {
-	if x != nil {
-		return x.Builds
-	}
-	return false
 }
 
 // A Permit says which of its tenant's limits a commit has been held to. The leader compares them with those in force.
@@ -2915,7 +2906,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"StageProof\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
-	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\x83\x03\n" +
+	"\fincarnations\x18\x02 \x03(\x06R\fincarnations\"\xf1\x02\n" +
 	"\x06Submit\x122\n" +
 	"\x06commit\x18\x01 \x01(\v2\x1a.branchyard.cluster.CommitR\x06commit\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
@@ -2923,8 +2914,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\x12#\n" +
 	"\rown_mailboxes\x18\x05 \x03(\tR\fownMailboxes\x128\n" +
 	"\bsearched\x18\x14 \x01(\v2\x1c.branchyard.cluster.SearchedR\bsearched\x122\n" +
-	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permit\x12\x16\n" +
-	"\x06builds\x18= \x01(\bR\x06builds\"n\n" +
+	"\x06permit\x18< \x01(\v2\x1a.branchyard.cluster.PermitR\x06permitJ\x04\b=\x10>\"n\n" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +

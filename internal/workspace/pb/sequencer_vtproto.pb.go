@@ -553,7 +553,6 @@ func (m *Submit) CloneVT() *Submit {
 	r.Output = m.Output.CloneVT()
 	r.Searched = m.Searched.CloneVT()
 	r.Permit = m.Permit.CloneVT()
-	r.Builds = m.Builds
 	if rhs := m.Receipt; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Receipt }); ok {
 			r.Receipt = vtpb.CloneVT()
@@ -2038,9 +2037,6 @@ func (this *Submit) EqualVT(that *Submit) bool {
 		return false
 	}
 	if !this.Permit.EqualVT(that.Permit) {
-		return false
-	}
-	if this.Builds != that.Builds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4159,18 +4155,6 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Builds {
-		i--
-		if m.Builds {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.Permit != nil {
 		size, err := m.Permit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6035,9 +6019,6 @@ func (m *Submit) SizeVT() (n int) {
 	if m.Permit != nil {
 		l = m.Permit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Builds {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10204,26 +10185,6 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Builds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16502,26 +16463,6 @@ func (m *Submit) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 61:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Builds", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Builds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -125,7 +125,9 @@ func (m *Mount) Rename(_ <-chan struct{}, in *fuse.RenameIn, fromName, toName st
 		if err := m.displace(to, toName, func(target string) error { return to.fs.Rename(source, target) }); err != nil {
 			return err
 		}
-		m.nodes.move(from.node, fromName, to.node, toName)
+		for _, file := range m.nodes.move(from.node, fromName, to.node, toName) {
+			m.kernel.dropAttributes(file) // its time may have changed with its path
+		}
 		m.nodes.touch(from.node)
 		return nil
 	})

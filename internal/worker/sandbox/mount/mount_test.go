@@ -162,6 +162,7 @@ func TestPrograms(t *testing.T) {
 		{"modes", "", `printf '#!/bin/sh\necho ran' >s; test -x s || echo no; chmod 750 s; ./s; stat -c '%a %U' s`, "no ran 750 agent"},
 		{"links", "", `ln -s d/b l; cat l; readlink l; ln a hard 2>/dev/null || echo refused`, "beta d/b refused"},
 		{"times", "", `m=$(stat -c %y a d); echo omega >a; touch d/n; test "$m" != "$(stat -c %y a d)"; touch -d @5 a; stat -c %Y a`, "5"},
+		{"times through renames", "", `stat -c %.9Y a d/b d/e/c >/tmp/t; mv a f; mv d x; stat -c %.9Y f x/b x/e/c | grep -vcFf /tmp/t`, "3"},
 		{"directories", "", `mkdir -p m/n; rmdir m 2>/dev/null || echo full; rm -r m d; ls`, "full a"},
 		{"large directory", "", `mkdir m; cd m; seq 1500 | xargs touch; ls | wc -l; cd ..; find m -delete; ls`, "1500 a d"},
 		{"large file", "", `seq 400000 >/tmp/f; cp /tmp/f f; sync f; cmp f /tmp/f; dd if=f iflag=nocache count=0 status=none; cmp f /tmp/f`, ""},

@@ -21,6 +21,11 @@ func (c *connection) tryDropContent(n *node) error {
 	return c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID()})
 }
 
+// dropAttributes leaves the pages. It waits for no request, so it may be sent while one is being answered.
+func (c *connection) dropAttributes(n *node) {
+	_ = c.notify(fuse.NOTIFY_INVAL_INODE, fuse.NotifyInvalInodeOut{Ino: n.kernelID(), Off: -1})
+}
+
 // storeContent fills the kernel's cache of a file from an offset, and raises its size to cover that.
 func (c *connection) storeContent(n *node, offset int64, content, padding []byte) {
 	size := len(content) + len(padding)

@@ -146,13 +146,27 @@ func (t *tree) remove(dir *node, name string, handle *branch.Handle) {
 	}
 }
 
-func (t *tree) move(from *node, fromName string, to *node, toName string) {
+// move renames a node, and returns the files and links at or under it that the kernel knows.
+func (t *tree) move(from *node, fromName string, to *node, toName string) []*node {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	from.noteAbsent(fromName)
-	if n := from.detach(fromName); n != nil {
-		to.attach(toName, n)
+	n := from.detach(fromName)
+	if n == nil {
+		return nil
 	}
+	to.attach(toName, n)
+	return n.appendKnownFiles(nil)
+}
+
+func (n *node) appendKnownFiles(files []*node) []*node {
+	if n.kind != agent.ModeDir && n.references > 0 {
+		files = append(files, n)
+	}
+	for _, child := range n.children {
+		files = child.appendKnownFiles(files)
+	}
+	return files
 }
 
 func (t *tree) childNames(dir *node) []string {

@@ -1,0 +1,116 @@
+package filetime
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const start = 1_800_000_000 * second
+
+type testFile struct {
+	version       uint64
+	stored, shown int64
+}
+
+// history returns the files of some commits in order. Their clocks are up to skew apart, and some run ahead.
+func history(random *rand.Rand, commits int, gap, skew int64) (files []testFile, end int64) {
+	end = start
+	for version := range uint64(commits) {
+		end += 1 + random.Int64N(2*gap)
+		stored := end - random.Int64N(skew)
+		if random.IntN(10) == 0 {
+			stored += random.Int64N(maxLead)
+		}
+		for rank := range 1 + random.Int64N(4) {
+			files = append(files, testFile{version: version + 1, stored: stored + rank})
+		}
+	}
+	return files, end
+}
+
+func TestAViewShowsTheOrderOfCommitsWhateverTheirClocksSaid(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		gap := []int64{25_000, 1e6, second}[seed%3]
+		files, now := history(random, 300, gap, []int64{1e6, 5 * second}[seed%2])
+		var view View
+		var writes []int64
+		version := uint64(1 + random.IntN(300)) // the branch advances to the rest
+		for _, i := range random.Perm(len(files)) {
+			if now += 1000; random.IntN(100) == 0 {
+				writes = append(writes, view.Write(now, version))
+			}
+			version = max(version, files[i].version)
+			files[i].shown = view.Committed(files[i].version, files[i].stored)
+		}
+		var times []int64
+		for _, f := range files {
+			times = append(times, f.shown)
+		}
+		times = append(times, writes...)
+		for i := 1; i < len(times); i++ {
+			if times[i] <= times[i-1] {
+				t.Fatalf("seed %d: time %d of %d is %d ns after the one before", seed, i, len(times), times[i]-times[i-1])
+			}
+		}
+	}
+}
+
+func TestTimesThatAgreeWithTheOrderAreShownAsStored(t *testing.T) {
+	var view View
+	now := start + 1000*second
+	if got := view.Write(now, 1000); got != now {
+		t.Errorf("a write is %v ahead", time.Duration(got-now))
+	}
+	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(3000) {
+		stored := start + int64(i/3)*second + int64(i%3)
+		if got := view.Committed(uint64(1+i/3), stored); got != stored {
+			t.Fatalf("file %d was moved by %v", i, time.Duration(got-stored))
+		}
+	}
+}
+
+func TestAFileThatChangedAfterABuildIsNewerThanIt(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		files, now := history(random, 200, 1e6, 5*second)
+		builds := []Build{{50, start + 60e6}, {120, start + 130e6}, {121, start + 131e6}}
+		var view View
+		view.Follow(builds)
+		view.Write(now, 200)
+		for _, i := range random.Perm(len(files)) {
+			files[i].shown = view.Committed(files[i].version, files[i].stored)
+			for _, build := range builds {
+				if changed := files[i].version >= build.Version; changed != (files[i].shown > build.EndedNs) {
+					t.Fatalf("seed %d: %+v against %+v", seed, files[i], build)
+				}
+			}
+		}
+		if !slices.IsSortedFunc(files, func(a, b testFile) int { return cmp.Compare(a.shown, b.shown) }) {
+			t.Fatalf("seed %d: the files are out of order", seed)
+		}
+	}
+}
+
+func TestQuickRewritesGetLaterTimesAndStayNearTheClock(t *testing.T) {
+	old, now := &pb.Entry{Kind: pb.Entry_FILE, Size: 5, MtimeNs: start}, start
+	for n := range 100_000 {
+		now += 1_000_003
+		next := Replacing(now, old, 5)
+		if next <= old.MtimeNs || next > now+maxLead+second || n < 59 && next/second == old.MtimeNs/second {
+			t.Fatalf("rewrite %d at %d went from %d to %d", n, now, old.MtimeNs, next)
+		}
+		if Replacing(now+1, old, 5) == next {
+			t.Fatalf("two rewrites of one file both got %d", next)
+		}
+		old.MtimeNs = next
+	}
+	if old.MtimeNs = now + 1000*maxLead; Replacing(now, old, 5) != now {
+		t.Error("a rewrite followed a wrong clock")
+	}
+}
