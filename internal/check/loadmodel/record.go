@@ -25,7 +25,7 @@ const (
 
 // A recorder writes down every call for the sequencer's BenchmarkDecidingThread. A request with no call stands for the
 // end of a tick, and has the head as its fence. It adds what costs a real leader time and decides nothing in the model:
-// many workers and their heartbeats, checks, receipts, bodies and output.
+// many workers and their heartbeats, the checks of doomed attempts, receipts, bodies and output.
 type recorder struct {
 	out   *bufio.Writer
 	ticks int
@@ -75,7 +75,6 @@ func (r *recorder) note(w *world, request *pb.Request) {
 		retry.Conflicts[0].Run = "the winner's id"
 		check(retry.Conflicts[0].Version-min(1, retry.Conflicts[0].Version), retry.Footprint.GetReads()) // it was invalidated
 	} else if submit := request.GetSubmit(); submit != nil && submit.Output == nil {
-		check(submit.Commit.Fork, submit.Commit.Reads) // before the reads that follow its thinking
 		submit.Receipt, submit.Output = &api.Receipt{CpuUs: 9000, WaitedUs: 300}, &pb.Body{Size: 32, Inline: make([]byte, 32), Sha256: make([]byte, sha256.Size)}
 		for _, m := range submit.Commit.Mutations {
 			if m.Body != nil {
