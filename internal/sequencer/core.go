@@ -25,6 +25,8 @@ type Host interface {
 	Reply([]ledger.Reply)
 	// Beside runs work now or on another thread. wait returns when it is done.
 	Beside(work func()) (wait func())
+	// Later runs work on another thread, and then done on the core's. Unlike that of Go, the work waits for no disk.
+	Later(work, done func())
 }
 
 // Config describes one life of a sequencer.
@@ -35,9 +37,10 @@ type Config struct {
 	// Bootstrap lets a sequencer with an empty disk found the cluster.
 	Bootstrap bool
 	// Life is random, not zero, and new at each start.
-	Life   uint64
-	Shards int
-	Ledger ledger.Options
+	Life     uint64
+	Shards   int
+	Ledger   ledger.Options
+	Pipeline Pipeline
 
 	FS  vfs.FS
 	Dir string
@@ -138,7 +141,10 @@ func (c *Core) Advance(now time.Time) {
 		c.follow(now)
 	}
 	if c.term != nil {
-		c.flush(now)
+		c.decide(now)
+		c.index()
+		c.seal()
+		c.propose()
 	}
 	c.compact()
 	c.group.Advance()

@@ -27,7 +27,8 @@ type replica struct {
 	trimBelow uint64
 	replaying bool
 	warm      bool
-	rested    bool // no tick has come since it last caught up
+	rested    bool   // no tick has come since it last caught up
+	indexed   func() // waits for the last job of indexing, if there was one
 }
 
 // follow keeps the replica up with the log, and starts a term once an elected node has applied all of it.
@@ -45,8 +46,7 @@ func (c *Core) follow(now time.Time) {
 			c.startReplay()
 		}
 	} else if number != 0 && r.index == c.group.Last() {
-		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger), encoder: &encoder{beside: c.config.Host.Beside}}
-		c.term.leader.Logged = c.term.encoder.begin
+		c.term = &term{number: number, leader: ledger.NewLeader(r.state, now, c.config.Ledger)}
 		c.group.Confirm() // sends heartbeats, for the pulse to repeat if the very first call is a long one
 		c.config.Logger.Info("leading", "term", number, "head", r.state.Head())
 	}
@@ -60,7 +60,7 @@ func (c *Core) startReplay() {
 		if restoring {
 			return next.restore(c.log)
 		}
-		logged, err = next.replay(c.log, through)
+		logged, err = next.replay(c.log, through, c.config.Pipeline, c.config.Host.Beside)
 		return err
 	}, func() {
 		if restoring {
@@ -87,26 +87,87 @@ func (r *replica) restore(log *wal.Log) error {
 }
 
 // replay applies some of the entries up to through, and returns their cost.
-func (r *replica) replay(log *wal.Log, through uint64) (logged int, err error) {
+func (r *replica) replay(log *wal.Log, through uint64, pipeline Pipeline, beside besideFunc) (logged int, err error) {
 	entries, err := log.Entries(r.index+1, through, replayBytes)
 	if errors.Is(err, wal.ErrTrimmed) {
 		*r = replica{} // a snapshot from the leader replaced them
 		return 0, nil
+	} else if err != nil {
+		return 0, err
 	}
+	return r.apply(entries, pipeline, beside)
+}
+
+type besideFunc = func(work func()) (wait func())
+
+// apply has other threads decode the entries and index their changes.
+func (r *replica) apply(entries []*raftpb.Entry, pipeline Pipeline, beside besideFunc) (logged int, err error) {
+	for _, p := range startDecoding(entries, pipeline.DecodeBytes, beside) {
+		p.wait()
+		if p.err != nil {
+			return 0, p.err
+		}
+		for _, replay := range p.replays {
+			r.state.Replay(replay)
+		}
+		r.index, logged = p.last, logged+p.cost
+		if r.state.Unindexed() > pipeline.IndexChanges {
+			r.startIndexing(beside)
+		}
+	}
+	r.trimBelow = r.state.TrimBelow()
+	return logged, nil
+}
+
+func (r *replica) startIndexing(beside besideFunc) {
+	if r.indexed != nil {
+		r.indexed()
+	}
+	r.state.HandOver()
+	r.indexed = beside(r.state.KeyIndex().CatchUp)
+}
+
+// A part is some entries in a row, which one thread decodes. Its other fields are set once wait has returned.
+type part struct {
+	wait    func()
+	replays []ledger.Replay
+	last    uint64
+	cost    int
+	err     error
+}
+
+// startDecoding cuts entries into parts of about so many bytes. Fewer bytes in all are decoded when they are waited for.
+func startDecoding(entries []*raftpb.Entry, partBytes int, beside besideFunc) (parts []*part) {
+	first, size := 0, 0
+	for i, entry := range entries {
+		size += len(entry.Data)
+		if size < partBytes && i < len(entries)-1 {
+			continue
+		}
+		p, group := &part{}, entries[first:i+1]
+		p.wait = func() { p.decode(group) }
+		if size >= partBytes || len(parts) > 0 {
+			p.wait = beside(p.wait)
+		}
+		parts, first, size = append(parts, p), i+1, 0
+	}
+	return parts
+}
+
+func (p *part) decode(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		r.index = entry.GetIndex()
+		p.last = entry.GetIndex()
 		if !holdsBatch(entry) {
 			continue
 		}
 		batch := new(pb.Batch)
 		if err := batch.UnmarshalVT(entry.Data); err != nil {
-			return 0, fmt.Errorf("decoding committed entry %d: %w", r.index, err)
+			p.err = fmt.Errorf("decoding committed entry %d: %w", p.last, err)
+			return
 		}
-		r.state.Apply(r.index, batch)
-		logged += logCost(entry.Data)
+		p.replays = append(p.replays, ledger.NewReplay(p.last, batch))
+		p.cost += logCost(entry.Data)
 	}
-	r.trimBelow = r.state.TrimBelow()
-	return logged, err
 }
 
 func holdsBatch(entry *raftpb.Entry) bool {

@@ -1,13 +1,14 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 )
 
-// A leader decides ahead of replication, so each flush of the ledger is a flight: its replies are held
+// A leader decides ahead of replication, so each round of deciding is a flight: its replies are held
 // until it lands. A flight with a batch lands when that entry commits in this term. One without lands when
 // a quorum confirms that this node still leads, and the flights before it have landed. Either proves that no
 // other leader had committed anything when the calls arrived.
@@ -25,12 +26,16 @@ const (
 
 // term is one spell of leadership.
 type term struct {
-	number    uint64
-	leader    *ledger.Leader
-	encoder   *encoder
-	flights   []flight
-	bytes     int
-	flushedAt time.Time
+	number uint64
+	leader *ledger.Leader
+
+	flights []*flight // that have not landed
+	// The last of those: some that wait to be proposed, some that the sealer has, and some that wait for it.
+	sealed, unsealed  []*flight
+	sealing, indexing bool
+
+	bytes     int // proposed, and not landed
+	decidedAt time.Time
 	landed    position // of the last reply that a flight carried; zero before the first
 }
 
@@ -38,36 +43,58 @@ type term struct {
 type position struct{ index, head, configEpoch uint64 }
 
 type flight struct {
-	index    uint64 // of its batch, or else of the entry before it
-	ticket   uint64 // for a flight with no batch
-	bytes    int
-	replies  []ledger.Reply
+	index    uint64   // of its batch, or else of the entry before it
+	ticket   uint64   // for a flight with no batch
 	snapshot *capture // the state as of index, if a snapshot was due
+	proposed bool
+
+	// The sealer owns these while it has the flight.
+	decided *ledger.Decided
+	data    []byte
 }
 
-func (c *Core) flush(now time.Time) {
+func (c *Core) decide(now time.Time) {
 	t := c.term
+	if !t.leader.Pending() || !c.group.CanClaim() || c.replica.state.Unindexed() >= maxUnindexed {
+		return
+	}
 	// The clock may have been set back, and that must not hold up flights.
-	if !t.leader.Pending() || !c.group.CanPropose() || len(t.flights) >= maxFlights || t.bytes >= maxFlightBytes ||
-		len(t.flights) > 0 && now.Sub(t.flushedAt).Abs() < flightGap {
+	tooSoon := len(t.flights) > 0 && now.Sub(t.decidedAt).Abs() < flightGap
+	if tooSoon || len(t.flights) >= maxFlights || t.bytes >= maxFlightBytes {
 		return
 	}
-	batch, replies := t.leader.Flush(c.group.Last() + 1)
-	if replies = slices.DeleteFunc(replies, c.answerEarly); batch == nil && len(replies) == 0 {
+	next := &flight{index: c.group.Next()}
+	next.decided = t.leader.Decide(next.index)
+	next.decided.Replies = slices.DeleteFunc(next.decided.Replies, c.answerEarly)
+	switch {
+	case next.decided.Batch != nil:
+		c.group.Claim()
+		next.snapshot = c.captureIfDue(next.index)
+	case len(next.decided.Replies) > 0:
+		next.index, next.ticket = next.index-1, c.group.Confirm()
+	default:
 		return
 	}
-	next := flight{replies: replies}
-	if batch == nil {
-		next.ticket = c.group.Confirm()
-	} else {
-		data := t.encoder.finish(batch)
-		c.group.Propose(data)
-		next.bytes = len(data)
-		c.snapshot.logged += logCost(data)
-		next.snapshot = c.captureIfDue(c.group.Last())
+	t.flights, t.unsealed, t.decidedAt = append(t.flights, next), append(t.unsealed, next), now
+}
+
+// propose gives Raft the flights that are sealed.
+func (c *Core) propose() {
+	t := c.term
+	for len(t.sealed) > 0 && c.group.CanPropose() && t.bytes < maxFlightBytes {
+		f := t.sealed[0]
+		t.sealed[0], t.sealed = nil, t.sealed[1:]
+		f.proposed = true
+		if f.data == nil {
+			continue
+		}
+		if index := c.group.Last() + 1; index != f.index {
+			panic(fmt.Sprintf("sequencer: the batch decided for index %d would be logged at %d", f.index, index))
+		}
+		c.group.Propose(f.data)
+		t.bytes += len(f.data)
+		c.snapshot.logged += logCost(f.data)
 	}
-	next.index = c.group.Last()
-	t.flights, t.bytes, t.flushedAt = append(t.flights, next), t.bytes+next.bytes, now
 }
 
 // answerEarly sends a reply that needs no flight, and reports whether it did.
@@ -92,13 +119,16 @@ func (c *Core) settle() {
 		c.depose()
 		return
 	}
-	for len(t.flights) > 0 && t.flights[0].index <= committed && t.flights[0].ticket <= c.group.Confirmed() {
+	for len(t.flights) > 0 {
 		landed := t.flights[0]
-		t.flights[0] = flight{}
-		t.flights, t.bytes = t.flights[1:], t.bytes-landed.bytes
-		c.replies = append(c.replies, landed.replies...)
-		if len(landed.replies) > 0 {
-			last := landed.replies[len(landed.replies)-1].Response
+		if !landed.proposed || landed.index > committed || landed.ticket > c.group.Confirmed() {
+			return
+		}
+		t.flights[0], t.flights, t.bytes = nil, t.flights[1:], t.bytes-len(landed.data)
+		replies := landed.decided.Replies
+		c.replies = append(c.replies, replies...)
+		if len(replies) > 0 {
+			last := replies[len(replies)-1].Response
 			t.landed = position{last.Index, last.Head, last.ConfigEpoch}
 		}
 		if landed.snapshot != nil {
@@ -110,7 +140,7 @@ func (c *Core) settle() {
 // depose refuses every open call, and drops the state, which holds verdicts that may never commit.
 func (c *Core) depose() {
 	for _, lost := range c.term.flights {
-		for _, reply := range lost.replies {
+		for _, reply := range lost.decided.Replies {
 			c.refuse(reply.To)
 		}
 		if lost.snapshot != nil {

@@ -31,6 +31,8 @@ func (l *lone) Go(work func() error, done func()) {
 
 func (*lone) Beside(work func()) func() { return work }
 
+func (l *lone) Later(work, done func()) { l.jobs = append(l.jobs, work, done) }
+
 func (*lone) Reply(replies []ledger.Reply) {
 	for _, reply := range replies {
 		reply.To(reply.Response)

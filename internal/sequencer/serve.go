@@ -31,7 +31,7 @@ const (
 	maxWaitingCalls = 1 << 20
 )
 
-// process runs a core on one goroutine. Decoding, sending, replying, replaying and syncing all happen on others.
+// process runs a core on one goroutine. Everything but deciding and Raft happens on others.
 type process struct {
 	largeSends    sync.Map // of appendID: those that have not arrived
 	lastHeartbeat atomic.Pointer[consensus.Envelope]
@@ -46,6 +46,7 @@ type process struct {
 	crew    workpool.Crew
 	sends   chan send
 	feed    atomic.Pointer[feedView]
+	index   atomic.Pointer[ledger.Index] // for screening; nil unless the core leads
 	// busySince is nil while the core waits for work.
 	busySince atomic.Pointer[time.Time]
 
@@ -103,7 +104,7 @@ func (p *process) config() Config {
 		Self: &pb.Member{Name: n.Name, Address: n.Settings.Address}, Bootstrap: n.Settings.Bootstrap, Life: n.Incarnation,
 		Shards: n.Settings.Shards, Ledger: ledger.Options{Stores: n.Settings.Stores, FirstComeFirstServed: n.Settings.FIFO},
 		FS: p.disk, Dir: filepath.Join(n.Dir, "log"), WAL: wal.DefaultOptions(uint32(node.NewIncarnation())), SnapshotBytes: snapshotBytes,
-		Host: p, Logger: n.Log,
+		Pipeline: defaultPipeline, Host: p, Logger: n.Log,
 	}
 	for _, seed := range n.Settings.Sequencers {
 		config.Seeds = append(config.Seeds, &pb.Member{Name: seed.Name, Address: seed.Address})
@@ -149,6 +150,7 @@ func (p *process) loop() {
 		}
 		p.core.Advance(now)
 		p.publishFeed()
+		p.index.Store(p.core.KeyIndex())
 		p.busySince.Store(nil)
 		end := time.Now()
 		sleep := clock.plan(end, p.core.QuietTicks())
@@ -192,6 +194,9 @@ func ask[T any](p *process, question func() T) (answer T, err error) {
 
 func (p *process) handle(request *pb.Request, reply func(*pb.Response, error)) {
 	call := ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) })
+	if index := p.index.Load(); index != nil {
+		call.Screen(index.Position())
+	}
 	p.mutex.Lock()
 	first, room := len(p.calls) == 0, len(p.calls) < maxWaitingCalls
 	if room {
@@ -221,6 +226,14 @@ func (p *process) Go(work func() error, done func()) {
 			p.stop(err)
 			return
 		}
+		p.post(done)
+	})
+}
+
+// Later implements Host.
+func (p *process) Later(work, done func()) {
+	p.start(func() {
+		work()
 		p.post(done)
 	})
 }

@@ -44,6 +44,9 @@ const (
 	CopyOutlivesDrop Bug = "a copy that outlives a drop"
 	// LeaverCountsForStayer has a voter that is being removed make up for one that stays.
 	LeaverCountsForStayer Bug = "removing a voter before the others have caught up"
+	// PositionBeforeKeys has a call screened at a position whose keys the index lacks. An index would do that if it
+	// published the position first, and so would a thread that read it after its lookups.
+	PositionBeforeKeys Bug = "screening at a position that the index has not reached"
 )
 
 func (b Bug) sequencerDisk(fs vfs.FS) vfs.FS {

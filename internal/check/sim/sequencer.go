@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -23,7 +24,8 @@ type sequencerNode struct {
 	core    *sequencer.Core
 	feed    sequencer.Feed
 	feeding waiters
-	audited uint64 // the index up to which the auditor has seen this life's log
+	index   *ledger.Index // of the last term that it led in this life
+	audited uint64        // the index up to which the auditor has seen this life's log
 }
 
 func (s *simulation) addSequencer(bootstrap bool) *sequencerNode {
@@ -43,8 +45,8 @@ func (n *sequencerNode) boot() (err error) {
 		Self: n.member(), Bootstrap: n.bootstrap, Life: s.Uint64() | 1,
 		Shards: s.shape.shards, Ledger: ledger.Options{Stores: s.shape.stores, Policy: s.shape.policy()},
 		FS: s.Bug.sequencerDisk(n.Disk.FS()), Dir: "log", SnapshotBytes: s.shape.snapshotBytes,
-		WAL:  wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, Salt: s.Uint32()},
-		Host: n, Logger: slog.New(slog.DiscardHandler),
+		WAL:      wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, Salt: s.Uint32()},
+		Pipeline: s.shape.pipeline, Host: n, Logger: slog.New(slog.DiscardHandler),
 	}
 	for _, seed := range s.sequencers {
 		config.Seeds = append(config.Seeds, seed.member())
@@ -56,7 +58,7 @@ func (n *sequencerNode) boot() (err error) {
 		n.core.Group().TrustDisk()
 	}
 	n.bootstrap, n.feeding, n.audited, n.feed = false, nil, 0, n.core.Feed()
-	n.AfterEvent = n.advance
+	n.index, n.AfterEvent = nil, n.advance
 	n.Every(consensus.TickInterval, func() { n.core.Tick(n.Now()) })
 	s.startLink(n.Machine, identity.Sequencer, func(beat *pb.Heartbeat) { beat.Ready, beat.Note = n.core.Serving() })
 	return nil
@@ -64,6 +66,7 @@ func (n *sequencerNode) boot() (err error) {
 
 func (n *sequencerNode) advance() {
 	n.core.Advance(n.Now())
+	n.index = cmp.Or(n.core.KeyIndex(), n.index)
 	if feed := n.core.Feed(); feed != n.feed {
 		n.feed = feed
 		n.sim.audit(n)
@@ -77,7 +80,7 @@ func (n *sequencerNode) leads() bool {
 
 func (n *sequencerNode) sequence(request *pb.Request, reply func(*pb.Response, error)) {
 	n.sim.Bug.displace(request, &n.sim.auditor)
-	n.core.Handle(n.Now(), ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) }))
+	n.screenAndHandle(ledger.NewCall(request, func(response *pb.Response) { reply(response, nil) }))
 }
 
 func (n *sequencerNode) serveFeed(request *pb.FeedRequest, reply func(*pb.FeedReply, error)) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
+	"github.com/branchyard/branchyard/internal/sequencer"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
@@ -108,6 +109,8 @@ type shape struct {
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
+	pipeline                            sequencer.Pipeline
+	threadDelay                         time.Duration // the longest for which a sequencer's other threads usually take
 }
 
 // policy sometimes puts reserving off to the last attempt, which the default policy almost never needs.
@@ -176,6 +179,7 @@ func (s *simulation) build() {
 	}
 	s.shape.layout = layoutOf(s.Seed)
 	s.shape.stores += 2 * (s.shape.layout.storesPerHost - 1)
+	s.shapePipeline()
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
 		s.addSequencer(true)

@@ -108,6 +108,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		ProofsOutliveMove:     {moveThenLoss, bodyLost},
 		CopyOutlivesDrop:      {copyCutOff, "checking the history|it has no receipt|second receipt"},
 		LeaverCountsForStayer: {groupShrinks, forked},
+		PositionBeforeKeys:    {anyStory, "what it saw is not the state"},
 	} {
 		t.Run(string(bug), func(t *testing.T) {
 			t.Parallel()

@@ -93,6 +93,7 @@ func (n *Node) noteRole(role raft.StateType, leader uint64) {
 	case role == raft.StateLeader:
 		n.election.leaderTerm, n.election.ledTicks, n.rejoin.holdOutUntil = n.term(), 0, 0
 	case n.role == raft.StateLeader:
+		n.claims = claims{}
 		n.postponeCampaign(campaignTicks)
 	case role == raft.StateCandidate:
 		n.postponeCampaign(retryTicks)

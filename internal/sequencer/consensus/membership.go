@@ -188,6 +188,11 @@ func (n *Node) proposeChange(kind raftpb.ConfChangeType, member *pb.Member) erro
 	if err != nil {
 		return err
 	}
+	change := &raftpb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(member.Name)), Context: encoded}
+	if n.claims.count > 0 {
+		n.claims.change, n.claims.membership = change, n.Membership().GetIndex()
+		return nil
+	}
 	defer n.drain()
-	return n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: new(raftID(member.Name)), Context: encoded})
+	return n.raft.ProposeConfChange(change)
 }

@@ -79,6 +79,7 @@ type Node struct {
 	election    election
 	rejoin      rejoin
 	removal     removal
+	claims      claims
 }
 
 // Bootstrap gives an empty log its first snapshot. Every founding member must pass the same members and state.
@@ -230,6 +231,7 @@ func (n *Node) Propose(data []byte) {
 	if err := n.raft.Propose(data); err != nil {
 		panic("consensus: Propose without CanPropose: " + err.Error())
 	}
+	n.useClaim()
 	n.drain()
 }
 

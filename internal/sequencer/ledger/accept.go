@@ -21,7 +21,7 @@ const summaryLength = 1024
 // stores had no receipt for the id, and that is validated like a read: against the ids that ended since.
 func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	s := l.state
-	if r := s.runs.byID(accept.Run); r != nil {
+	if r := s.runs.byHash(c.idHash, accept.Run); r != nil {
 		switch {
 		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
 			return l.started(r)
@@ -39,7 +39,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	if err := checkEnding(accept.Ending); err != nil {
 		return invalid(err)
 	}
-	if s.mayHaveEnded(accept.Run, accept.AbsentAtIndex) {
+	if s.mayHaveEnded(&c.asks) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
 	if fenced := l.checkLease(accept); fenced != nil {
@@ -77,12 +77,12 @@ func checkEnding(ending *api.Receipt) error {
 	return checkReceipt(ending)
 }
 
-// newRun returns all of a run that is known before its acceptance.
-func newRun(accept *pb.Accept) *run {
-	return &run{Accepted: &pb.Accepted{
+// acceptedOf returns all of a run that is known before its acceptance.
+func acceptedOf(accept *pb.Accept) *pb.Accepted {
+	return &pb.Accepted{
 		Run: accept.Run, Node: accept.Node, Incarnation: accept.Incarnation, Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
 		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts, Operators: accept.Operators,
-	}}
+	}
 }
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
@@ -97,15 +97,18 @@ func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
 // leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
 func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
 
-func (s *State) mayHaveEnded(id string, absentAt uint64) bool {
-	return absentAt < s.ended.forgotten || s.ended.changedAfter(xxhash.Sum64String(id), absentAt) != 0
+// endedSince asks whether an id has ended after an index at which it had no receipt.
+func endedSince(id string, absentAt uint64) question {
+	return question{keys: []uint64{xxhash.Sum64String(id)}, since: absentAt}
 }
+
+func (s *State) mayHaveEnded(q *question) bool { return len(s.ended.appendStale(nil, q)) > 0 }
 
 // recall picks out the ids for which a refusal might be untrue.
 func (l *Leader) recall(recall *pb.Recall) *pb.Response {
 	response := &pb.Response{}
 	for _, id := range recall.GetRuns() {
-		if l.state.runs.byID(id) != nil || l.state.mayHaveEnded(id, recall.AbsentAtIndex) {
+		if l.state.runs.byID(id) != nil || l.state.mayHaveEnded(new(endedSince(id, recall.AbsentAtIndex))) {
 			response.Known = append(response.Known, id)
 		}
 	}

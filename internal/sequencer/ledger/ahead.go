@@ -26,12 +26,8 @@ const (
 	runsAhead = 64
 )
 
-// loadFirst is called before a group is decided. The tables' lists of buckets are too large to stay in the cache by themselves.
+// loadFirst is called before a group is decided.
 func (l *Leader) loadFirst(calls []*call) {
-	if len(calls) > groupCalls/2 {
-		l.lines = prefetch.Add(prefetch.Add(l.lines[:0], &l.state.changed.buckets), &l.state.ended.buckets)
-		l.lines.Load()
-	}
 	for next := -callsAhead; next < 0; next++ {
 		l.loadAhead(calls, next)
 	}
@@ -48,18 +44,18 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 	}
 	lines = prefetch.Add(lines, after(4))
 	if c := after(3); c != nil {
-		lines = prefetch.AddSlice(prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.read), c.reserved)
-		if lines = prefetch.Add(lines, s.runs.place(c.serial)); c.endedKey != 0 {
-			lines = s.ended.lines(prefetch.Add(lines, s.runs.chain(c.idHash)), c.endedKey)
+		lines = prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.reserved)
+		lines = prefetch.AddSlice(lines, firstFew(c.asks.keys, keysAhead))
+		lines = prefetch.Add(lines, s.runs.place(c.serial))
+		if c.idHash != 0 {
+			lines = prefetch.Add(lines, s.runs.chain(c.idHash))
 		}
 	}
 	if c := after(2); c != nil {
 		c.lines.Load()
-		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(c.serial)), c.read...)
-		if c.commit != nil {
-			lines = s.changed.lines(lines, c.reserved...)
-		}
-		if lines = s.reservations.Lines(lines, c.reserved); c.endedKey != 0 {
+		lines = prefetch.Add(lines, s.runs.bySerial(c.serial))
+		lines = s.reservations.Lines(lines, c.reserved)
+		if c.idHash != 0 {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
 		}
 	}
@@ -78,28 +74,28 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 	l.lines = lines
 }
 
-// loadRecords loads ahead what applying some records needs, and appends the effects of each.
-func (s *State) loadRecords(records []*pb.Record, all []effects) []effects {
-	lines, room := s.lines[:0], s.buffer[:0]
-	for _, record := range records {
-		end := record.GetEnd()
-		e := effectsOf(end.GetCommit().GetMutations(), room)
-		all, room = append(all, e), e.changed[len(e.changed):]
-		lines = s.changed.lines(prefetch.Add(lines, s.runs.bySerial(end.GetSerial())), firstFew(e.changed, keysAhead)...)
-		if id := cmp.Or(end.GetReceipt().GetId(), record.GetAccepted().GetRun()); id != "" {
-			lines = prefetch.Add(lines, s.runs.chain(hashID(id)))
-		}
+// loadSteps loads ahead what applying some records needs.
+func (s *State) loadSteps(steps []step) {
+	lines := s.lines[:0]
+	for i := range steps {
+		next := &steps[i]
+		lines = prefetch.Add(prefetch.Add(lines, next.newRun), next.end)
+		lines = prefetch.AddSlice(lines, firstFew(next.effects.changed, keysAhead))
+		lines = prefetch.Add(lines, s.runs.bySerial(next.serial))
 	}
 	lines.Load()
 	lines = lines[:0]
-	for _, record := range records {
-		if r := s.runs.bySerial(record.GetEnd().GetSerial()); r != nil {
-			lines = s.ended.lines(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.endedKey)
+	for i := range steps {
+		next := &steps[i]
+		if r := cmp.Or(next.newRun, s.runs.bySerial(next.serial)); r != nil {
+			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), s.runs.chain(r.idHash))
+		}
+		if next.end != nil {
+			lines = prefetch.Add(prefetch.Add(lines, next.end.Commit), next.end.Receipt)
 		}
 	}
 	lines.Load()
 	s.lines = lines
-	return all
 }
 
 // linesOf lists the parts of a request that deciding it reads.
@@ -127,8 +123,8 @@ func linesOf(c *call) prefetch.List {
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), submit), commit)
 		lines = prefetch.Add(prefetch.Add(lines, submit.GetReceipt()), submit.GetOutput())
 		if p := c.commit; p != nil {
-			lines = prefetch.AddSlice(prefetch.Add(lines, p), firstFew(p.implied, keysAhead))
-			if lines = prefetch.AddSlice(lines, firstFew(p.content, 1024)); p.plain && !p.staged {
+			lines = prefetch.AddSlice(prefetch.Add(lines, p), firstFew(p.implied.keys, keysAhead))
+			if p.plain && !p.staged {
 				break
 			}
 		}
@@ -136,7 +132,6 @@ func linesOf(c *call) prefetch.List {
 		lines = prefetch.AddSlice(lines, mutations)
 		for _, m := range mutations {
 			lines = prefetch.AddString(prefetch.Add(prefetch.Add(prefetch.Add(lines, m), m.GetBody()), m.GetEdit()), m.GetKey())
-			lines = prefetch.AddSlice(lines, m.GetBody().GetSha256())
 		}
 	case *pb.Request_Heartbeat:
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), kind.Heartbeat), kind.Heartbeat.GetNode())

@@ -1,10 +1,9 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 	"unique"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/prefetch"
@@ -32,12 +31,13 @@ type call struct {
 	malformed error     // what would be wrong with its commit at any version
 	commit    *prepared // of a Submit that is not malformed
 	newRun    *run      // of an Accept
+	asks      question  // about the keys that it has read, or else the id that it would start
 
 	// These are for loadAhead.
-	lines            prefetch.List
-	read, reserved   []keys.Key // some that it looks up among the changed keys, and among the reservations
-	serial           uint64
-	endedKey, idHash uint64 // of its run's id, if it starts or ends the run
+	lines    prefetch.List
+	reserved []keys.Key // some that it looks up among the reservations
+	serial   uint64
+	idHash   uint64 // of its run's id, if it starts or ends the run
 
 	overdue bool          // it is a new run, and has waited for too long
 	due     time.Duration // when it is answered WAITING
@@ -53,16 +53,20 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	id := ""
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
-		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(kind.Accept), !kind.Accept.Restart && !kind.Accept.Killed
+		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(acceptedOf(kind.Accept)), !kind.Accept.Restart && !kind.Accept.Killed
+		c.asks = endedSince(id, kind.Accept.AbsentAtIndex)
 		at.startsRun = at.startsRun && !kind.Accept.Bookkeeping
 	case *pb.Request_Check:
-		c.read = kind.Check.GetKeys()
+		c.asks = question{keys: kind.Check.GetKeys(), since: kind.Check.GetSince()}
 	case *pb.Request_Reserve:
-		c.read, c.reserved = kind.Reserve.GetWanted().GetReads(), kind.Reserve.GetWanted().GetReads()
+		wanted := kind.Reserve.GetWanted()
+		read := distinct(slices.Concat(wanted.GetReads(), wanted.GetWrites(), kind.Reserve.GetServed()))
+		c.asks, c.reserved = question{keys: read, since: kind.Reserve.GetSince()}, wanted.GetReads()
 	case *pb.Request_Submit:
 		if c.malformed = checkSubmit(c.serial, kind.Submit); c.malformed == nil {
 			commit := prepare(kind.Submit.Commit)
-			id, c.commit, c.read, c.reserved = request.Attempt.GetRun(), &commit, kind.Submit.Commit.Reads, commit.changed
+			id, c.commit, c.reserved = request.Attempt.GetRun(), &commit, commit.changed
+			c.asks = question{keys: kind.Submit.Commit.Reads, since: kind.Submit.Commit.Fork}
 			if kind.Submit.Receipt == nil {
 				kind.Submit.Receipt = &api.Receipt{}
 			}
@@ -76,9 +80,9 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 		}
 	}
 	if id != "" {
-		c.endedKey, c.idHash = xxhash.Sum64String(id), hashID(id)
+		c.idHash = hashID(id)
 	}
-	c.read, c.reserved = firstFew(c.read, keysAhead), firstFew(c.reserved, keysAhead)
+	c.reserved = firstFew(c.reserved, keysAhead)
 	c.lines = linesOf(c)
 	return Call{c, at}
 }

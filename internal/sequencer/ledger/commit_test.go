@@ -229,7 +229,7 @@ func TestForgettingFailsSafe(t *testing.T) {
 	same(t, old.submit(files("f0")).is(pb.Response_CONFLICT).Stale[0].Version, 0)
 	old.fork = c.follower.Head() // It advances, and keeps an edit whose successors are forgotten.
 	old.submit(nil, insert).is(pb.Response_CONFLICT)
-	same(t, len(c.follower.changed.sorted()) <= 100, true)
+	same(t, c.follower.changed.remembered() <= 100, true)
 
 	holder := c.start("holder").holding(files("mine"), nil)
 	churn(c, 200)
@@ -259,7 +259,7 @@ func TestALoneImportIsForgottenAtOnce(t *testing.T) {
 	a := c.start("a")
 	a.chunk(0, create("d/x")).ok()
 	a.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 1}}).commits()
-	same(t, len(c.follower.changed.sorted()), 0)
+	same(t, c.follower.changed.remembered(), 0)
 	early, late := c.start("early"), c.start("late")
 	early.fork = 0
 	early.check(files("d/x")...).is(pb.Response_CONFLICT)
@@ -275,9 +275,9 @@ func TestKnownAnImportIsPublishedInOneStep(t *testing.T) {
 		for number := range chunks {
 			a.chunk(number, create(fmt.Sprint("d/", number))).ok()
 		}
-		before := len(c.follower.changed.sorted())
+		before := c.follower.changed.remembered()
 		a.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: chunks}}).commits()
-		return len(c.follower.changed.sorted()) - before
+		return c.follower.changed.remembered() - before
 	}
 	small, large := marked(100), marked(400)
 	known.Issue(t, large < 2*small, "the last step marked", small, "keys for 100 chunks, and", large, "for 400")

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/branchyard/branchyard/internal/workspace/cost"
-	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -30,23 +29,34 @@ func effectsOf(mutations []*pb.Mutation, room []keys.Key) effects {
 // A prepared commit has all that its leader can work out without the ledger, and so on another thread.
 type prepared struct {
 	effects
-	implied     []keys.Key
-	content     hashchain.Content
+	implied     question
 	loggedBytes int
 	cost        uint32
 	staged      bool // some body is
 }
 
 func prepare(commit *pb.Commit) prepared {
-	p := prepared{effects: effectsOf(commit.Mutations, make([]keys.Key, 0, 8*len(commit.Mutations))), content: hashchain.ContentOf(commit), cost: cost.Of(commit)}
-	p.implied, p.loggedBytes = appendImplied(p.changed[len(p.changed):], commit.Mutations), searchBytes(commit)+8*len(commit.Reads)+len(commit.GetPolicy())
+	p := prepared{cost: cost.Of(commit), implied: question{keys: appendImplied(nil, commit.Mutations), since: commit.Fork}}
 	if len(commit.Reads) <= keysAhead { // nearly all are listed
-		p.implied = slices.DeleteFunc(p.implied, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
+		p.implied.keys = slices.DeleteFunc(p.implied.keys, func(key keys.Key) bool { return slices.Contains(commit.Reads, key) })
 	}
-	p.changed = p.changed[:len(p.changed):len(p.changed)]
+	p.measure(commit)
+	return p
+}
+
+// completed returns p for the commit as it will be logged. It costs what it did when it was submitted.
+func (p *prepared) completed(commit *pb.Commit) *prepared {
+	next := &prepared{cost: p.cost}
+	next.measure(commit)
+	return next
+}
+
+// measure sets what depends on the mutations' final form.
+func (p *prepared) measure(commit *pb.Commit) {
+	p.effects = effectsOf(commit.Mutations, make([]keys.Key, 0, 4*len(commit.Mutations)))
+	p.loggedBytes = searchBytes(commit) + 8*len(commit.Reads) + len(commit.GetPolicy())
 	for _, m := range commit.Mutations {
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()
 		p.staged = p.staged || m.Body.GetSerial() != 0
 	}
-	return p
 }

@@ -156,7 +156,8 @@ func (s *State) publish(r *run) {
 	}
 	for _, chunk := range r.chunks {
 		if !alone {
-			s.markChanged(chunk.Changes)
+			s.feed.add(chunk.Changes...)
+			s.changed.addAtOnce(s.head, chunk.Changes)
 		}
 		for i, dir := range chunk.Dirs {
 			s.countChildren(dir, chunk.Gains[i])

@@ -89,11 +89,16 @@ func (r *run) reserver() *reservation.Owner {
 }
 
 func (s *State) applyAccepted(accepted *pb.Accepted) *run {
-	return s.add(&run{Accepted: accepted}, s.tenants[accepted.Tenant])
+	return s.add(newRun(accepted), s.tenants[accepted.Tenant])
+}
+
+// newRun needs only the run's id to be known. Any thread may call it.
+func newRun(accepted *pb.Accepted) *run {
+	return &run{Accepted: accepted, endedKey: xxhash.Sum64String(accepted.Run), idHash: hashID(accepted.Run)}
 }
 
 func (s *State) add(r *run, t *tenant) *run {
-	r.tenant, r.fork, r.endedKey = t, s.head, xxhash.Sum64String(r.Run)
+	r.tenant, r.fork = t, s.head
 	r.tenant.live++
 	s.runs.add(r)
 	return r

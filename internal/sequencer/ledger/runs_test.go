@@ -31,7 +31,7 @@ func TestAnIDIsAcceptedOnce(t *testing.T) {
 	c.pass(20 * time.Second)
 	c.send(unrelated).ok()
 	c.pass(time.Minute)
-	same(t, len(c.follower.ended.sorted()), 0)
+	same(t, c.follower.ended.remembered(), 0)
 	c.send(request).is(pb.Response_LOOK_AGAIN)
 }
 

@@ -50,8 +50,9 @@ func (t *runTable) bySerial(serial uint64) *run {
 
 func (t *runTable) chain(idHash uint64) **run { return &t.ids[idHash&uint64(len(t.ids)-1)] }
 
-func (t *runTable) byID(id string) *run {
-	hash := hashID(id)
+func (t *runTable) byID(id string) *run { return t.byHash(hashID(id), id) }
+
+func (t *runTable) byHash(hash uint64, id string) *run {
 	r := *t.chain(hash)
 	for r != nil && (r.idHash != hash || r.Run != id) {
 		r = r.nextByID
@@ -77,7 +78,7 @@ func (t *runTable) add(r *run) {
 		}
 	}
 	page := t.pages[number]
-	page.runs[r.Serial%pageRuns], r.idHash = r, hashID(r.Run)
+	page.runs[r.Serial%pageRuns] = r
 	t.link(r)
 	page.count, t.count, t.nextSerial = page.count+1, t.count+1, r.Serial+1
 }

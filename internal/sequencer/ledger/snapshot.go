@@ -23,14 +23,16 @@ type snapshot struct {
 	runs           []pb.RunSnapshot
 	dirs           map[string]int64
 	edited         map[string]edit.Snapshot
-	changed, ended *versionTable
+	changed, ended *frozenTable
+	newest         *pb.Commit
 }
 
 // Snapshot captures the state as of Index. It copies only the run table and the directory counts.
-// The result may be written from another goroutine while the state goes on changing.
+// The result may be written once, from another goroutine, while the state goes on changing.
+// A leader's may be written only after all that it had decided is sealed.
 func (s *State) Snapshot() io.WriterTo {
 	header := &pb.LedgerSnapshot{
-		Index: s.index, DataIndex: s.dataIndex, Head: s.head, Hash: s.hash, NextSerial: s.runs.nextSerial,
+		Index: s.index, DataIndex: s.dataIndex, Head: s.head, NextSerial: s.runs.nextSerial,
 		Marks: s.marks, Config: s.config, Removed: s.removed, Fenced: s.fenced,
 	}
 	for _, settings := range s.config.Tenants {
@@ -39,7 +41,8 @@ func (s *State) Snapshot() io.WriterTo {
 	}
 	snap := &snapshot{
 		header: header, runs: make([]pb.RunSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
-		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.frozen(), ended: s.ended.frozen(),
+		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.freeze(s.head), ended: s.ended.freeze(s.index),
+		newest: s.newest,
 	}
 	for r := range s.runs.all() {
 		var held *pb.Held
@@ -66,6 +69,7 @@ func (s *State) SnapshotBytes() int {
 func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 	e := &encoder{w: bufio.NewWriterSize(w, 1<<16)}
 	e.write([]byte(snapshotFormat))
+	snap.header.Hash = snap.newest.GetHash()
 	e.message(snap.header)
 	e.number(uint64(len(snap.runs)))
 	for i := range snap.runs {
@@ -82,7 +86,7 @@ func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 		e.number(0) // up to release 0.3, the file's time
 		e.bytes(snap.edited[path].Encode())
 	}
-	for _, table := range []*versionTable{snap.changed, snap.ended} {
+	for _, table := range []*frozenTable{snap.changed, snap.ended} {
 		slots := table.sorted()
 		e.number(uint64(len(slots)))
 		for _, s := range slots {
@@ -102,8 +106,8 @@ func Restore(r io.Reader) (*State, error) {
 	header := &pb.LedgerSnapshot{Config: &pb.Config{}, Marks: &pb.Marks{}}
 	d.message(header)
 	s := newState(header.Config)
-	s.index, s.dataIndex, s.head, s.hash, s.removed = header.Index, header.DataIndex, header.Head, header.Hash, header.Removed
-	s.fenced = header.Fenced
+	s.index, s.dataIndex, s.head, s.newest = header.Index, header.DataIndex, header.Head, &pb.Commit{Hash: header.Hash}
+	s.removed, s.fenced = header.Removed, header.Fenced
 	s.applyMarks(header.Marks)
 	for _, totals := range header.Totals {
 		if t := s.tenants[totals.Tenant]; t != nil {
@@ -132,7 +136,7 @@ func Restore(r io.Reader) (*State, error) {
 		}
 		s.addEdited(path, file)
 	}
-	for _, table := range []*versionTable{s.changed, s.ended} {
+	for _, table := range []*versionTable{s.changed.table, s.ended.table} {
 		for range d.list {
 			table.set(d.number(), d.number())
 		}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
@@ -19,17 +18,18 @@ type State struct {
 	index     uint64 // of the last batch
 	dataIndex uint64 // of the last batch that stores need
 	head      uint64
-	hash      []byte
+	newest    *pb.Commit // for its hash, which a leader's has only once it is sealed
 	marks     *pb.Marks
 
-	changed     *versionTable // key to version
+	keyIndex    *Index
+	changed     *validator // key to version
 	feed        changeFeed
 	dirs        map[string]int64         // how many files and directories each directory has
 	edited      map[string]*edit.History // files whose recent edits a live attempt may have missed
 	editedFiles keyFilter                // their File keys, and perhaps more
 
 	runs         runTable
-	ended        *versionTable // hash of a run's id to the index of its end
+	ended        *validator // hash of a run's id to the index of its end
 	reservations *reservation.Table
 
 	config  *pb.Config
@@ -40,11 +40,10 @@ type State struct {
 	fenced  []*pb.Fenced    // oldest first
 
 	// Of the batch being applied.
-	endedNow []uint64
+	applying uint64 // its index
 	hasData  bool
 
 	hasher hashchain.Hasher
-	buffer [1024]keys.Key
 	lines  prefetch.List
 }
 
@@ -60,14 +59,15 @@ func NewState(shards int) *State {
 func newState(config *pb.Config) *State {
 	s := &State{
 		marks:        &pb.Marks{},
-		changed:      &versionTable{},
+		changed:      newValidator(),
 		dirs:         map[string]int64{},
 		edited:       map[string]*edit.History{},
 		runs:         newRunTable(),
-		ended:        &versionTable{},
+		ended:        newValidator(),
 		reservations: reservation.NewTable(),
 		tenants:      map[string]*tenant{},
 	}
+	s.keyIndex = &Index{s.changed.table, s.ended.table}
 	s.setConfig(config)
 	return s
 }
@@ -84,30 +84,9 @@ func (s *State) Head() uint64 { return s.head }
 // TrimBelow returns an index below which a quorum of every shard has made the log durable.
 func (s *State) TrimBelow() uint64 { return s.marks.DurableIndex }
 
-// Apply applies a batch that a leader decided. It keeps parts of the batch, which must not change afterwards.
-// It panics if the batch does not follow from the state.
-func (s *State) Apply(index uint64, batch *pb.Batch) {
-	for group := range slices.Chunk(batch.Records, recordsAhead) {
-		var room [recordsAhead]effects
-		for i, e := range s.loadRecords(group, room[:0]) {
-			if end := group[i].GetEnd(); end != nil {
-				s.applyEnd(end, e)
-			} else {
-				s.apply(group[i])
-			}
-		}
-	}
-	if s.head != batch.Head {
-		panic(fmt.Sprintf("ledger: batch %d ends at version %d, but the state is at %d", index, batch.Head, s.head))
-	}
-	s.seal(index)
-}
-
-// apply takes any record but an end.
+// apply takes any record but an acceptance or an end.
 func (s *State) apply(record *pb.Record) {
 	switch kind := record.Kind.(type) {
-	case *pb.Record_Accepted:
-		s.applyAccepted(kind.Accepted)
 	case *pb.Record_Chunk:
 		r := s.runs.logged(kind.Chunk.Serial)
 		r.chunks = append(r.chunks, s.summarize(r, kind.Chunk))
@@ -138,17 +117,12 @@ func (s *State) apply(record *pb.Record) {
 	}
 }
 
-// seal closes a batch. A leader learns the index only now.
-func (s *State) seal(index uint64) {
-	for i, id := range s.endedNow {
-		s.ended.loadAhead(s.endedNow, i)
-		s.ended.set(id, index)
-	}
-	s.feed.seal(index, s.head)
+func (s *State) closeBatch() {
+	s.index = s.applying
+	s.feed.seal(s.index, s.head)
 	if s.hasData {
-		s.dataIndex = index
+		s.dataIndex, s.hasData = s.index, false
 	}
-	s.index, s.endedNow, s.hasData = index, s.endedNow[:0], false
 }
 
 func (s *State) applyEnd(end *pb.End, e effects) {
@@ -165,8 +139,8 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 	s.runs.remove(r)
 	r.tenant.live--
 	r.tenant.attached.add(end.Head, end.ChargedBytes)
-	s.ended.set(r.endedKey, math.MaxUint64)
-	s.endedNow, s.hasData = append(s.endedNow, r.endedKey), true
+	s.ended.add(s.applying, r.endedKey)
+	s.hasData = true
 }
 
 func (s *State) applyCommit(r *run, end *pb.End, e effects) {
@@ -174,7 +148,7 @@ func (s *State) applyCommit(r *run, end *pb.End, e effects) {
 	if commit.Version != s.head+1 {
 		panic(fmt.Sprintf("ledger: version %d follows version %d", commit.Version, s.head))
 	}
-	s.head, s.hash = commit.Version, commit.Hash
+	s.head, s.newest = commit.Version, commit
 	r.tenant.commits++
 	r.tenant.cost += uint64(end.Receipt.Cost)
 	if len(r.chunks) > 0 {
@@ -216,10 +190,7 @@ func (s *State) applyToDirsAndEdits(mutations []*pb.Mutation) {
 
 func (s *State) markChanged(changed []keys.Key) {
 	s.feed.add(changed...)
-	for i, key := range changed {
-		s.changed.loadAhead(changed, i)
-		s.changed.set(key, s.head)
-	}
+	s.changed.add(s.head, changed...)
 }
 
 func (s *State) applyEdit(m *pb.Mutation) {
@@ -266,20 +237,13 @@ func (s *State) applyMarks(marks *pb.Marks) {
 
 // appendStale adds the keys that changed after a version. If that is too old to judge, all of them count.
 func (s *State) appendStale(stale []*pb.Stale, since uint64, read ...keys.Key) []*pb.Stale {
-	switch {
-	case since >= s.head:
-	case since < s.changed.forgotten:
-		stale = slices.Grow(stale, len(read))
-		for _, key := range read {
-			stale = append(stale, &pb.Stale{Key: key})
-		}
-	default:
-		for i, key := range read {
-			s.changed.loadAhead(read, i)
-			if version := s.changed.changedAfter(key, since); version != 0 {
-				stale = append(stale, &pb.Stale{Key: key, Version: version})
-			}
-		}
+	return s.answer(stale, &question{keys: read, since: since})
+}
+
+// answer is appendStale for keys that may have been screened.
+func (s *State) answer(stale []*pb.Stale, q *question) []*pb.Stale {
+	if q.since >= s.head {
+		return stale
 	}
-	return stale
+	return s.changed.appendStale(stale, q)
 }

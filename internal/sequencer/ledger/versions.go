@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -12,56 +14,93 @@ import (
 // slotsPerLine is of the processor's cache. A lookup often runs on into the next line.
 const slotsPerLine = 4
 
-const bucketBits, mostAside, sampledSlots = 10, 256, 1 << 16
+const bucketBits, sampledSlots = 10, 1 << 16
 
-// A versionTable maps keys to the last position at which they changed, and forgets old positions.
+// A versionTable maps keys to the last position at which they changed, and forgets old positions. Any thread may
+// read it without a lock. It is changed only by jobs, which run one at a time and in order, on whoever calls catchUp.
 //
-// It is a hash table in a thousand buckets, each with open addressing and no pointers. A bucket that fills
-// is rebuilt without what has been forgotten, so forgetting needs no pass of its own and no step is long.
-// A copy shares the buckets, so each must be rebuilt before it is written again. To do that for all at once would
-// stop commits, so a shared bucket first lists some writes aside, and no two neighbours list the same number.
+// It is a hash table in a thousand buckets, each with open addressing and no pointers. A bucket that fills is
+// rebuilt without what has been forgotten, so forgetting needs no pass of its own and no step is long. The old
+// bucket is left as it was, for readers that still have it.
 type versionTable struct {
-	buckets   [1 << bucketBits]bucket
-	forgotten uint64
+	buckets [1 << bucketBits]atomic.Pointer[[]slot] // each has a power of two of slots, or is nil
+	// through counts the changes that are in the table. A reader that loads it first is sure to find them all.
+	through atomic.Uint64
+
+	queueMutex sync.Mutex
+	queue      []func()
+
+	// Jobs hold writeMutex, which guards the rest.
+	writeMutex sync.Mutex
+	used       [1 << bucketBits]int32
+	forgotten  uint64
+	frozen     []*frozenTable
 }
 
-type bucket struct {
-	slots  []slot // a power of two of them, or none
-	aside  []slot // newer than slots, oldest first
-	used   int32
-	shared bool
+// A slot's key is written before its first version, and never again. An empty one has version 0.
+type slot struct {
+	key     uint64
+	version atomic.Uint64
 }
 
-type slot struct{ key, version uint64 }
+type entry struct{ key, version uint64 }
 
-// changedAfter returns the position at which a key changed, if that was after since, which must not be
-// below what is forgotten. Otherwise it returns 0.
-func (t *versionTable) changedAfter(key, since uint64) uint64 {
+func (t *versionTable) enqueue(job func()) {
+	t.queueMutex.Lock()
+	defer t.queueMutex.Unlock()
+	t.queue = append(t.queue, job)
+}
+
+// catchUp returns once every job that was queued before the call is done.
+func (t *versionTable) catchUp() {
+	t.writeMutex.Lock()
+	defer t.writeMutex.Unlock()
+	t.queueMutex.Lock()
+	jobs := t.queue
+	t.queue = nil
+	t.queueMutex.Unlock()
+	for _, job := range jobs {
+		job()
+	}
+}
+
+func bucketOf(hash uint64) int { return int(hash >> (64 - bucketBits)) }
+
+func (t *versionTable) slots(bucket int) []slot {
+	if slots := t.buckets[bucket].Load(); slots != nil {
+		return *slots
+	}
+	return nil
+}
+
+// get returns the position at which a key last changed, or 0. It may also return 0 for one that is forgotten.
+func (t *versionTable) get(key uint64) uint64 {
 	hash := keys.Spread(key)
-	b := &t.buckets[hash>>(64-bucketBits)]
-	if version := b.get(hash, key); version > since {
-		return version
-	}
-	return 0
-}
-
-func (b *bucket) get(hash, key uint64) uint64 {
-	for _, s := range slices.Backward(b.aside) {
-		if s.key == key {
-			return s.version
-		}
-	}
-	if len(b.slots) == 0 {
+	slots := t.slots(bucketOf(hash))
+	if len(slots) == 0 {
 		return 0
 	}
-	return b.find(hash, key).version
+	_, version := find(slots, hash, key)
+	return version
+}
+
+// find returns the key's slot and version, or the empty slot where it would go.
+func find(slots []slot, hash, key uint64) (*slot, uint64) {
+	mask := uint64(len(slots) - 1)
+	for i := hash; ; i++ {
+		s := &slots[i&mask]
+		version := s.version.Load()
+		if version == 0 || s.key == key {
+			return s, version
+		}
+	}
 }
 
 // lines adds those at which lookups of the keys begin. A large table misses the cache on nearly every key.
 func (t *versionTable) lines(lines prefetch.List, wanted ...uint64) prefetch.List {
 	for _, key := range wanted {
 		hash := keys.Spread(key)
-		if slots := t.buckets[hash>>(64-bucketBits)].slots; len(slots) > 0 {
+		if slots := t.slots(bucketOf(hash)); len(slots) > 0 {
 			home := hash & uint64(len(slots)-1)
 			lines = prefetch.AddSlice(lines, firstFew(slots[home:], slotsPerLine))
 		}
@@ -69,106 +108,128 @@ func (t *versionTable) lines(lines prefetch.List, wanted ...uint64) prefetch.Lis
 	return lines
 }
 
-// loadAhead is called before wanted[next] is looked up, in a pass over them all. The first were loaded with their call.
-func (t *versionTable) loadAhead(wanted []uint64, next int) {
-	if next+keysAhead/2 < len(wanted) {
-		var room [2]uintptr
-		t.lines(room[:0], wanted[next+keysAhead/2]).Load()
-	}
+// load begins to load what lookups of up to keysAhead keys need.
+func (t *versionTable) load(wanted []uint64) {
+	var room [2 * keysAhead]uintptr
+	t.lines(room[:0], wanted...).Load()
 }
 
+// changedAfter returns the version of each key that changed after since, and 0 for the others. It returns nil if none did.
+func (t *versionTable) changedAfter(since uint64, wanted []uint64) (versions []uint64) {
+	for i, key := range wanted {
+		if i%keysAhead == 0 {
+			t.load(firstFew(wanted[i:], keysAhead))
+		}
+		if version := t.get(key); version > since {
+			if versions == nil {
+				versions = make([]uint64, len(wanted))
+			}
+			versions[i] = version
+		}
+	}
+	return versions
+}
+
+// set is for jobs, and for a table that no other thread has yet.
 func (t *versionTable) set(key, version uint64) {
 	hash := keys.Spread(key)
-	number := int(hash >> (64 - bucketBits))
-	b := &t.buckets[number]
-	// A small bucket is as quickly rebuilt as searched.
-	if b.shared && len(b.aside) < min(number%mostAside, len(b.slots)/8) {
-		b.aside = append(b.aside, slot{key, version})
-		return
+	bucket := bucketOf(hash)
+	slots := t.slots(bucket)
+	if int(t.used[bucket])*4 >= len(slots)*3 {
+		slots = t.rebuild(bucket)
 	}
-	if b.shared || int(b.used)*4 >= len(b.slots)*3 {
-		t.rebuild(b)
+	s, previous := find(slots, hash, key)
+	if previous == 0 {
+		s.key = key
+		t.used[bucket]++
 	}
-	b.put(hash, slot{key, version})
-}
-
-func (b *bucket) put(hash uint64, s slot) {
-	at := b.find(hash, s.key)
-	if at.version == 0 {
-		b.used++
-	}
-	*at = s
-}
-
-// find returns the key's slot, or the empty one where it would go.
-func (b *bucket) find(hash, key uint64) *slot {
-	mask := uint64(len(b.slots) - 1)
-	for i := hash; ; i++ {
-		if s := &b.slots[i&mask]; s.key == key || s.version == 0 {
-			return s
+	for _, f := range t.frozen {
+		if f.covers(previous) {
+			f.overwritten = append(f.overwritten, entry{key, previous})
 		}
 	}
+	s.version.Store(version)
 }
 
-func (t *versionTable) rebuild(b *bucket) {
-	kept := len(b.aside)
-	for _, s := range b.slots {
-		if s.version > t.forgotten {
-			kept++
+func (t *versionTable) rebuild(bucket int) []slot {
+	old := t.slots(bucket)
+	kept := countAbove(old, t.forgotten)
+	slots := make([]slot, 1<<bits.Len(uint(2*kept+4)))
+	for i := range old {
+		if version := old[i].version.Load(); version > t.forgotten {
+			s, _ := find(slots, keys.Spread(old[i].key), old[i].key)
+			s.key = old[i].key
+			s.version.Store(version)
 		}
 	}
-	next := bucket{slots: make([]slot, 1<<bits.Len(uint(2*kept+4)))}
-	for _, s := range b.slots {
-		if s.version > t.forgotten {
-			next.put(keys.Spread(s.key), s)
-		}
-	}
-	for _, s := range b.aside { // even one that is forgotten, since it may replace a greater position
-		next.put(keys.Spread(s.key), s)
-	}
-	*b = next
+	t.used[bucket] = int32(kept)
+	t.buckets[bucket].Store(&slots)
+	return slots
 }
 
-// remembered counts the keys that are not forgotten: all of them in a small table, and otherwise by some of its buckets.
-func (t *versionTable) remembered() int {
+func countAbove(slots []slot, version uint64) (count int) {
+	for i := range slots {
+		if slots[i].version.Load() > version {
+			count++
+		}
+	}
+	return count
+}
+
+// countAfter counts the keys that changed after a position: all of them in a small table, and otherwise by a sample.
+func (t *versionTable) countAfter(position uint64) int {
 	count, buckets := 0, 0
 	for looked := 0; buckets < len(t.buckets) && looked < sampledSlots; buckets++ {
-		b := &t.buckets[buckets]
-		if len(b.aside) > 0 {
-			t.rebuild(b)
-		}
-		looked += len(b.slots)
-		for _, s := range b.slots {
-			if s.version > t.forgotten {
-				count++
-			}
-		}
+		slots := t.slots(buckets)
+		looked += len(slots)
+		count += countAbove(slots, position)
 	}
 	return count * len(t.buckets) / buckets
 }
 
-// frozen returns a copy that another goroutine may read.
-func (t *versionTable) frozen() *versionTable {
-	for i := range t.buckets {
-		t.buckets[i].shared = true
-	}
-	frozen := *t
-	return &frozen
+// A frozenTable is a table as it was at one position. It copies nothing: it shares the table's buckets, and until it
+// has been read, the table tells it of each entry that it overwrites.
+type frozenTable struct {
+	table               *versionTable
+	forgotten, position uint64
+
+	// Guarded by the table's writeMutex.
+	buckets     [1 << bucketBits][]slot
+	overwritten []entry
 }
 
-// sorted returns what is remembered, in an order that depends on nothing else.
-func (t *versionTable) sorted() []slot {
-	all := make([]slot, 0, t.remembered()*9/8)
-	for i := range t.buckets {
-		if len(t.buckets[i].aside) > 0 {
-			t.rebuild(&t.buckets[i])
+func (f *frozenTable) covers(version uint64) bool {
+	return version > f.forgotten && version <= f.position
+}
+
+// freeze takes effect after the jobs that are queued. Later ones must set only later positions.
+func (t *versionTable) freeze(forgotten, position uint64) *frozenTable {
+	f := &frozenTable{table: t, forgotten: forgotten, position: position}
+	t.enqueue(func() {
+		for i := range f.buckets {
+			f.buckets[i] = t.slots(i)
 		}
-		for _, s := range t.buckets[i].slots {
-			if s.version > t.forgotten {
-				all = append(all, s)
+		t.frozen = append(t.frozen, f)
+	})
+	return f
+}
+
+// sorted returns what was remembered, in an order that depends on nothing else. Any thread may call it, once.
+func (f *frozenTable) sorted() []entry {
+	t := f.table
+	t.catchUp()
+	all := make([]entry, 0, t.countAfter(f.forgotten)*9/8)
+	for _, slots := range &f.buckets {
+		for i := range slots {
+			if version := slots[i].version.Load(); f.covers(version) {
+				all = append(all, entry{slots[i].key, version})
 			}
 		}
 	}
-	slices.SortFunc(all, func(a, b slot) int { return cmp.Compare(a.key, b.key) })
-	return all
+	t.writeMutex.Lock()
+	t.frozen = slices.DeleteFunc(t.frozen, func(other *frozenTable) bool { return other == f })
+	t.writeMutex.Unlock()
+	all = append(all, f.overwritten...)
+	slices.SortFunc(all, func(a, b entry) int { return cmp.Compare(a.key, b.key) })
+	return slices.Compact(all)
 }

@@ -1,61 +1,154 @@
 package ledger
 
 import (
+	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-func TestACopyOfATableIsUnchangedAndItsBucketsAreRebuiltGradually(t *testing.T) {
-	const keys = 400_000
-	table, want, random, version := &versionTable{}, map[uint64]uint64{}, rand.New(rand.NewPCG(1, 2)), uint64(0)
-	write := func(count int) {
-		for range count {
-			key := random.Uint64N(keys)
-			version++
-			table.set(key, version)
-			want[key] = version
-		}
+// A validatorModel is a validator, and the map whose answers it must give.
+type validatorModel struct {
+	*validator
+	want   map[uint64]uint64
+	head   uint64
+	random *rand.Rand
+}
+
+func newValidatorModel(seed uint64) *validatorModel {
+	return &validatorModel{validator: newValidator(), want: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// someKeys are hot, warm and cold.
+func someKeys(random *rand.Rand, count int) (list []uint64) {
+	for range count {
+		list = append(list, random.Uint64N(1<<random.IntN(20)))
 	}
-	write(keys)
-	for _, writes := range []int{5000, 5000, 100_000} {
-		frozen, then := table.frozen(), maps.Clone(want)
-		write(writes)
-		rebuilt := 0
-		for _, b := range table.buckets {
-			if !b.shared {
-				rebuilt++
-			}
-		}
-		if few := rebuilt < len(table.buckets)/4; few != (writes == 5000) {
-			t.Errorf("%d writes rebuilt %d buckets", writes, rebuilt)
-		}
-		for key := range uint64(keys) {
-			if got := table.changedAfter(key, 0); got != want[key] {
-				t.Fatalf("key %d changed at %d, not %d", key, got, want[key])
-			}
-		}
-		copied := map[uint64]uint64{}
-		for _, s := range frozen.sorted() {
-			copied[s.key] = s.version
-		}
-		same(t, maps.Equal(copied, then), true)
+	return list
+}
+
+func (m *validatorModel) commit(count int) {
+	changed := someKeys(m.random, count)
+	m.head++
+	for _, key := range changed {
+		m.want[key] = m.head
+	}
+	if count > 100 && m.random.IntN(2) == 0 {
+		m.addAtOnce(m.head, changed)
+	} else {
+		m.add(m.head, changed...)
 	}
 }
 
-// A run that ends is at the greatest position until its batch is sealed.
-func TestAForgottenPositionDoesNotUncoverAnEarlierOne(t *testing.T) {
-	const count = 50_000
-	table := &versionTable{}
-	for key := range uint64(count) {
-		table.set(key, 1)
+func (m *validatorModel) check(t *testing.T, q *question) {
+	var want []*pb.Stale
+	for _, key := range q.keys {
+		if q.since < m.forgotten {
+			want = append(want, &pb.Stale{Key: key})
+		} else if m.want[key] > q.since {
+			want = append(want, &pb.Stale{Key: key, Version: m.want[key]})
+		}
 	}
-	table.frozen()
-	for key := range uint64(count / 50) {
-		table.set(key, math.MaxUint64)
-		table.set(key, 2)
+	if got := m.appendStale(nil, q); !slices.EqualFunc(got, want, (*pb.Stale).EqualVT) {
+		t.Fatalf("since %d at %d, screened through %d of %d: got %v, want %v", q.since, m.head, q.through, m.count, got, want)
 	}
-	table.forgotten = 2
-	same(t, len(table.sorted()), 0)
+}
+
+func TestAValidatorAnswersAsAMapWouldWhileOtherThreadsScreenAndIndex(t *testing.T) {
+	m, other := newValidatorModel(rand.Uint64()), newValidator()
+	var head atomic.Uint64
+	var threads sync.WaitGroup
+	questions, indexing, stop := make(chan *question, 100), make(chan struct{}, 1), make(chan struct{})
+	defer threads.Wait()
+	defer close(stop)
+	threads.Go(func() {
+		for {
+			select {
+			case <-indexing:
+				m.table.catchUp()
+			case <-stop:
+				return
+			}
+		}
+	})
+	for range 2 {
+		threads.Go(func() {
+			random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+			for {
+				now, table := head.Load(), m.table
+				q := &question{keys: someKeys(random, 6), since: now - min(now, random.Uint64N(1<<random.IntN(13)))}
+				if random.IntN(50) == 0 {
+					table = other.table
+				}
+				q.lookUp(table, table.through.Load())
+				select {
+				case questions <- q:
+				case <-stop:
+					return
+				}
+			}
+		})
+	}
+	var late []*question
+	for i, every := 0, 1; i < 60_000; i++ {
+		q := <-questions
+		m.check(t, q)
+		if i%20 == 0 {
+			late = append(late, q)
+			m.check(t, late[len(late)-1-m.random.IntN(min(len(late), 1<<m.random.IntN(10)))])
+		}
+		m.commit(8)
+		if m.random.IntN(5000) == 0 {
+			m.commit(m.random.IntN(5 * keptRecent))
+		}
+		head.Store(m.head)
+		if i%every == 0 {
+			every = 1 << m.random.IntN(12)
+			m.forgotten = m.head - min(m.head, 3000)
+			m.handOver()
+			select {
+			case indexing <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+func TestAFrozenTableIsUnchangedByLaterWrites(t *testing.T) {
+	for _, later := range []int{0, 10, 20_000} {
+		t.Run(fmt.Sprint(later), func(t *testing.T) {
+			m := newValidatorModel(1)
+			for range 10_000 {
+				m.commit(8)
+			}
+			m.forgotten = 100
+			frozen, then := m.freeze(m.head), maps.Clone(m.want)
+			maps.DeleteFunc(then, func(_, version uint64) bool { return version <= 100 })
+			write := func(count int) {
+				for range count {
+					m.commit(8)
+					m.forgotten = max(m.forgotten, m.head-5000)
+					m.handOver()
+					m.table.catchUp()
+				}
+			}
+			write(later)
+			var writer sync.WaitGroup
+			writer.Go(func() { write(later) })
+			entries := frozen.sorted()
+			writer.Wait()
+			copied := map[uint64]uint64{}
+			for _, e := range entries {
+				copied[e.key] = e.version
+			}
+			same(t, len(entries), len(then))
+			same(t, maps.Equal(copied, then), true)
+			same(t, len(m.table.frozen), 0)
+		})
+	}
 }

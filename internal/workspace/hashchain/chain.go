@@ -33,23 +33,6 @@ func (h *Hasher) Commit(previous []byte, end *pb.End, chunks []byte) []byte {
 	return h.tail(end.GetCommit(), chunks)
 }
 
-// Content is the part of a commit's encoding that does not depend on its place in the log: its fork, reads and mutations.
-type Content []byte
-
-// ContentOf returns a commit's Content. Any thread may call it.
-func ContentOf(commit *pb.Commit) Content {
-	h := Hasher{make([]byte, 0, 16+8*len(commit.GetReads())+80*len(commit.GetMutations()))}
-	h.content(commit)
-	return h.buffer
-}
-
-// CommitWith is Commit for one whose Content is known.
-func (h *Hasher) CommitWith(content Content, previous []byte, end *pb.End, chunks []byte) []byte {
-	h.head(previous, end)
-	h.buffer = append(h.buffer, content...)
-	return h.tail(end.GetCommit(), chunks)
-}
-
 func (h *Hasher) head(previous []byte, end *pb.End) {
 	h.begin(tagCommit, previous)
 	h.text(end.GetReceipt().GetId())

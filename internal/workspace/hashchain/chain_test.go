@@ -69,11 +69,3 @@ func TestEverythingElseDoes(t *testing.T) {
 		note("chunk "+path, hasher.Commit([]byte("previous"), example(), chunks))
 	}
 }
-
-func TestContentThatWasEncodedAheadGivesTheSameHash(t *testing.T) {
-	var h Hasher
-	end, previous, chunks := example(), []byte("previous"), []byte("chunks")
-	if !bytes.Equal(h.CommitWith(ContentOf(end.Commit), previous, end, chunks), h.Commit(previous, end, chunks)) {
-		t.Error("the hashes differ")
-	}
-}
