@@ -20,6 +20,7 @@ type cluster struct {
 	options  Options
 	leader   *Leader
 	follower *State
+	twin     *twin
 	now      time.Time
 	index    uint64
 	beats    []*pb.Heartbeat // of the nodes that are up
@@ -59,10 +60,12 @@ func (c *cluster) failOver() {
 		c.Fatal(err)
 	}
 	c.leader = NewLeader(state, c.now, c.options)
+	c.twin.lead(encode(c, c.follower), c.now, c.options)
 }
 
 func (c *cluster) flushOnce() {
 	batch, replies := c.leader.Flush(c.index + 1)
+	c.twin.flush(c.index+1, batch, replies, c.leader.state)
 	if batch != nil {
 		c.index++
 		encoded, err := batch.MarshalVT()
@@ -98,6 +101,7 @@ type answer struct {
 
 func (c *cluster) enqueue(request *pb.Request) *answer {
 	a := &answer{TB: c.TB}
+	c.twin.handle(c.now, request)
 	c.leader.Handle(c.now, request.CloneVT(), func(response *pb.Response) {
 		if a.Response != nil {
 			c.Fatal("a call was answered twice")
@@ -167,6 +171,7 @@ func (c *cluster) pass(duration time.Duration) {
 	for end := c.now.Add(duration); c.now.Before(end); {
 		c.now = c.now.Add(min(end.Sub(c.now), 250*time.Millisecond))
 		c.leader.Tick(c.now)
+		c.twin.tick(c.now)
 		for _, beat := range c.beats {
 			c.beat(beat).ok()
 		}

@@ -166,6 +166,7 @@ func TestEveryKindOfWaitTogether(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			c, random := newCluster(t, Options{}), rand.New(rand.NewPCG(seed, 0))
+			c.addTwin(seed)
 			resume := func() {
 				for _, name := range mixedTenants {
 					c.setTenant(&api.Tenant{Name: name})
