@@ -12,24 +12,26 @@ import (
 )
 
 const (
-	// frameCost is charged for each frame, so that a stream of single bytes is bounded too.
-	frameCost = 32
 	// shortOutput is the size up to which output travels with the receipt.
 	shortOutput = 64 << 10
 	// tailBytes bounds one reply to Frames.
 	tailBytes = 1 << 20
+	// endBytes of the limit on output are kept for its end, where errors and last answers are.
+	endBytes   = 1 << 20
+	startBytes = limits.OutputSize - endBytes
 )
 
 // Output is a run's output over all its attempts, with its tenant's secrets masked.
-// What passes the limit is dropped. It is safe for concurrent use.
+// Past the limit its middle is dropped. It is safe for concurrent use.
 type Output struct {
 	secrets secrets.Set // set before anything is written
 
 	mu      sync.Mutex
-	frames  []*pb.Output_Frame
-	size    int
+	start   frameList // what can be followed live
+	end     frameList // the latest of what followed the start, which only the stored form has
+	dropped bool
 	attempt uint32
-	shown   int       // frames that someone has seen, and that so cannot grow
+	shown   int       // frames of the start that someone has seen, and that so cannot grow
 	held    [2][]byte // for each stream, what might be the start of a secret
 	closed  bool
 	wake    func()
@@ -61,7 +63,7 @@ func (s stream) Write(p []byte) (int, error) {
 	o := s.output
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
-	if len(o.secrets) == 0 || o.size >= limits.OutputSize {
+	if len(o.secrets) == 0 {
 		o.add(s.stderr, p)
 		return len(p), nil
 	}
@@ -89,36 +91,36 @@ func (o *Output) flush() {
 func (o *Output) deliver(result []byte) {
 	o.mu.Lock()
 	defer o.wakeAndUnlock()
+	if o.end.size > 0 { // it must follow the end, as it does in the stored form
+		return
+	}
 	for part := range slices.Chunk(result, tailBytes) {
-		o.append(false, part)
+		o.start.append(false, o.attempt, part, o.shown)
 	}
 }
 
 func (o *Output) add(stderr bool, p []byte) {
-	room := limits.OutputSize - o.size
-	if len(p) == 0 || room <= 0 || o.closed {
+	if o.closed {
 		return
 	}
-	o.append(stderr, p[:min(len(p), room)])
-	if o.size >= limits.OutputSize {
-		o.append(true, fmt.Appendf(nil, "\nbranchyard: the output has reached its limit of %d MiB, and the rest is dropped\n", limits.OutputSize>>20))
+	fits := min(len(p), max(startBytes-o.start.size, 0))
+	o.start.append(stderr, o.attempt, p[:fits], o.shown)
+	o.end.append(stderr, o.attempt, p[fits:], 0)
+	if o.end.size <= endBytes {
+		return
 	}
-}
-
-func (o *Output) append(stderr bool, p []byte) {
-	last := len(o.frames) - 1
-	if last < o.shown || o.frames[last].Stderr != stderr || o.frames[last].Attempt != o.attempt || len(o.frames[last].Data) > shortOutput {
-		o.frames = append(o.frames, &pb.Output_Frame{Stderr: stderr, Attempt: o.attempt})
-		o.size += frameCost
-		last++
+	o.end.keepLast(endBytes)
+	if !o.dropped {
+		const notice = "\nbranchyard: the output has passed its limit of %d MiB. Some is dropped here, " +
+			"and its last %d MiB follows when the run ends\n"
+		o.start.append(true, o.attempt, fmt.Appendf(nil, notice, limits.OutputSize>>20, endBytes>>20), o.shown)
+		o.dropped = true
 	}
-	o.frames[last].Data = append(o.frames[last].Data, p...)
-	o.size += len(p)
 }
 
 func (o *Output) wakeAndUnlock() {
 	var wake func()
-	if o.closed || o.shown < len(o.frames) {
+	if o.closed || o.shown < len(o.start.frames) {
 		wake, o.wake = o.wake, nil
 	}
 	o.mu.Unlock()
@@ -138,17 +140,18 @@ func (o *Output) close() {
 func (o *Output) Frames(from int, wake func()) *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	from = min(from, len(o.frames))
-	if from == len(o.frames) && !o.closed && wake != nil {
+	frames := o.start.frames
+	from = min(from, len(frames))
+	if from == len(frames) && !o.closed && wake != nil {
 		o.shown, o.wake = from, wake
 		return nil
 	}
 	end := from
-	for size := 0; end < len(o.frames) && size < tailBytes; end++ {
-		size += len(o.frames[end].Data)
+	for size := 0; end < len(frames) && size < tailBytes; end++ {
+		size += len(frames[end].Data)
 	}
 	o.shown = max(o.shown, end)
-	return &pb.Output{Frames: o.frames[from:end:end], Done: o.closed && end == len(o.frames)}
+	return &pb.Output{Frames: frames[from:end:end], Done: o.closed && end == len(frames)}
 }
 
 // encode returns the stored form of the output so far, followed by a result that is yet to be delivered.
@@ -161,10 +164,10 @@ func (o *Output) encode(result []byte) []byte {
 		catchUp()
 		o.mu.Lock()
 	}
-	frames := o.frames
+	frames := slices.Concat(o.start.frames, o.end.frames)
 	for i, rest := range [...][]byte{[]byte(o.secrets.Mask(string(o.held[0]))), []byte(o.secrets.Mask(string(o.held[1]))), result} {
 		if len(rest) > 0 {
-			frames = append(slices.Clip(frames), &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: rest})
+			frames = append(frames, &pb.Output_Frame{Stderr: i == 1, Attempt: o.attempt, Data: rest})
 		}
 	}
 	if len(frames) == 0 {
@@ -178,8 +181,8 @@ func (o *Output) encode(result []byte) []byte {
 func (o *Output) ifShort() *pb.Output {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.size > shortOutput {
+	if o.start.size > shortOutput {
 		return nil
 	}
-	return &pb.Output{Frames: o.frames, Done: true}
+	return &pb.Output{Frames: o.start.frames, Done: true}
 }

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/secrets"
 )
 
@@ -52,8 +54,42 @@ func TestOutputIsBounded(t *testing.T) {
 	for i := range limits.OutputSize / 16 {
 		_, _ = io.WriteString(o.stream(i%2 == 0), "x")
 	}
-	if text := drain(o); len(o.encode(nil)) > limits.OutputSize || !strings.HasSuffix(text, "the rest is dropped\n") {
+	if text := drain(o); len(o.encode(nil)) > limits.OutputSize || !strings.HasSuffix(text, "when the run ends\n") {
 		t.Fatalf("it stores %d bytes, and ends %q", len(o.encode(nil)), text[len(text)-40:])
+	}
+}
+
+func storedText(t *testing.T, o *Output) string {
+	t.Helper()
+	var stored pb.Output
+	if err := stored.UnmarshalVT(o.encode(nil)); err != nil {
+		t.Fatal(err)
+	}
+	var text strings.Builder
+	for _, frame := range stored.Frames {
+		text.Write(frame.Data)
+	}
+	return text.String()
+}
+
+func TestLongOutputKeepsItsStartAndItsEnd(t *testing.T) {
+	for _, size := range []int{limits.OutputSize - 1<<16, limits.OutputSize + 1, 2 * limits.OutputSize} {
+		o := &Output{}
+		o.hide(secrets.Of(&api.Tenant{Secrets: []string{"KEY=hunter2hunter2"}}))
+		_, _ = io.WriteString(o.stream(false), "first\n")
+		for part := range slices.Chunk(make([]byte, size), 5000) {
+			_, _ = o.stream(false).Write(part)
+		}
+		_, _ = io.WriteString(o.stream(true), "hunter2hunter2 failed\n")
+
+		text := storedText(t, o)
+		if !strings.HasPrefix(text, "first\n") || !strings.HasSuffix(text, " failed\n") || strings.Contains(text, "hunter2") {
+			t.Errorf("%d bytes were stored as %q ... %q", size, text[:10], text[len(text)-30:])
+		}
+		whole := strings.Count(text, "\x00") == size
+		if whole != (size < limits.OutputSize) || whole == strings.Contains(text, "dropped") || len(text) > limits.OutputSize {
+			t.Errorf("%d bytes were stored as %d", size, len(text))
+		}
 	}
 }
 
