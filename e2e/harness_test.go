@@ -33,6 +33,8 @@ func TestMain(m *testing.M) { os.Exit(buildAndRun(m)) }
 
 var raceNodes = flag.Bool("race-nodes", false, "build the binary under test with the race detector")
 
+var otherProgram = flag.String("program", "", "test this binary in place of a new build, as to see a test fail on a release")
+
 // needTrueSizes skips a test of how much memory a node takes in the second pass. The race detector multiplies that.
 func needTrueSizes(t *testing.T) {
 	if *raceNodes {
@@ -50,6 +52,9 @@ func buildAndRun(m *testing.M) int {
 		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 		if *raceNodes {
 			build.Args, build.Env = slices.Insert(build.Args, 2, "-race", "-pgo=off"), nil
+		}
+		if *otherProgram != "" {
+			build = exec.Command("cp", *otherProgram, program)
 		}
 		err = errors.Join(os.Chmod(dir, 0o755), build.Run())
 	}

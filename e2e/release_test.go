@@ -12,10 +12,14 @@ import (
 	"testing"
 )
 
+// lastRelease is the one from which a rolling upgrade must work.
+const lastRelease = "b275c58"
+
 // releases has the commits whose stored data every later version must open, each with a way to its binary.
 var releases = map[string]func() (string, error){
-	"eb55a06": sync.OnceValues(func() (string, error) { return buildRelease("eb55a06") }),
-	"9887434": sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
+	"eb55a06":   sync.OnceValues(func() (string, error) { return buildRelease("eb55a06") }),
+	"9887434":   sync.OnceValues(func() (string, error) { return buildRelease("9887434") }),
+	lastRelease: sync.OnceValues(func() (string, error) { return buildRelease(lastRelease) }),
 }
 
 // buildRelease builds a release from the repository's history, beside the binary under test.
@@ -29,20 +33,16 @@ func buildRelease(release string) (string, error) {
 	return filepath.Join(dir, "branchyard"), nil
 }
 
-// onEachRelease starts a cluster of each release. test gets that cluster as this version's command line sees it, and as the release's does.
-func onEachRelease(t *testing.T, test func(t *testing.T, c, old *cluster), flags ...string) {
+// upRelease starts a cluster of a release. It returns that cluster as this version's command line sees it,
+// and as the release's does.
+func upRelease(t *testing.T, release string, flags ...string) (c, old *cluster) {
 	t.Parallel()
-	for release, build := range releases {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			takeClusterSlot(t)
-			c := newCluster(t)
-			old := c.with(t)
-			old.program = succeeds(build())(t)
-			old.ok(append([]string{"up"}, flags...)...)
-			test(t, c, old)
-		})
-	}
+	takeClusterSlot(t)
+	c = newCluster(t)
+	old = c.with(t)
+	old.program = succeeds(releases[release]())(t)
+	old.ok(append([]string{"up"}, flags...)...)
+	return c, old
 }
 
 // fillWorkspace stores one of everything.
@@ -92,9 +92,15 @@ func sameAs(t *testing.T, what string, got, want map[string]string) {
 	}
 }
 
-func TestDataOfTheReleaseOpensWhole(t *testing.T) { onEachRelease(t, dataOpensWhole) }
+func TestDataOfTheReleaseOpensWhole(t *testing.T) {
+	t.Parallel()
+	for release := range releases {
+		t.Run(release, func(t *testing.T) { dataOpensWhole(t, release) })
+	}
+}
 
-func dataOpensWhole(t *testing.T, c, old *cluster) {
+func dataOpensWhole(t *testing.T, release string) {
+	c, old := upRelease(t, release)
 	fillWorkspace(old)
 	red, backup := old.as("red"), filepath.Join(t.TempDir(), "backup")
 	old.ok("backup", backup)

@@ -42,10 +42,7 @@ func (c *cluster) head() uint64 {
 
 // The release's own bench is the client and the checker, so its programs are held to the release's promises throughout.
 func TestARollingUpgradePassesTheChecker(t *testing.T) {
-	onEachRelease(t, upgradePassesTheChecker, "--allow-inline")
-}
-
-func upgradePassesTheChecker(t *testing.T, c, old *cluster) {
+	c, old := upRelease(t, lastRelease, "--allow-inline")
 	for i, step := range upgradeSteps(c, old) {
 		flags := [][]string{{"--agents", "inline"}, {"--agents", "inline", "--repair", "0.1"}, {"--rate", "20"}}[i%3]
 		before, ended := old.head(), make(chan result, 1)
@@ -65,9 +62,8 @@ func upgradePassesTheChecker(t *testing.T, c, old *cluster) {
 }
 
 // Shell agents do through the mount what scripted ones do not: rewrite a little of a file, and rename a large one.
-func TestARollingUpgradeFailsNoRun(t *testing.T) { onEachRelease(t, upgradeFailsNoRun) }
-
-func upgradeFailsNoRun(t *testing.T, c, old *cluster) {
+func TestARollingUpgradeFailsNoRun(t *testing.T) {
+	c, old := upRelease(t, lastRelease)
 	const script = `n=$(tail -n 1 page); sed -i "\$s/.*/$((n + 1))/" page; mv large/$n large/$((n + 1)); echo $n >> NEWS`
 	old.setPolicy("[[merge]]\npath = \"NEWS\"\nrule = \"append\"\n")
 	old.sh("seq 1000 -1 0 > page; mkdir large; seq 30000 > large/0; touch NEWS")

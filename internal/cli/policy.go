@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -57,14 +58,41 @@ func setPolicy(c Call) (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := policy.Parse(string(text)); err != nil {
+	parsed, err := policy.Parse(string(text))
+	if err != nil {
 		return fmt.Errorf("%s: %w", c.Operands[0], err)
 	}
 	receipt, err := c.Cluster.SetPolicy(c.Context(), string(text))
 	if err != nil {
 		return err
 	}
-	return conclude(c, receipt)
+	if err := conclude(c, receipt); err != nil {
+		return err
+	}
+	warnOfUnmatched(c, parsed.Unmatched())
+	return nil
+}
+
+// warnOfUnmatched names the patterns that match no file. They may be mistakes, or be meant for files to come.
+func warnOfUnmatched(c Call, unmatched *policy.Unmatched) {
+	const mostWarnings = 20
+	errAllMatch := errors.New("every pattern matches")
+	_, err := c.Cluster.Walk(c.Context(), &api.ExportRequest{EntriesOnly: true}, func(path string, _ *api.File) error {
+		if !unmatched.Show(path) {
+			return errAllMatch
+		}
+		return nil
+	})
+	warnings := unmatched.Warnings()
+	switch {
+	case err != nil && len(warnings) > 0:
+		warnings = []string{"the policy is set, but its patterns could not be tried on the files: " + err.Error()}
+	case len(warnings) > mostWarnings:
+		warnings = append(warnings[:mostWarnings], fmt.Sprintf("nor do %d more", len(warnings)-mostWarnings))
+	}
+	for _, warning := range warnings {
+		fmt.Fprintln(c.ErrOrStderr(), "branchyard:", Inert(warning))
+	}
 }
 
 func suggestPolicy(c Call) error {

@@ -170,11 +170,12 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 	return e.send(ctx, request)
 }
 
-func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
+// send offers the run to a worker. If that one's disk is full, it tries the others, each at most once.
+func (e *execution) send(ctx context.Context, request *pb.Execute, full ...string) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.Request.Spec.Tenant
 	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
-	target := g.placer.place(time.Now(), tenant, sandbox)
-	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox) {
+	target := g.placer.place(time.Now(), tenant, sandbox, full...)
+	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox, full...) {
 		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}
@@ -188,8 +189,11 @@ func (e *execution) send(ctx context.Context, request *pb.Execute) (*pb.Executed
 	if executed.GetStatus() == pb.Response_FENCED {
 		g.placer.rest(time.Now(), target)
 	}
-	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && g.placer.restIfSpare(time.Now(), target) && ctx.Err() == nil {
-		return e.send(ctx, request)
+	if executed.GetRefusal().GetQuota() == api.QuotaWorkerDisk && ctx.Err() == nil {
+		full = append(full, target.name)
+		if g.placer.restIfSpare(time.Now(), target, full) {
+			return e.send(ctx, request, full...)
+		}
 	}
 	return executed, err
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -41,6 +42,32 @@ func TestACallerNeverSharesACallThatBeganBeforeIt(t *testing.T) {
 		if <-result.done; result.value != min(i+1, 2) {
 			t.Errorf("caller %d got the answer of call %d", i, result.value)
 		}
+	}
+}
+
+func TestARunIsOfferedOnceToEachWorkerWhoseDiskIsFull(t *testing.T) {
+	peers := rpc.NewPool(&tls.Config{}, nil)
+	defer peers.Close()
+	config := &pb.Config{}
+	for i := range 250 {
+		config.Nodes = append(config.Nodes, &pb.Node{Name: strconv.Itoa(i), Role: identity.Worker})
+	}
+	p := newPlacer("gateway", peers)
+	p.update(config)
+
+	var full []string
+	// Each answer is slow enough for the rests of the earlier workers to be over.
+	for now, spare := time.Unix(1000, 0), true; spare; now = now.Add(workerRest) {
+		w := p.place(now, "tenant", true, full...)
+		if slices.Contains(full, w.name) {
+			t.Fatalf("worker %s was tried again after %d", w.name, len(full))
+		}
+		p.release(now, w, "tenant", false)
+		full = append(full, w.name)
+		spare = p.restIfSpare(now, w, full)
+	}
+	if len(full) != len(config.Nodes) {
+		t.Errorf("only %d workers were tried", len(full))
 	}
 }
 

@@ -78,15 +78,15 @@ func (p *placer) update(config *pb.Config) {
 	rand.Shuffle(len(p.workers), func(i, j int) { p.workers[i], p.workers[j] = p.workers[j], p.workers[i] })
 }
 
-// place returns a worker, which the caller must release, or nil if none answers.
-func (p *placer) place(now time.Time, tenant string, sandbox bool) (w *worker) {
+// place returns a worker other than those named, which the caller must release, or nil if none answers.
+func (p *placer) place(now time.Time, tenant string, sandbox bool, except ...string) (w *worker) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if !sandbox {
+	if !sandbox && len(except) == 0 {
 		w = p.bundler.place(now)
 	}
 	if w == nil {
-		w = p.spread(now, tenant)
+		w = p.spread(now, tenant, except)
 	}
 	if w != nil {
 		w.load.Add(tenant)
@@ -94,14 +94,14 @@ func (p *placer) place(now time.Time, tenant string, sandbox bool) (w *worker) {
 	return w
 }
 
-func (p *placer) spread(now time.Time, tenant string) *worker {
+func (p *placer) spread(now time.Time, tenant string, except []string) *worker {
 	cursor, found := p.cursors[tenant]
 	if !found {
 		cursor = rand.IntN(1 << 20)
 	}
 	p.cursors[tenant] = cursor + 1
 	i := admission.Spread(now, tenant, cursor, len(p.workers), func(i int) *admission.Target {
-		if w := p.workers[i]; w.available(now) {
+		if w := p.workers[i]; w.available(now) && !slices.Contains(except, w.name) {
 			return w.load
 		}
 		return nil
@@ -124,11 +124,13 @@ func (p *placer) rest(now time.Time, w *worker) {
 	w.restUntil = now.Add(workerRest)
 }
 
-// restIfSpare rests a worker if another is available, and reports whether it did.
-func (p *placer) restIfSpare(now time.Time, w *worker) bool {
+// restIfSpare rests a worker if one is available that has not been tried, and reports whether it did.
+func (p *placer) restIfSpare(now time.Time, w *worker, tried []string) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	spare := slices.ContainsFunc(p.workers, func(other *worker) bool { return other.name != w.name && other.available(now) })
+	spare := slices.ContainsFunc(p.workers, func(other *worker) bool {
+		return other.available(now) && !slices.Contains(tried, other.name)
+	})
 	if spare {
 		w.restUntil = now.Add(workerRest)
 	}

@@ -70,6 +70,8 @@ func nodeState(n *pb.Node, beat *pb.Heartbeat) string {
 		return "down"
 	case beat == nil:
 		return "unknown"
+	case beat.Stopping:
+		return "stopping"
 	case n.Draining:
 		return "draining"
 	case !beat.Ready:

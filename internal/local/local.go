@@ -56,7 +56,7 @@ func Create(dir string, size Size, zones int, options identity.Options) (*Cluste
 	return c, identity.Create(c.Cluster)
 }
 
-// Open returns the local cluster in dir.
+// Open returns the local cluster in dir. It refuses one whose processes cannot be seen from here.
 func Open(dir string) (*Cluster, error) {
 	opened, err := identity.Open(dir)
 	if err != nil {
@@ -64,6 +64,11 @@ func Open(dir string) (*Cluster, error) {
 	}
 	if !opened.Local {
 		return nil, fmt.Errorf("the cluster in %s runs on other machines: start and stop its nodes there", dir)
+	}
+	for _, member := range opened.Members {
+		if _, err := identity.Holder(opened.DataDir(member.Name)); errors.Is(err, identity.ErrHiddenHolder) {
+			return nil, fmt.Errorf("start and stop the cluster in %s where %s was started: %w", dir, member.Name, err)
+		}
 	}
 	return wrap(opened)
 }

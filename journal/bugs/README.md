@@ -50,6 +50,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A long message was taken and not returned](long-message-is-not-returned.md) | clients | fixed |
 | [A page of a file's log led to collected history](log-pages-past-the-horizon.md) | clients | fixed |
 | [`log` listed a commit twice under `retain`](log-repeats-commits.md) | clients | fixed |
+| [A long log lost its end](long-output-loses-its-end.md) | clients | fixed |
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](dashboard-keeps-old-facts.md) | dashboard | fixed |
@@ -66,6 +67,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [The operator read an old head](operator-reads-an-old-head.md) | disks | fixed |
 | [A lone sequencer on an old disk acknowledged commits that were never applied](old-lone-sequencer-loses-commits.md) | disks | fixed |
 | [A store with no inodes said `up`](store-without-inodes-says-up.md) | disks | fixed |
+| [A refusal never came when every worker was full](full-workers-never-refuse.md) | disks | fixed |
 | [A one-line pull request deleted the rest of the workspace](partial-export-deletes-rest.md) | git | fixed |
 | [`import --tenant` undid an agent's commit](import-as-tenant-forgets-exports.md) | git | fixed |
 | [After `restore` and `retain`, an import undid commits](restored-import-forgets-exports.md) | git | fixed |
@@ -178,7 +180,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A backup's name was not synced](backup-name-not-synced.md) | operator | fixed |
 | [`status` invented a lag](status-invents-a-lag.md) | operator | fixed |
 | [A restart ended a worker's removal](restart-ends-a-removal.md) | operator | fixed |
-| [eb55a06's `node remove` does not return](old-node-remove-hangs.md) | operator | open |
+| [eb55a06's `node remove` does not return](old-node-remove-hangs.md) | operator | in release 0.1 only |
+| [`status` misstated a stopping node and an unheard store](status-misstates-nodes.md) | operator | fixed |
+| [A command in a container stranded a local cluster](other-pid-namespace-strands-cluster.md) | operator | fixed |
 | [A repair kept half of a rename](repair-halves-a-rename.md) | other | fixed |
 | [`apply` overwrote a context key](apply-overwrites-context.md) | other | fixed |
 | [A message that could not be written looked like none](receive-to-full-disk.md) | other | fixed |
@@ -214,6 +218,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [Releases with leading zeros were not sorted](changelog-calendar-releases-unsorted.md) | rules | fixed |
 | [A release's own item jumped the queue](release-item-out-of-order.md) | rules | fixed |
 | [A policy with many unknown keys took quadratic memory](policy-with-many-unknown-keys.md) | rules | fixed |
+| [Mistakes in a policy passed in silence, or were misnamed](policy-mistakes-pass-in-silence.md) | rules | fixed |
 | [A search of the run's own files missed a changed ignore file](own-hit-ignores-ignore-files.md) | search | fixed |
 | [Another search paid for a stale one](repair-other-search-same-name.md) | search | fixed |
 | [`git grep` from a subfolder missed the rest](git-grep-from-a-subfolder.md) | search | fixed |
@@ -230,7 +235,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A confined searcher stopped everyone](confined-searcher-stops-others.md) | search | fixed |
 | [A parked searcher lost its turn](parked-searcher-loses-its-turn.md) | search | fixed |
 | [A search conflicts with a merged edit](search-conflicts-with-merged-edit.md) | search | fixed |
-| [An old gateway's `verify` raises a false alarm](old-gateway-verify-false-alarm.md) | search | open |
+| [An old gateway's `verify` raises a false alarm](old-gateway-verify-false-alarm.md) | search | in release 0.1 only |
 | [A failed search read as no match](error-reads-as-no-match.md) | search | fixed |
 | [An unreadable file is searched](unreadable-file-is-searched.md) | search | fixed |
 | [`rg`, `grep` and `git` in a run mistook their streams](shims-mistake-their-streams.md) | search | fixed |

@@ -186,6 +186,14 @@ func removeNode(c cli.Call) error {
 	if len(cluster.WithRole(member.Role)) == 1 {
 		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
 	}
+	stop := func(string) error { return nil }
+	if cluster.Local {
+		running, err := openLocal()
+		if err != nil {
+			return err
+		}
+		stop = running.Stop
+	}
 	if member.Role == identity.Sequencer {
 		err = withVoters(cluster, func(peers *rpc.Pool, voters []string) error {
 			return sequencer.RemoveVoter(c.Context(), peers, voters, member.Name)
@@ -196,10 +204,8 @@ func removeNode(c cli.Call) error {
 	if err != nil {
 		return err
 	}
-	if running, err := openLocal(); err == nil {
-		if err := running.Stop(member.Name); err != nil {
-			return err
-		}
+	if err := stop(member.Name); err != nil {
+		return err
 	}
 	if err := c.Cluster.Configure(c.Context(), &api.ConfigureRequest{RemoveNode: member.Name}); err != nil {
 		return err

@@ -71,6 +71,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 				return err
 			}
 			defer n.Close()
+			context.AfterFunc(command.Context(), func() { n.Stopping.Store(true) })
 			slog.SetDefault(n.Log)
 			n.Log.Info("starting", "role", n.Role, "address", settings.Address, "version", cli.Version())
 			if err := serve(command.Context(), n); err != nil && command.Context().Err() == nil {

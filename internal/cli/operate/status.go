@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -83,6 +85,8 @@ func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeSt
 				node.State, node.Leader, node.Note = "down", false, ""
 			case err != nil:
 				node.State, node.Leader, node.Note = "unknown", false, "its process does not answer"
+			case health.Stopping:
+				node.State, node.Note = "stopping", health.Note
 			case !health.Ready:
 				node.State, node.Note = "starting", health.Note
 			case node.State != "draining":
@@ -129,24 +133,28 @@ func reportStatus(c cli.Call, status *api.Status, nodes []nodeStatus) error {
 }
 
 func printShards(out io.Writer, shards []*api.ShardStatus) {
-	var replicas, moving, unheard int
+	var replicas, moving int
 	var lag uint64
+	unheard := map[string]bool{}
 	for _, shard := range shards {
 		for _, replica := range shard.Replicas {
-			if replica.LagUnknown {
-				unheard++
-			}
 			if replica.State == "joining" {
 				moving++
-			} else {
-				replicas, lag = replicas+1, max(lag, replica.Lag)
+				continue
+			}
+			replicas, lag = replicas+1, max(lag, replica.Lag)
+			if replica.LagUnknown {
+				unheard[replica.Node] = true
 			}
 		}
 	}
-	if len(shards) > 0 {
-		fmt.Fprintf(out, "%s with %s, %d being copied; the slowest was %s behind\n", cli.Count(len(shards), "shard"), cli.Count(replicas, "replica"), moving, cli.Count(lag, "version"))
+	if len(shards) == 0 {
+		return
 	}
-	if unheard > 0 {
-		fmt.Fprintf(out, "the lag of %s is unknown\n", cli.Count(unheard, "replica"))
+	slowest := "the slowest was " + cli.Count(lag, "version") + " behind"
+	if len(unheard) > 0 {
+		slowest = "the lag of " + strings.Join(slices.Sorted(maps.Keys(unheard)), ", ") + " is unknown"
 	}
+	fmt.Fprintf(out, "%s with %s, %d being copied; %s\n",
+		cli.Count(len(shards), "shard"), cli.Count(replicas, "replica"), moving, slowest)
 }

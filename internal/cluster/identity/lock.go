@@ -26,6 +26,9 @@ func Lock(dir string) (*os.File, error) {
 	return file, nil
 }
 
+// ErrHiddenHolder means that a data folder is locked by a process that has no id here.
+var ErrHiddenHolder = errors.New("it runs in another PID namespace, such as outside this container")
+
 // Holder returns the id of the other process that has locked a data folder, or 0.
 func Holder(dir string) (int, error) {
 	file, err := os.Open(filepath.Join(dir, lockName))
@@ -38,6 +41,9 @@ func Holder(dir string) (int, error) {
 	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
 	if err := syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock); err != nil || lock.Type == syscall.F_UNLCK {
 		return 0, err
+	}
+	if lock.Pid <= 0 {
+		return 0, ErrHiddenHolder
 	}
 	return int(lock.Pid), nil
 }

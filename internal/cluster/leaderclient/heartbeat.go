@@ -111,6 +111,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(goruntime.CPU().Microseconds()),
 	}
 	l.report(beat)
+	beat.Stopping = l.node.Stopping.Load()
 	l.registration.Claim(beat)
 	beat.WholeUse = l.told == nil
 	beat.Use = slices.DeleteFunc(beat.Use, func(use *pb.TenantUse) bool { return use.CpuUs == l.told[use.Tenant] })

@@ -19,6 +19,8 @@ type Health struct {
 	Ready bool   `json:"ready"`
 	Note  string `json:"note,omitempty"`
 	PID   int    `json:"pid"`
+	// Stopping is set once the node has been told to stop, while it finishes its work.
+	Stopping bool `json:"stopping,omitempty"`
 }
 
 // SetHealth records whether the node serves, and if not, why.
@@ -33,7 +35,8 @@ func (n *Node) IsAdmin(token string) bool {
 
 func (n *Node) mountEndpoints() {
 	n.HTTP.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		health := n.health.Load()
+		health := *n.health.Load()
+		health.Stopping = n.Stopping.Load()
 		w.Header().Set("Content-Type", "application/json")
 		if !health.Ready {
 			w.WriteHeader(http.StatusServiceUnavailable)

@@ -39,6 +39,8 @@ type Node struct {
 	// Incarnation is random, and tells this process from earlier ones of the same name.
 	Incarnation uint64
 	Settings    identity.Settings
+	// Stopping is set once the process has been told to stop.
+	Stopping atomic.Bool
 
 	Server  *rpc.Server
 	Peers   *rpc.Pool

@@ -1948,7 +1948,9 @@ type Heartbeat struct {
 	// The oldest version that a gateway is exporting or verifying, which is kept meanwhile. Zero means none.
 	PinnedVersion uint64 `protobuf:"varint,60,opt,name=pinned_version,json=pinnedVersion,proto3" json:"pinned_version,omitempty"`
 	// A worker has runs, and cannot reach its stores or its disk.
-	Stuck         bool `protobuf:"varint,61,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck bool `protobuf:"varint,61,opt,name=stuck,proto3" json:"stuck,omitempty"`
+	// The process has been told to stop, and is finishing its work.
+	Stopping      bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2084,6 +2086,13 @@ func (x *Heartbeat) GetPinnedVersion() uint64 {
 func (x *Heartbeat) GetStuck() bool {
 	if x != nil {
 		return x.Stuck
+	}
+	return false
+}
+
+func (x *Heartbeat) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
 	}
 	return false
 }
@@ -2935,7 +2944,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\x89\x04\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xa5\x04\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2952,7 +2961,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\fshards_epoch\x18\x1f \x01(\x04R\vshardsEpoch\x124\n" +
 	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12%\n" +
 	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\x12\x14\n" +
-	"\x05stuck\x18= \x01(\bR\x05stuck\"{\n" +
+	"\x05stuck\x18= \x01(\bR\x05stuck\x12\x1a\n" +
+	"\bstopping\x18( \x01(\bR\bstopping\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +

@@ -721,6 +721,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.ShardsEpoch = m.ShardsEpoch
 	r.PinnedVersion = m.PinnedVersion
 	r.Stuck = m.Stuck
+	r.Stopping = m.Stopping
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*ShardProgress, len(rhs))
 		for k, v := range rhs {
@@ -2319,6 +2320,9 @@ func (this *Heartbeat) EqualVT(that *Heartbeat) bool {
 		return false
 	}
 	if this.ShardsEpoch != that.ShardsEpoch {
+		return false
+	}
+	if this.Stopping != that.Stopping {
 		return false
 	}
 	if this.PinnedVersion != that.PinnedVersion {
@@ -4596,6 +4600,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Stopping {
+		i--
+		if m.Stopping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ShardsEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsEpoch))
 		i--
@@ -6198,6 +6214,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.ShardsEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardsEpoch))
+	}
+	if m.Stopping {
+		n += 3
 	}
 	if m.PinnedVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PinnedVersion))
@@ -11215,6 +11234,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)
@@ -17505,6 +17544,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stopping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stopping = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PinnedVersion", wireType)

@@ -72,14 +72,21 @@ func (p *Policy) addPattern(pattern string, number int) error {
 	return nil
 }
 
-// lastMatch returns the number of the last declaration that matches a file, or 0.
-func (p *Policy) lastMatch(file string) int {
-	last := max(p.literals[literal{baseName, path.Base(file)}], p.literals[literal{wholePath, file}])
+// eachLiteral visits the literals that match a file.
+func eachLiteral(file string, visit func(literal)) {
+	visit(literal{baseName, path.Base(file)})
+	visit(literal{wholePath, file})
 	for i := range len(file) {
 		if file[i] == '/' {
-			last = max(last, p.literals[literal{directory, file[:i]}])
+			visit(literal{directory, file[:i]})
 		}
 	}
+}
+
+// lastMatch returns the number of the last declaration that matches a file, or 0.
+func (p *Policy) lastMatch(file string) int {
+	last := 0
+	eachLiteral(file, func(l literal) { last = max(last, p.literals[l]) })
 	for _, w := range slices.Backward(p.wildcards) {
 		if w.number < last {
 			break

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -56,6 +57,7 @@ type Policy struct {
 	matches   []Match
 	literals  map[literal]int
 	wildcards []wildcard
+	patterns  []string // as written; the first has the number 1
 }
 
 // Parse reads a policy's TOML. Empty text is a policy that declares nothing.
@@ -63,10 +65,11 @@ func Parse(text string) (*Policy, error) {
 	if err := limits.Check("a policy's size", int64(len(text)), limits.PolicySize); err != nil {
 		return nil, err
 	}
+	text = strings.TrimPrefix(text, "\ufeff")
 	var parsed document
-	decoder := toml.NewDecoder(bytes.NewReader(untilUnknownKey([]byte(strings.TrimPrefix(text, "\ufeff"))))).DisallowUnknownFields()
+	decoder := toml.NewDecoder(bytes.NewReader(untilUnknownKey([]byte(text)))).DisallowUnknownFields()
 	if err := decoder.Decode(&parsed); err != nil {
-		return nil, explain(err)
+		return nil, explain(err, text)
 	}
 	p := &Policy{matches: []Match{{}}, literals: map[literal]int{}}
 	for i, declaration := range parsed.Merge {
@@ -78,11 +81,12 @@ func Parse(text string) (*Policy, error) {
 			return nil, fmt.Errorf("policy: [[merge]] number %d (path %q): %w", i+1, declaration.Path, err)
 		}
 		p.matches = append(p.matches, match)
+		p.patterns = append(p.patterns, declaration.Path)
 	}
 	return p, limits.Check("a policy's number of wildcard patterns", int64(len(p.wildcards)), MaxWildcards)
 }
 
-func explain(err error) error {
+func explain(err error, text string) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("policy: line %d: unknown key %q: a policy has [[merge]] tables with path, rule, format, readers and check",
@@ -90,9 +94,23 @@ func explain(err error) error {
 	}
 	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, column := syntax.Position()
-		return fmt.Errorf("policy: line %d, column %d: %w", line, column, err)
+		return syntaxError(err, text, line, column)
 	}
 	return fmt.Errorf("policy: %w", err)
+}
+
+// syntaxError speaks of characters, where the decoder's column and message are about bytes.
+func syntaxError(err error, text string, line, column int) error {
+	lines := strings.Split(text, "\n")
+	whole := lines[min(line, len(lines))-1]
+	before := whole[:min(column-1, len(whole))]
+	switch found, size := utf8.DecodeRuneInString(whole[len(before):]); {
+	case found == utf8.RuneError && size == 1:
+		err = errors.New("the file is not UTF-8: save it in that encoding")
+	case size > 1:
+		err = fmt.Errorf("the character %#U is allowed only inside quotes or a comment: type it again", found)
+	}
+	return fmt.Errorf("policy: line %d, column %d: %w", line, utf8.RuneCountInString(before)+1, err)
 }
 
 func (d Declaration) match() (Match, error) {

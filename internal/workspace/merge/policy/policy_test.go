@@ -50,6 +50,37 @@ func TestTheLastMatchWins(t *testing.T) {
 	}
 }
 
+func TestASyntaxErrorNamesTheCharacterInTheFile(t *testing.T) {
+	for text, want := range map[string]string{
+		"[[merge]]\npath =\u00a0'NEWS'\n":            "line 2, column 7: the character U+00A0",
+		"\ufeff[[merge]]\r\npath = \u201cNEWS\u201d": "line 2, column 8: the character U+201C",
+		"[[merge]]\npath = '\u00e9'\u3000\n":         "line 2, column 11: the character U+3000",
+		"\xff\xfe[\x00[\x00m\x00":                    "not UTF-8",
+		"[[merge]]\npath = ":                         "line 2",
+	} {
+		if _, err := Parse(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gives %v, not %s", text, err, want)
+		}
+	}
+}
+
+func TestPatternsThatMatchNoFileAreNamed(t *testing.T) {
+	for pattern, want := range map[string]string{
+		"NEWS.md": "", "*.md": "", "docs/**": "", "/docs/NEWS.md": "",
+		"*.rst": "no file yet", "*.{md,rst}": "braces", "docs": "/**", "docs/NEWS.md ": "space",
+		`docs\NEWS.md`: "separated by /", "/workspace/docs/NEWS.md": "root",
+	} {
+		// The second declaration takes every file, which makes the first no mistake.
+		policy := mustParse(t, Render([]Declaration{{Path: pattern, Rule: "append"}, {Path: "**", Rule: "lines"}}))
+		unmatched := policy.Unmatched()
+		unmatched.Show("main.go")
+		left, got := unmatched.Show("docs/NEWS.md"), strings.Join(unmatched.Warnings(), "\n")
+		if left != (want != "") || left != (got != "") || !strings.Contains(got, want) {
+			t.Errorf("%q gives %q", pattern, got)
+		}
+	}
+}
+
 func TestPatternsAgreeWithGit(t *testing.T) {
 	if _, err := exec.LookPath("git"); err != nil {
 		t.Skip(err)
