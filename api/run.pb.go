@@ -804,10 +804,15 @@ func (x *Receipt) GetBookkeeping() bool {
 type Conflict struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A path, or a key with its kind, such as "context:visits".
-	Path          string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Run           string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
-	Attempt       uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Path    string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Run     string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
+	Attempt uint32 `protobuf:"varint,4,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// What the lost attempt did with a file: "read" if it finished and left the file alone, "appended" if it added to
+	// the end without reading the content, or else "changed". It is empty if the attempt was stopped before it had done any of those.
+	Use string `protobuf:"bytes,5,opt,name=use,proto3" json:"use,omitempty"`
+	// A digest of the words that a change added and removed, or zero if it is not known. Equal changes have equal digests.
+	ChangeDigest  uint32 `protobuf:"fixed32,6,opt,name=change_digest,json=changeDigest,proto3" json:"change_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +871,20 @@ func (x *Conflict) GetRun() string {
 func (x *Conflict) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Conflict) GetUse() string {
+	if x != nil {
+		return x.Use
+	}
+	return ""
+}
+
+func (x *Conflict) GetChangeDigest() uint32 {
+	if x != nil {
+		return x.ChangeDigest
 	}
 	return 0
 }
@@ -1195,12 +1214,14 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12!\n" +
 	"\fread_history\x18= \x01(\bR\vreadHistory\x12 \n" +
-	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"d\n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\rR\aattempt\"\xb3\x02\n" +
+	"\aattempt\x18\x04 \x01(\rR\aattempt\x12\x10\n" +
+	"\x03use\x18\x05 \x01(\tR\x03use\x12#\n" +
+	"\rchange_digest\x18\x06 \x01(\aR\fchangeDigest\"\xb3\x02\n" +
 	"\aLiveRun\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +

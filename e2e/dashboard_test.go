@@ -21,7 +21,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 const longPath = "services/payments/internal/reconciliation/providers/very_long_provider_name/settlement_report_generator_configuration.log"
@@ -246,37 +245,6 @@ func TestFollowingTheDashboardsAdviceEndsConflicts(t *testing.T) {
 		if aborts := c.contend(fmt.Sprintf("after%d-", i), 4, race.script); aborts > 0 {
 			t.Errorf("%d conflicts on %s under the advised policy:\n%s", aborts, race.path, policy)
 		}
-	}
-}
-
-// afterClaims shows the overview once runs have raced to claim a file, and those that lost have done something else instead.
-func afterClaims(t *testing.T, instead string) *browser {
-	t.Helper()
-	c := up(t)
-	b := c.dashboard()
-	for round, aborts := 0, uint32(0); aborts == 0; round++ {
-		c.put("owner", "none\n")
-		aborts = c.contend(fmt.Sprintf("claim%d-", round), 4, `if [ "$(cat owner)" = none ]; then echo $0 > owner; else `+instead+`; fi`)
-	}
-	b.visit("/")
-	return b
-}
-
-func TestKnownALoserThatWritesElsewhereIsTakenForAReader(t *testing.T) {
-	b := afterClaims(t, "echo lost > lost-$0")
-	eventually(t, "the advice is worked out", func() bool {
-		text := b.text("#path-owner")
-		return strings.Contains(text, "spares") || strings.Contains(text, "No rule") || strings.Contains(text, "Not known")
-	})
-	advised := b.text("#path-owner summary")
-	known.Issue(t, advised == "", "it advises:", advised)
-}
-
-func TestTheDashboardDoesNotTakeALoserThatGaveUpForAReader(t *testing.T) {
-	b := afterClaims(t, "true")
-	b.await("#path-owner", "changed no file in the end")
-	if advised := b.text("#path-owner summary"); advised != "" {
-		t.Errorf("it advises %s", advised)
 	}
 }
 

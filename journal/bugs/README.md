@@ -54,7 +54,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [The dashboard advised unsafe rules for dependency files](advice-for-dependency-files.md) | dashboard | fixed |
 | ["Entitled" counted idle tenants](entitled-counts-idle-tenants.md) | dashboard | fixed |
 | [The dashboard kept old facts, and left others out](dashboard-keeps-old-facts.md) | dashboard | fixed |
-| [The dashboard took a run that gave up for a reader](advice-takes-a-loser-for-a-reader.md) | dashboard | partly fixed |
+| [The dashboard gave advice that was unsafe to follow](advice-takes-a-loser-for-a-reader.md) | dashboard | fixed |
 | [A store said `up` before it had rebuilt](store-up-before-rebuilt.md) | disks | fixed |
 | [A log that nobody needed was never trimmed](log-never-trimmed.md) | disks | fixed |
 | [Removing a sequencer beside a full one stopped all commits](removal-beside-full-disk-stops-commits.md) | disks | fixed |

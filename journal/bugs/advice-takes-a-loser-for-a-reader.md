@@ -1,11 +1,14 @@
-# The dashboard took a run that gave up for a reader
+# The dashboard gave advice that was unsafe to follow
 
-- **Found by.** A tester of the dashboard, a model that wrote none of the code, found it in a browser at 9887434.
-- **How it showed.** Runs raced to claim a file, and those that lost wrote nothing on their next attempt. It advised `tolerate`, which would have spared none.
-- **Cause.** A lost attempt's edit is not stored, so the run's last stands for it.
-- **Fix.** A loser that changed no file in the end counts as unknown. The first attempt at a fix only added a warning to the advice.
-- **Test.** `TestTheDashboardDoesNotTakeALoserThatGaveUpForAReader`, in a browser.
+- **How it showed.** For `grep -q ^port= f || echo port=$I >> f` it advised `append`, under which five different ports landed. It advised `tolerate` for runs that had lost a claim and written elsewhere. Its snippet dropped the file's `check` and `readers`, and it found no rule for items under a heading of TODO.md.
+- **Cause.** A rule lands the *lost* attempt's edit, and the adviser saw only the run's last. Two earlier fixes guessed from that: a warning, and then "a loser that changed nothing is unknown".
+- **Fix.** Each conflict now records what the lost attempt did with the file, and a digest of its change. One loser that gave up or wrote something else rules out every rule.
+- **Test.** `TestTheDashboardAdvisesNoRuleWhereRunsDependOnEachOther` and `TestFollowingAdviceKeepsAFileRightAndChecked`, in a browser, and the tests beside the adviser.
 
-A loser that gives up this file and writes another is still taken for a reader, and the advice says what it does not spare. That is a [known issue](../../README.md#known-issues), which `TestKnownALoserThatWritesElsewhereIsTakenForAReader` shows. A fix needs each conflict to record whether the loser wrote the path, and was not built.
+| considered | why not |
+| --- | --- |
+| Store the lost edit | A stage to the stores for every conflict, for the sake of a page |
+| A digest of lines | The same entry gets a comma in one place of a JSON file and not in another. Words do not change |
+| The digest alone | `date >> log` differs each time, and is the plainest case for `append`. So an append by an attempt that never read the content counts as independent |
 
-Writing that test showed that the first one's check for no advice read a folded element, which is always empty. It now reads the visible line.
+An attempt that was stopped before it wrote shows nothing. `lines` and `keys` are still offered then, since they conflict where two runs meet. `append` and `changelog` are only named, with their condition. Edits to different lines that depend on each other can so get `lines`.

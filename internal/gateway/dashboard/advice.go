@@ -60,11 +60,15 @@ func (a *adviser) advise(ctx context.Context, rows []contention) {
 }
 
 // sample picks conflicts, by their index, with one for each loser whose own changes can still be seen.
+// Those that say what the lost attempt did come first.
 func (c contention) sample() (indexes []int) {
-	var last *api.Receipt
-	for i, loser := range c.losers {
-		if len(indexes) < sampledRaces && loser != last && c.Conflicts[i].Version > 0 && (loser.GetVersion() > 0 || loser.GetChangesKept()) {
-			indexes, last = append(indexes, i), loser
+	taken := map[*api.Receipt]bool{}
+	for _, told := range []bool{true, false} {
+		for i, loser := range c.losers {
+			seen := c.Conflicts[i].Version > 0 && (loser.GetVersion() > 0 || loser.GetChangesKept())
+			if len(indexes) < sampledRaces && seen && !taken[loser] && told == (c.Conflicts[i].Use != "") {
+				indexes, taken[loser] = append(indexes, i), true
+			}
 		}
 	}
 	return indexes
@@ -89,15 +93,11 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 		if conflict.Version == 0 || strings.HasSuffix(path, "/") {
 			continue
 		}
-		r := race{loserUnknown: loser.GetVersion() == 0 && !loser.GetChangesKept()}
+		r := race{use: conflict.Use, digest: conflict.ChangeDigest}
+		r.rerunKnown = loser.GetVersion() > 0 || loser.GetChangesKept()
 		r.winner, err = a.edit(ctx, &api.DiffRequest{Version: conflict.Version, Path: row.Path})
-		if err == nil && r.winner != nil && !r.loserUnknown {
-			r.loser, err = a.edit(ctx, &api.DiffRequest{Id: loser.Id, Path: row.Path})
-			if err == nil && r.loser == nil { // A run loses only if it writes. If it ends with nothing, what it had written is not known.
-				var other *api.FileDiff
-				other, err = a.firstChange(ctx, &api.DiffRequest{Id: loser.Id})
-				r.loserUnknown = other == nil
-			}
+		if err == nil && r.winner != nil && r.rerunKnown {
+			r.rerun, err = a.edit(ctx, &api.DiffRequest{Id: loser.Id, Path: row.Path})
 		}
 		if err != nil {
 			return advice{}, err
@@ -116,18 +116,12 @@ func (a *adviser) workOut(ctx context.Context, row contention, sample []int, cur
 }
 
 // edit returns what a run or a version did to one file, or nil if the viewer can see no such change.
-func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (*api.FileDiff, error) {
-	found, err := a.firstChange(ctx, request)
-	if found.GetPath() != request.Path { // a file sorts before anything under a directory of its name
-		found = nil
-	}
-	return found, err
-}
-
-func (a *adviser) firstChange(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {
+func (a *adviser) edit(ctx context.Context, request *api.DiffRequest) (found *api.FileDiff, err error) {
 	errDone := errors.New("done")
 	err = a.cluster.Diff(ctx, request, func(diff *api.FileDiff) error {
-		found = diff
+		if diff.Path == request.Path { // a file sorts before anything under a directory of its name
+			found = diff
+		}
 		return errDone
 	})
 	if errors.Is(err, errDone) || errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrNotFound) {

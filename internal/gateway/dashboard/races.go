@@ -2,20 +2,51 @@ package dashboard
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
-	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A race is one conflict on a file. A lost attempt's edit is not stored, so the one that its run made in the end stands for it.
+// A race is one conflict on a file.
+//
+// A merge rule would have landed the lost attempt's edit, which is not stored. So rules are tried on the edit that the
+// run made in the end, and what the conflict says of the lost attempt shows whether the two were the same.
 type race struct {
-	// loser is nil if that run only read the file, or if loserUnknown is set.
-	winner, loser *api.FileDiff
-	loserUnknown  bool
+	winner *api.FileDiff
+	// rerun is the loser's final edit. It is nil if the run left the file alone, or if rerunKnown is not set.
+	rerun      *api.FileDiff
+	rerunKnown bool
+	// These are the conflict's.
+	use    string
+	digest uint32
+}
+
+// gaveUp reports whether the loser changed the file, and saw no need to once it had seen the winner's change.
+func (r race) gaveUp() bool {
+	return r.rerunKnown && r.rerun == nil && (r.use == api.UseChanged || r.use == api.UseAppended)
+}
+
+// compared reports whether the lost edit and the final one are both known.
+func (r race) compared() bool { return r.digest != 0 && r.rerun != nil && !r.rerun.DataOmitted }
+
+// differed reports whether the loser made another edit once it had seen the winner's.
+func (r race) differed() bool {
+	return r.compared() && r.digest != edit.Digest(r.rerun.Before.GetData(), r.rerun.After.GetData())
+}
+
+// independent reports whether the loser's edit is known not to follow from the winner's.
+func (r race) independent() bool {
+	return r.use == api.UseAppended || r.onlyRead() || r.compared() && !r.differed()
+}
+
+func (r race) onlyRead() bool { return r.use == api.UseRead && r.rerun == nil }
+
+// unknown reports whether there is no edit of the loser's to try, though it may have had one.
+func (r race) unknown() bool {
+	return r.rerun == nil && r.use != api.UseRead && r.use != api.UseAppended
 }
 
 // editUnder returns nil if a rule would take the change for a replacement.
@@ -38,25 +69,25 @@ func isBinary(diff *api.FileDiff) bool {
 func (r race) spares(rule merge.Rule) bool {
 	won := editUnder(rule, r.winner)
 	switch {
-	case won == nil:
+	case won == nil || r.unknown():
 		return false
-	case r.loserUnknown: // Only these two rules merge an edit with another like it.
-		return rule.Kind == merge.Append || rule.Kind == merge.Changelog
-	case r.loser == nil:
+	case r.onlyRead():
 		return true
+	case r.rerun == nil:
+		return mergesAtOnePlace(rule)
 	}
-	lost := editUnder(rule, r.loser)
+	lost := editUnder(rule, r.rerun)
 	if len(lost.GetSplices()) == 0 { // With none, the loser had made the winner's change again.
 		return false
 	}
 	if rule.Kind == merge.Lines {
 		// The loser's edit has a later base. It is apart from what it lost to if it merges with the undoing of that.
-		base, other := r.loser.Before.Data, r.winner.Before.Data
+		base, other := r.rerun.Before.Data, r.winner.Before.Data
 		if bytes.Equal(base, other) {
 			other = r.winner.After.Data
 		}
-		_, err := merge.Files(rule, base, other, r.loser.After.Data)
-		return err == nil && !bytes.Equal(other, r.loser.After.Data)
+		_, err := merge.Files(rule, base, other, r.rerun.After.Data)
+		return err == nil && !bytes.Equal(other, r.rerun.After.Data)
 	}
 	written := map[string]bool{}
 	for _, splice := range won.Splices {
@@ -69,64 +100,7 @@ func (r race) spares(rule merge.Rule) bool {
 	})
 }
 
-// adviceFor tries each rule on a file's races. Settled says that they all came before the current policy.
-func adviceFor(path string, races []race, has policy.Match, settled bool) advice {
-	var best merge.Rule
-	var spared []race
-	// Of equally good rules, the earlier knows more about the file.
-	suggested := policy.Suggest(path)
-	rules := []merge.Rule{has.RuleWithoutChecks(), suggested}
-	if suggested.Kind != merge.Keys { // a rule that does not know a manifest or lockfile would merge what must conflict
-		rules = append(rules, merge.Rule{Kind: merge.Append}, merge.Rule{Kind: merge.Keys, Format: merge.KeyValue}, merge.Rule{Kind: merge.Lines})
-	}
-	sparedBy := func(rule merge.Rule) []race {
-		return slices.DeleteFunc(slices.Clone(races), func(r race) bool { return rule.Kind == merge.None || !r.spares(rule) })
-	}
-	for _, rule := range rules {
-		if those := sparedBy(rule); len(those) > len(spared) {
-			best, spared = rule, those
-		}
-	}
-	if suggested.Checked = true; 2*len(spared) < len(races) && has.Check == "" && 2*len(sparedBy(suggested)) >= len(races) {
-		return advice{Text: "The file cannot tell whether these changes agree. Give its rule a check, such as the one that `branchyard policy suggest` offers."}
-	} else if 2*len(spared) < len(races) {
-		return advice{Text: whyNoRule(races)}
-	}
-	readers := slices.ContainsFunc(spared, func(r race) bool { return r.loser == nil && !r.loserUnknown })
-	if best.Kind == has.Rule.Kind && (has.Tolerate || !readers) {
-		if settled {
-			return advice{Text: fmt.Sprintf("These came before the policy was set. Its rule %q merges such edits.", best.Kind)}
-		}
-		return advice{Text: fmt.Sprintf("Its rule %q merges these edits as text. Look for a typed call that it does not cover, or a clash in a project's other files.", best.Kind)}
-	}
-	declaration := policy.Declaration{Path: policy.Literal(path), Rule: string(best.Kind)}
-	if best.Kind == has.Rule.Kind {
-		declaration.Check = has.Check
-	}
-	if best.Kind == merge.Keys && best.Format != policy.Suggest(path).Format && (best.Format != merge.KeyValue || policy.Suggest(path).Kind == merge.Keys) {
-		declaration.Format = best.Format
-	}
-	text := fmt.Sprintf("The rule %q spares %d of %d conflicts tried", best.Kind, len(spared), len(races))
-	if readers {
-		declaration.Readers, text = "tolerate", text+", if readers may see an older copy. It does not spare a run that would have written the file, and found no need to once it had lost"
-	}
-	return advice{text + ".", policy.Render([]policy.Declaration{declaration})}
-}
-
-func whyNoRule(races []race) string {
-	most := func(is func(race) bool) bool {
-		return 2*len(slices.DeleteFunc(slices.Clone(races), is)) <= len(races)
-	}
-	const remedy = " Have runs write separate files, or reserve this one."
-	switch {
-	case most(func(r race) bool { return r.winner.DataOmitted }):
-		return "The file is too large to try rules on."
-	case most(func(r race) bool { return isBinary(r.winner) }):
-		return "No rule merges rewrites of a binary file." + remedy
-	case most(func(r race) bool { return r.winner.Before == nil || r.winner.After == nil }):
-		return "No rule merges creating or removing a file." + remedy
-	case most(func(r race) bool { return r.loserUnknown }):
-		return "Not known: the runs that lost are still live, kept no changes, or changed no file in the end."
-	}
-	return "No rule would help: these edits change the same part." + remedy
+// mergesAtOnePlace reports whether a rule merges any two additions, even those that contradict each other.
+func mergesAtOnePlace(rule merge.Rule) bool {
+	return rule.Kind == merge.Append || rule.Kind == merge.Changelog
 }

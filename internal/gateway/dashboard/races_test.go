@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
@@ -26,6 +27,20 @@ func lines(format string) (text string) {
 		text += fmt.Sprintf(format, i)
 	}
 	return text
+}
+
+// raceOf has two agents change one text, and the loser then run again on the winner's.
+func raceOf(base string, winner, loser agent) race {
+	diff := func(before string, change agent) *api.FileDiff {
+		if change(before) == before {
+			return nil
+		}
+		return &api.FileDiff{Before: &api.File{Data: []byte(before)}, After: &api.File{Data: []byte(change(before))}}
+	}
+	return race{
+		winner: diff(base, winner), rerun: diff(winner(base), loser), rerunKnown: true,
+		use: api.UseChanged, digest: edit.Digest([]byte(base), []byte(loser(base))),
+	}
 }
 
 // The adviser sees the loser's edit only as it was made again on the winner's. The judge merges the two that really met.
@@ -53,10 +68,7 @@ func TestAdviceAgreesWithMergingTheEditsThatMet(t *testing.T) {
 		for range 200 {
 			places := []int{random.IntN(12), random.IntN(12)}
 			winner, loser := kind.agent(1, places[0]), kind.agent(2, places[1])
-			diff := func(before string, change agent) *api.FileDiff {
-				return &api.FileDiff{Before: &api.File{Data: []byte(before)}, After: &api.File{Data: []byte(change(before))}}
-			}
-			got := adviceFor(kind.path, []race{{winner: diff(kind.base, winner), loser: diff(winner(kind.base), loser)}}, policy.Match{}, false)
+			got := adviceFor(kind.path, []race{raceOf(kind.base, winner, loser)}, policy.Match{}, false)
 			merges := func(rule merge.Rule) bool {
 				_, err := merge.Files(rule, []byte(kind.base), []byte(loser(kind.base)), []byte(winner(kind.base)))
 				return err == nil && kind.path != "logo.png" && loser(kind.base) != winner(kind.base)
@@ -74,7 +86,7 @@ func TestAdviceAgreesWithMergingTheEditsThatMet(t *testing.T) {
 }
 
 func TestAdviceForRunsThatOnlyRead(t *testing.T) {
-	races := []race{{winner: &api.FileDiff{Before: &api.File{Data: []byte("a\n")}, After: &api.File{Data: []byte("a\nb\n")}}}}
+	races := []race{{use: api.UseRead, winner: &api.FileDiff{Before: &api.File{Data: []byte("a\n")}, After: &api.File{Data: []byte("a\nb\n")}}}}
 	advised, err := policy.Parse(adviceFor("odd [name]*", races, policy.Match{Rule: merge.Rule{Kind: merge.Append}}, false).Policy)
 	if match := advised.Lookup("odd [name]*"); err != nil || !match.Tolerate || match.Rule.Kind != merge.Append {
 		t.Errorf("the advised policy gives %+v, %v", match, err)
@@ -89,9 +101,49 @@ func TestAdviceForDependencyFilesIsACheckAndNeverAnotherRule(t *testing.T) {
 		diff := func(i int) *api.FileDiff {
 			return &api.FileDiff{Before: &api.File{Data: []byte(sides[i])}, After: &api.File{Data: []byte(sides[i+1])}}
 		}
-		got := adviceFor(path, []race{{winner: diff(0), loser: diff(1)}}, policy.Match{Rule: policy.Suggest(path)}, false)
+		got := adviceFor(path, []race{{winner: diff(0), rerun: diff(1), rerunKnown: true}}, policy.Match{Rule: policy.Suggest(path)}, false)
 		if got.Policy != "" || !strings.Contains(got.Text, "check") {
 			t.Errorf("the advice for %s is %+v", path, got)
 		}
+	}
+}
+
+func TestNoRuleIsAdvisedForEditsThatDependOnTheFile(t *testing.T) {
+	for name, agentOf := range map[string]func(id int) agent{
+		"set once": func(id int) agent {
+			return func(text string) string {
+				if strings.Contains(text, "port=") {
+					return text
+				}
+				return fmt.Sprint(text, "port=", id, "\n")
+			}
+		},
+		"the next number": func(id int) agent {
+			return func(text string) string { return fmt.Sprintf("%sjob%d=%d\n", text, id, strings.Count(text, "\n")) }
+		},
+	} {
+		finished := raceOf("name=x\n", agentOf(1), agentOf(2))
+		stopped, live := finished, finished
+		stopped.use, stopped.digest = "", 0
+		live.rerun, live.rerunKnown = nil, false
+		for _, r := range []race{finished, stopped, live} {
+			if got := adviceFor("settings", []race{r}, policy.Match{}, false); got.Policy != "" {
+				t.Errorf("%s, after an attempt that had %q the file: the advice is %+v", name, r.use, got)
+			}
+		}
+	}
+}
+
+func TestAdviceKeepsWhatThePolicySaysOfTheFile(t *testing.T) {
+	addItem := func(item string) agent {
+		return func(text string) string { return strings.Replace(text, "- old\n", "- old\n- "+item+"\n", 1) }
+	}
+	races := []race{raceOf("# Now\n\n- old\n\n# Later\n\n- some day\n", addItem("one"), addItem("two"))}
+	has := policy.Match{Rule: merge.Rule{Kind: merge.Lines}, Check: "make lint", Tolerate: true}
+	got := adviceFor("TODO.md", races, has, false)
+	advised, err := policy.Parse(got.Policy)
+	has.Rule.Kind = merge.Changelog
+	if err != nil || advised.Lookup("TODO.md") != has || !strings.Contains(got.Text, `place of this file's rule "lines"`) {
+		t.Errorf("the advice is %+v: %v", got, err)
 	}
 }

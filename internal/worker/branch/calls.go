@@ -62,6 +62,7 @@ func (b *Branch) removeHollow(path string) error {
 
 // content returns what a typed read of an entry gives.
 func (b *Branch) content(e *entry) ([]byte, error) {
+	e.contentRead = true
 	switch {
 	case e.isDir():
 		return nil, syscall.EISDIR

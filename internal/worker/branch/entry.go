@@ -42,6 +42,7 @@ type entry struct {
 	// The reads of File, Dir and Names.
 	reliance           reliance
 	dirRead, namesRead bool
+	contentRead        bool // the agent has been given some of the file's bytes
 	listing            []*pb.Entry
 	listedAt           uint64 // the version at which the listing was fetched
 

@@ -51,7 +51,7 @@ func (f FS) withFile(verb, path string, body func(*file) error) error {
 // ReadAt reads part of a file. A short count means the end of the file, and is not an error.
 func (f FS) ReadAt(path string, p []byte, offset int64) (n int, err error) {
 	err = f.withFile("read", path, func(found *file) (err error) {
-		n, err = f.Branch.readAt(found, p, offset)
+		n, err = f.Branch.readForAgent(found, p, offset)
 		return err
 	})
 	return n, err
@@ -273,7 +273,7 @@ func (h *Handle) Stat() (agent.Info, error) {
 
 // ReadAt reads part of the file. A short count means its end.
 func (h *Handle) ReadAt(p []byte, offset int64) (int, error) {
-	return call(h.branch, nil, "read", h.path, func() (int, error) { return h.branch.readAt(h.file, p, offset) })
+	return call(h.branch, nil, "read", h.path, func() (int, error) { return h.branch.readForAgent(h.file, p, offset) })
 }
 
 // WriteAt writes all of p.

@@ -71,7 +71,7 @@ var errCheckAgain = errors.New("the checks run again")
 // checkAndSubmit runs the first of the checks on what the session before would land, then the rest, and submits the result.
 func (s *session) checkAndSubmit(before *session, checks []check, staged func()) error {
 	defer before.watch.pause()()
-	c := &session{Run: s.Run, watch: before.watch.paused()}
+	c := &session{Run: s.Run, checked: s.branch, watch: before.watch.paused()}
 	c.ctx, c.stop = context.WithCancelCause(s.ctx)
 	defer c.stop(nil)
 	guard := c.guard()

@@ -104,16 +104,17 @@ func winner(conflict *api.Conflict) string {
 }
 
 // nameConflicts says which path each stale key stands for, and which run changed it.
-func (r *Run) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (conflicts []*api.Conflict, err error) {
+func (s *session) nameConflicts(stale []*pb.Stale, names map[keys.Key]string) (conflicts []*api.Conflict, err error) {
 	winners := map[uint64]string{0: ""}
-	for _, s := range stale {
-		path := r.shown([]string{cmp.Or(names[s.Key], "(reserved for an earlier attempt)")})[0]
+	for _, key := range stale {
+		path := s.shown([]string{cmp.Or(names[key.Key], "(reserved for an earlier attempt)")})[0]
 		if len(conflicts) == namedConflicts || slices.ContainsFunc(conflicts, func(c *api.Conflict) bool { return c.Path == path }) {
 			continue
 		}
-		conflict := &api.Conflict{Path: path, Version: s.Version, Run: cmp.Or(s.Run, s.Winner)}
+		conflict := &api.Conflict{Path: path, Version: key.Version, Run: cmp.Or(key.Run, key.Winner)}
+		conflict.Use, conflict.ChangeDigest = cmp.Or(s.checked, s.branch).UseOf(names[key.Key])
 		if conflict.Run == "" {
-			if conflict.Run, err = r.winnerOf(s.Version, winners); err != nil {
+			if conflict.Run, err = s.winnerOf(key.Version, winners); err != nil {
 				return nil, err
 			}
 		}

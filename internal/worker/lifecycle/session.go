@@ -27,8 +27,10 @@ type session struct {
 	ctx    context.Context
 	stop   context.CancelCauseFunc
 	branch *branch.Branch
-	watch  watch
-	leave  func() // gives the slot back
+	// checked is the agent's branch, if this is the session of a check.
+	checked *branch.Branch
+	watch   watch
+	leave   func() // gives the slot back
 
 	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
 	stopAgent context.CancelFunc

@@ -32,6 +32,9 @@ type Draft struct {
 	unfit bool
 }
 
+// Base returns the content that the draft started from.
+func (d *Draft) Base() rope.Rope { return d.base }
+
 // NewDraft starts from the file's committed content.
 func NewDraft(rule Rule, base rope.Rope) *Draft {
 	return &Draft{rule: rule, base: base, content: base, typed: map[string]*pb.Splice{}}

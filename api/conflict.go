@@ -1,0 +1,8 @@
+package api
+
+// The values of Conflict.Use.
+const (
+	UseRead     = "read"
+	UseAppended = "appended"
+	UseChanged  = "changed"
+)
