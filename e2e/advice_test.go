@@ -13,7 +13,7 @@ func adviceAfterRace(c *cluster, b *browser, file, content, script string) (word
 	c.t.Helper()
 	for round, aborts := 0, uint32(0); aborts == 0; round++ {
 		c.put(file, content)
-		aborts = c.contend(fmt.Sprintf("%s-%d-", file, round), 4, script)
+		aborts = c.contend(fmt.Sprintf("%s-%d-", file, round), script)
 	}
 	b.visit("/")
 	row := fmt.Sprintf("[id='path-%s']", file)
@@ -53,7 +53,7 @@ func TestFollowingAdviceKeepsAFileRightAndChecked(t *testing.T) {
 
 	c.setPolicy(forTodo + "\n" + forLog)
 	c.put("TODO.md", todo, "times", "")
-	if aborts := c.contend("after", 4, addItem+"; date +%N >> times"); aborts > 0 {
+	if aborts := c.contend("after", addItem+"; date +%N >> times"); aborts > 0 {
 		t.Errorf("%d conflicts under the advised policy", aborts)
 	}
 	now, _, _ := strings.Cut(c.ok("cat", "TODO.md"), "# Later")

@@ -58,8 +58,9 @@ func (c *cluster) library() *client.Client {
 	return library
 }
 
-// contend has runs execute a script at once, with their number as $0, and returns their conflict aborts.
-func (c *cluster) contend(name string, runs int, script string) (aborts uint32) {
+// contend has four runs execute a script at once, with their number as $0, and returns their conflict aborts.
+func (c *cluster) contend(name, script string) (aborts uint32) {
+	const runs = 4
 	library := c.library()
 	var group errgroup.Group
 	for i := range runs {
@@ -219,7 +220,7 @@ func TestFollowingTheDashboardsAdviceEndsConflicts(t *testing.T) {
 		{"same", `echo "run $0" > same`, ""},
 	}
 	for i, race := range races {
-		for round := 0; c.contend(fmt.Sprintf("before%d-%d-", i, round), 4, race.script) == 0; round++ {
+		for round := 0; c.contend(fmt.Sprintf("before%d-%d-", i, round), race.script) == 0; round++ {
 			c.put("table", numbered(40))
 		}
 		b.visit("/")
@@ -242,7 +243,7 @@ func TestFollowingTheDashboardsAdviceEndsConflicts(t *testing.T) {
 	}
 	c.put("table", numbered(40))
 	for i, race := range races[:2] {
-		if aborts := c.contend(fmt.Sprintf("after%d-", i), 4, race.script); aborts > 0 {
+		if aborts := c.contend(fmt.Sprintf("after%d-", i), race.script); aborts > 0 {
 			t.Errorf("%d conflicts on %s under the advised policy:\n%s", aborts, race.path, policy)
 		}
 	}

@@ -67,7 +67,7 @@ func TestASyntaxErrorNamesTheCharacterInTheFile(t *testing.T) {
 func TestPatternsThatMatchNoFileAreNamed(t *testing.T) {
 	for pattern, want := range map[string]string{
 		"NEWS.md": "", "*.md": "", "docs/**": "", "/docs/NEWS.md": "",
-		"*.rst": "no file yet", "*.{md,rst}": "braces", "docs": "/**", "docs/NEWS.md ": "space",
+		"*.rst": "no file yet", "*.{md,rst}": "braces", "docs": "/**", "docs/NEWS.md" + " ": "space",
 		`docs\NEWS.md`: "separated by /", "/workspace/docs/NEWS.md": "root",
 	} {
 		// The second declaration takes every file, which makes the first no mistake.
