@@ -134,4 +134,8 @@ type Stale struct {
 	Version uint64 // the commit that changed it
 	Run     string // the run that made that commit
 	Diff    string // for a text file, a unified diff from what the agent saw to what is there now
+	// Dropped says that the branch had changed it too, and that its change has been dropped. OwnDiff is that change,
+	// unless it was not text. Only the calls of a Refresher tell of these.
+	Dropped bool
+	OwnDiff string
 }

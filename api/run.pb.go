@@ -515,6 +515,8 @@ type Receipt struct {
 	IgnoredPaths []string `protobuf:"bytes,40,rep,name=ignored_paths,json=ignoredPaths,proto3" json:"ignored_paths,omitempty"`
 	// Attempts that kept earlier writes on the agent's own word.
 	Repairs uint32 `protobuf:"varint,15,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	// Refreshes that gave the agent a change to what it had read. Its earlier writes stayed on its own word.
+	Refreshes uint32 `protobuf:"varint,85,opt,name=refreshes,proto3" json:"refreshes,omitempty"`
 	// The run whose kept changes this one landed. That run's reads were not validated.
 	AppliedFrom string `protobuf:"bytes,16,opt,name=applied_from,json=appliedFrom,proto3" json:"applied_from,omitempty"`
 	Message     string `protobuf:"bytes,17,opt,name=message,proto3" json:"message,omitempty"`
@@ -684,6 +686,13 @@ func (x *Receipt) GetIgnoredPaths() []string {
 func (x *Receipt) GetRepairs() uint32 {
 	if x != nil {
 		return x.Repairs
+	}
+	return 0
+}
+
+func (x *Receipt) GetRefreshes() uint32 {
+	if x != nil {
+		return x.Refreshes
 	}
 	return 0
 }
@@ -1178,7 +1187,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xb7\a\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd5\a\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1196,7 +1205,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\aexcused\x18\r \x03(\tR\aexcused\x12\x18\n" +
 	"\aignored\x18\x0e \x01(\rR\aignored\x12#\n" +
 	"\rignored_paths\x18( \x03(\tR\fignoredPaths\x12\x18\n" +
-	"\arepairs\x18\x0f \x01(\rR\arepairs\x12!\n" +
+	"\arepairs\x18\x0f \x01(\rR\arepairs\x12\x1c\n" +
+	"\trefreshes\x18U \x01(\rR\trefreshes\x12!\n" +
 	"\fapplied_from\x18\x10 \x01(\tR\vappliedFrom\x12\x18\n" +
 	"\amessage\x18\x11 \x01(\tR\amessage\x12\x18\n" +
 	"\asummary\x18\x12 \x01(\tR\asummary\x12\x16\n" +

@@ -173,6 +173,7 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.ConflictAborts = m.ConflictAborts
 	r.Ignored = m.Ignored
 	r.Repairs = m.Repairs
+	r.Refreshes = m.Refreshes
 	r.AppliedFrom = m.AppliedFrom
 	r.Message = m.Message
 	r.Summary = m.Summary
@@ -647,6 +648,9 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 		return false
 	}
 	if this.Bookkeeping != that.Bookkeeping {
+		return false
+	}
+	if this.Refreshes != that.Refreshes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1215,6 +1219,13 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refreshes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refreshes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Bookkeeping {
 		i--
@@ -2045,6 +2056,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.Bookkeeping {
 		n += 3
+	}
+	if m.Refreshes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refreshes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4031,6 +4045,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Bookkeeping = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refreshes", wireType)
+			}
+			m.Refreshes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Refreshes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6836,6 +6869,25 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Bookkeeping = bool(v != 0)
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refreshes", wireType)
+			}
+			m.Refreshes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Refreshes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45, 0}
 }
 
 type Empty struct {
@@ -1546,7 +1546,11 @@ type StalePath struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Run     string `protobuf:"bytes,3,opt,name=run,proto3" json:"run,omitempty"`
 	// For a text file, a unified diff from what the branch saw to what is there now.
-	Diff          string `protobuf:"bytes,4,opt,name=diff,proto3" json:"diff,omitempty"`
+	Diff string `protobuf:"bytes,4,opt,name=diff,proto3" json:"diff,omitempty"`
+	// The branch had changed it too, and that change has been dropped.
+	Dropped bool `protobuf:"varint,5,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	// That change, as a unified diff, if it was text.
+	OwnDiff       string `protobuf:"bytes,6,opt,name=own_diff,json=ownDiff,proto3" json:"own_diff,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1609,6 +1613,74 @@ func (x *StalePath) GetDiff() string {
 	return ""
 }
 
+func (x *StalePath) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
+func (x *StalePath) GetOwnDiff() string {
+	if x != nil {
+		return x.OwnDiff
+	}
+	return ""
+}
+
+// Refreshed is what `branchyard refresh --json` prints.
+type Refreshed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stale []*StalePath           `protobuf:"bytes,1,rep,name=stale,proto3" json:"stale,omitempty"`
+	// The same as text of a size that suits a model. It names every path.
+	Summary       string `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refreshed) Reset() {
+	*x = Refreshed{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refreshed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refreshed) ProtoMessage() {}
+
+func (x *Refreshed) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refreshed.ProtoReflect.Descriptor instead.
+func (*Refreshed) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Refreshed) GetStale() []*StalePath {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
+func (x *Refreshed) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
 type ReservationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reservations  []*Reservation         `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
@@ -1618,7 +1690,7 @@ type ReservationList struct {
 
 func (x *ReservationList) Reset() {
 	*x = ReservationList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1702,7 @@ func (x *ReservationList) String() string {
 func (*ReservationList) ProtoMessage() {}
 
 func (x *ReservationList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[23]
+	mi := &file_branchyard_v1_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1715,7 @@ func (x *ReservationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReservationList.ProtoReflect.Descriptor instead.
 func (*ReservationList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{23}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReservationList) GetReservations() []*Reservation {
@@ -1664,7 +1736,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1748,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[24]
+	mi := &file_branchyard_v1_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1761,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{24}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Head) GetVersion() uint64 {
@@ -1719,7 +1791,7 @@ type PathRequest struct {
 
 func (x *PathRequest) Reset() {
 	*x = PathRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1803,7 @@ func (x *PathRequest) String() string {
 func (*PathRequest) ProtoMessage() {}
 
 func (x *PathRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[25]
+	mi := &file_branchyard_v1_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1816,7 @@ func (x *PathRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRequest.ProtoReflect.Descriptor instead.
 func (*PathRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{25}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PathRequest) GetPath() string {
@@ -1786,7 +1858,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1870,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[26]
+	mi := &file_branchyard_v1_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1883,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{26}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Entry) GetPath() string {
@@ -1869,7 +1941,7 @@ type Listing struct {
 
 func (x *Listing) Reset() {
 	*x = Listing{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1953,7 @@ func (x *Listing) String() string {
 func (*Listing) ProtoMessage() {}
 
 func (x *Listing) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[27]
+	mi := &file_branchyard_v1_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1966,7 @@ func (x *Listing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listing.ProtoReflect.Descriptor instead.
 func (*Listing) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{27}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Listing) GetVersion() uint64 {
@@ -1929,7 +2001,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2013,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[28]
+	mi := &file_branchyard_v1_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2026,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{28}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *File) GetEntry() *Entry {
@@ -1986,7 +2058,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2070,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[29]
+	mi := &file_branchyard_v1_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2083,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{29}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportRequest) GetPath() string {
@@ -2053,7 +2125,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2137,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[30]
+	mi := &file_branchyard_v1_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2150,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{30}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FileBatch) GetVersion() uint64 {
@@ -2109,7 +2181,7 @@ type ImportRequest struct {
 
 func (x *ImportRequest) Reset() {
 	*x = ImportRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2193,7 @@ func (x *ImportRequest) String() string {
 func (*ImportRequest) ProtoMessage() {}
 
 func (x *ImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[31]
+	mi := &file_branchyard_v1_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2206,7 @@ func (x *ImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRequest.ProtoReflect.Descriptor instead.
 func (*ImportRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{31}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportRequest) GetHeader() *ImportHeader {
@@ -2188,7 +2260,7 @@ type ImportHeader struct {
 
 func (x *ImportHeader) Reset() {
 	*x = ImportHeader{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2272,7 @@ func (x *ImportHeader) String() string {
 func (*ImportHeader) ProtoMessage() {}
 
 func (x *ImportHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[32]
+	mi := &file_branchyard_v1_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2285,7 @@ func (x *ImportHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHeader.ProtoReflect.Descriptor instead.
 func (*ImportHeader) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{32}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportHeader) GetId() string {
@@ -2300,7 +2372,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2384,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[33]
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2397,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{33}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -2390,7 +2462,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2474,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2487,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -2472,7 +2544,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2484,7 +2556,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2497,7 +2569,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -2573,7 +2645,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2657,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2670,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Change) GetKind() string {
@@ -2667,7 +2739,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2751,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2764,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -2763,7 +2835,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2847,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2860,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -2816,7 +2888,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2900,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2913,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -2873,7 +2945,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2957,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2970,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -2945,7 +3017,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3029,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3042,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -3022,7 +3094,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3106,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3119,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -3081,7 +3153,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3165,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3178,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -3134,7 +3206,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3146,7 +3218,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3159,7 +3231,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -3231,7 +3303,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3315,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3328,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -3291,7 +3363,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3375,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3388,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Counter) GetKey() string {
@@ -3344,7 +3416,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3356,7 +3428,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3369,7 +3441,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -3405,7 +3477,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3489,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3502,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -3465,7 +3537,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3549,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3490,7 +3562,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -3526,7 +3598,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3538,7 +3610,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3551,7 +3623,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -3587,7 +3659,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3671,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3684,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -3648,7 +3720,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3660,7 +3732,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3673,7 +3745,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Policy) GetText() string {
@@ -3701,7 +3773,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3785,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3798,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -3752,7 +3824,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3764,7 +3836,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3777,7 +3849,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -3800,7 +3872,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3884,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3897,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -3861,7 +3933,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3873,7 +3945,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3886,7 +3958,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -3919,7 +3991,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3931,7 +4003,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3944,7 +4016,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Token) GetToken() string {
@@ -3968,7 +4040,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3980,7 +4052,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3993,7 +4065,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4040,7 +4112,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4124,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4137,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4131,7 +4203,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4143,7 +4215,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4156,7 +4228,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4239,7 +4311,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4323,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4336,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4298,7 +4370,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4382,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4395,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4379,7 +4451,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4463,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4476,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -4487,7 +4559,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4571,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4584,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -4560,7 +4632,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4572,7 +4644,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4585,7 +4657,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -4618,7 +4690,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4702,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4715,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -4705,7 +4777,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4789,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4802,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -4787,7 +4859,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4871,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4884,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -4948,12 +5020,17 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"_exit_code\"^\n" +
 	"\x0eBranchConflict\x12.\n" +
 	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x1c\n" +
-	"\trestarted\x18\x02 \x01(\bR\trestarted\"_\n" +
+	"\trestarted\x18\x02 \x01(\bR\trestarted\"\x94\x01\n" +
 	"\tStalePath\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x03 \x01(\tR\x03run\x12\x12\n" +
-	"\x04diff\x18\x04 \x01(\tR\x04diff\"Q\n" +
+	"\x04diff\x18\x04 \x01(\tR\x04diff\x12\x18\n" +
+	"\adropped\x18\x05 \x01(\bR\adropped\x12\x19\n" +
+	"\bown_diff\x18\x06 \x01(\tR\aownDiff\"U\n" +
+	"\tRefreshed\x12.\n" +
+	"\x05stale\x18\x01 \x03(\v2\x18.branchyard.v1.StalePathR\x05stale\x12\x18\n" +
+	"\asummary\x18\x02 \x01(\tR\asummary\"Q\n" +
 	"\x0fReservationList\x12>\n" +
 	"\freservations\x18\x01 \x03(\v2\x1a.branchyard.v1.ReservationR\freservations\"<\n" +
 	"\x04Head\x12\x18\n" +
@@ -5274,7 +5351,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),             // 1: branchyard.v1.Empty
@@ -5300,188 +5377,190 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*BranchReply)(nil),       // 21: branchyard.v1.BranchReply
 	(*BranchConflict)(nil),    // 22: branchyard.v1.BranchConflict
 	(*StalePath)(nil),         // 23: branchyard.v1.StalePath
-	(*ReservationList)(nil),   // 24: branchyard.v1.ReservationList
-	(*Head)(nil),              // 25: branchyard.v1.Head
-	(*PathRequest)(nil),       // 26: branchyard.v1.PathRequest
-	(*Entry)(nil),             // 27: branchyard.v1.Entry
-	(*Listing)(nil),           // 28: branchyard.v1.Listing
-	(*File)(nil),              // 29: branchyard.v1.File
-	(*ExportRequest)(nil),     // 30: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),         // 31: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),     // 32: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),      // 33: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),        // 34: branchyard.v1.ImportFile
-	(*ImportResult)(nil),      // 35: branchyard.v1.ImportResult
-	(*Commit)(nil),            // 36: branchyard.v1.Commit
-	(*Change)(nil),            // 37: branchyard.v1.Change
-	(*LogRequest)(nil),        // 38: branchyard.v1.LogRequest
-	(*CommitList)(nil),        // 39: branchyard.v1.CommitList
-	(*WatchRequest)(nil),      // 40: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),       // 41: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),          // 42: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),     // 43: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),       // 44: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),        // 45: branchyard.v1.FileChange
-	(*KeyRequest)(nil),        // 46: branchyard.v1.KeyRequest
-	(*Counter)(nil),           // 47: branchyard.v1.Counter
-	(*CounterList)(nil),       // 48: branchyard.v1.CounterList
-	(*ContextEntry)(nil),      // 49: branchyard.v1.ContextEntry
-	(*ContextList)(nil),       // 50: branchyard.v1.ContextList
-	(*MessageList)(nil),       // 51: branchyard.v1.MessageList
-	(*MailboxList)(nil),       // 52: branchyard.v1.MailboxList
-	(*Policy)(nil),            // 53: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),  // 54: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),        // 55: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),  // 56: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),      // 57: branchyard.v1.TokenRequest
-	(*Token)(nil),             // 58: branchyard.v1.Token
-	(*ConfigureRequest)(nil),  // 59: branchyard.v1.ConfigureRequest
-	(*Status)(nil),            // 60: branchyard.v1.Status
-	(*NodeStatus)(nil),        // 61: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),       // 62: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),     // 63: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),      // 64: branchyard.v1.TenantStatus
-	(*Activity)(nil),          // 65: branchyard.v1.Activity
-	(*ActivityStep)(nil),      // 66: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),    // 67: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),      // 68: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil), // 69: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),           // 70: branchyard.v1.RunSpec
-	(*Receipt)(nil),           // 71: branchyard.v1.Receipt
-	(*LiveRun)(nil),           // 72: branchyard.v1.LiveRun
-	(*Reservation)(nil),       // 73: branchyard.v1.Reservation
-	(*Tenant)(nil),            // 74: branchyard.v1.Tenant
+	(*Refreshed)(nil),         // 24: branchyard.v1.Refreshed
+	(*ReservationList)(nil),   // 25: branchyard.v1.ReservationList
+	(*Head)(nil),              // 26: branchyard.v1.Head
+	(*PathRequest)(nil),       // 27: branchyard.v1.PathRequest
+	(*Entry)(nil),             // 28: branchyard.v1.Entry
+	(*Listing)(nil),           // 29: branchyard.v1.Listing
+	(*File)(nil),              // 30: branchyard.v1.File
+	(*ExportRequest)(nil),     // 31: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),         // 32: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),     // 33: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),      // 34: branchyard.v1.ImportHeader
+	(*ImportFile)(nil),        // 35: branchyard.v1.ImportFile
+	(*ImportResult)(nil),      // 36: branchyard.v1.ImportResult
+	(*Commit)(nil),            // 37: branchyard.v1.Commit
+	(*Change)(nil),            // 38: branchyard.v1.Change
+	(*LogRequest)(nil),        // 39: branchyard.v1.LogRequest
+	(*CommitList)(nil),        // 40: branchyard.v1.CommitList
+	(*WatchRequest)(nil),      // 41: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),       // 42: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),          // 43: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),     // 44: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),       // 45: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),        // 46: branchyard.v1.FileChange
+	(*KeyRequest)(nil),        // 47: branchyard.v1.KeyRequest
+	(*Counter)(nil),           // 48: branchyard.v1.Counter
+	(*CounterList)(nil),       // 49: branchyard.v1.CounterList
+	(*ContextEntry)(nil),      // 50: branchyard.v1.ContextEntry
+	(*ContextList)(nil),       // 51: branchyard.v1.ContextList
+	(*MessageList)(nil),       // 52: branchyard.v1.MessageList
+	(*MailboxList)(nil),       // 53: branchyard.v1.MailboxList
+	(*Policy)(nil),            // 54: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),  // 55: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),        // 56: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),  // 57: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),      // 58: branchyard.v1.TokenRequest
+	(*Token)(nil),             // 59: branchyard.v1.Token
+	(*ConfigureRequest)(nil),  // 60: branchyard.v1.ConfigureRequest
+	(*Status)(nil),            // 61: branchyard.v1.Status
+	(*NodeStatus)(nil),        // 62: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),       // 63: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),     // 64: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),      // 65: branchyard.v1.TenantStatus
+	(*Activity)(nil),          // 66: branchyard.v1.Activity
+	(*ActivityStep)(nil),      // 67: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),    // 68: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),      // 69: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil), // 70: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),           // 71: branchyard.v1.RunSpec
+	(*Receipt)(nil),           // 72: branchyard.v1.Receipt
+	(*LiveRun)(nil),           // 73: branchyard.v1.LiveRun
+	(*Reservation)(nil),       // 74: branchyard.v1.Reservation
+	(*Tenant)(nil),            // 75: branchyard.v1.Tenant
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	70, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	71, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	71, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	72, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	71, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	72, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	72, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	71, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	72, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	72, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	73, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	73, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	72, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	73, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	71, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	72, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
-	73, // 18: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
-	27, // 19: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
-	27, // 20: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
-	29, // 21: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
-	33, // 22: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	34, // 23: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	49, // 24: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	71, // 25: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	37, // 26: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	36, // 27: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	29, // 28: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	29, // 29: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	37, // 30: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	45, // 31: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 32: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	69, // 33: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	36, // 34: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	47, // 35: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	49, // 36: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	74, // 37: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	74, // 38: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 39: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 40: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 41: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	61, // 42: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	62, // 43: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	64, // 44: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	63, // 45: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	67, // 46: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	66, // 47: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 48: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 49: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 50: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 51: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 52: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 53: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 54: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 55: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 56: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	17, // 57: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 58: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 59: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 60: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 61: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	26, // 62: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	26, // 63: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	30, // 64: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	32, // 65: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	38, // 66: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	40, // 67: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	41, // 68: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	43, // 69: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	46, // 70: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	46, // 71: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	46, // 72: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	46, // 73: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	46, // 74: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	46, // 75: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 76: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 77: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 78: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 79: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	54, // 80: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	56, // 81: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	57, // 82: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	57, // 83: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	59, // 84: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 85: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 86: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 87: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 88: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 89: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 90: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 91: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 92: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 93: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	24, // 94: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	21, // 95: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 96: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 97: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 98: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	25, // 99: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	28, // 100: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	29, // 101: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	31, // 102: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	35, // 103: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	39, // 104: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	39, // 105: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	42, // 106: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	44, // 107: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	47, // 108: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	48, // 109: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	49, // 110: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	50, // 111: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	51, // 112: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	52, // 113: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	53, // 114: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	55, // 115: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	60, // 116: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	65, // 117: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	71, // 118: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	74, // 119: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	58, // 120: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 121: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 122: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	68, // 123: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	86, // [86:124] is the sub-list for method output_type
-	48, // [48:86] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	23, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
+	74, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	28, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
+	28, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
+	30, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
+	34, // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
+	35, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	50, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	72, // 26: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	38, // 27: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	37, // 28: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	30, // 29: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	30, // 30: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	38, // 31: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	46, // 32: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 33: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	70, // 34: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	37, // 35: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	48, // 36: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	50, // 37: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	75, // 38: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	75, // 39: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 40: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 41: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 42: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	62, // 43: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	63, // 44: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	65, // 45: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	64, // 46: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	68, // 47: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	67, // 48: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 49: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 50: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 51: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 52: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 53: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 54: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 55: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 56: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 57: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	17, // 58: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 59: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 60: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 61: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 62: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	27, // 63: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	27, // 64: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	31, // 65: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	33, // 66: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	39, // 67: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	41, // 68: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	42, // 69: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	44, // 70: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	47, // 71: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	47, // 72: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	47, // 73: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	47, // 74: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	47, // 75: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	47, // 76: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 77: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 78: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 79: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 80: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	55, // 81: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	57, // 82: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	58, // 83: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	58, // 84: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	60, // 85: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 86: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 87: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 88: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 89: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 90: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 91: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 92: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 93: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 94: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	25, // 95: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	21, // 96: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 97: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 98: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 99: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	26, // 100: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29, // 101: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	30, // 102: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	32, // 103: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	36, // 104: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	40, // 105: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	40, // 106: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	43, // 107: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	45, // 108: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	48, // 109: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	49, // 110: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	50, // 111: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	51, // 112: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	52, // 113: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	53, // 114: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	54, // 115: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	56, // 116: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	61, // 117: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	66, // 118: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	72, // 119: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	75, // 120: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	59, // 121: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 122: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 123: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	69, // 124: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	87, // [87:125] is the sub-list for method output_type
+	49, // [49:87] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5492,22 +5571,22 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[25].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[29].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[32].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[37].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[39].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[45].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[58].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[64].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[38].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[46].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[59].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[65].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -101,6 +103,21 @@ func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
 			request.Offset = reply.InputTaken
 		}
 	}
+}
+
+// Refresh moves the branch to the head, and returns the change to everything that its commands had read. That counts as
+// reading it again. The branch keeps its writes, but for those that are marked as dropped.
+func (b *Branch) Refresh(ctx context.Context) (*api.Refreshed, error) {
+	var stdout, stderr bytes.Buffer
+	code, err := b.Exec(ctx, []string{"/.branchyard/bin/branchyard", "refresh", "--json"}, nil, &stdout, &stderr)
+	if err != nil {
+		return nil, err
+	}
+	if code != 0 {
+		return nil, fmt.Errorf("the branch %q could not refresh: %s", b.ID, bytes.TrimSpace(stderr.Bytes()))
+	}
+	refreshed := &api.Refreshed{}
+	return refreshed, json.Unmarshal(stdout.Bytes(), refreshed)
 }
 
 // Commit asks to land the branch, with a message unless that is empty. It returns the run's receipt, whatever the outcome,

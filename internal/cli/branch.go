@@ -13,10 +13,12 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 func newBranch() *cobra.Command {
-	return Family("branch", "Drive a run from outside, one command at a time", newBranchOpen(), newBranchExec(), newBranchCommit(), newBranchClose())
+	return Family("branch", "Drive a run from outside, one command at a time",
+		newBranchOpen(), newBranchExec(), newBranchRefresh(), newBranchCommit(), newBranchClose())
 }
 
 func newBranchOpen() *cobra.Command {
@@ -78,12 +80,40 @@ branch could not run it to its end.`,
 	return command
 }
 
+func newBranchRefresh() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "refresh ID [PATH...]",
+		Short:   "Move an open branch to the head, and print what changed among its reads",
+		Long:    "Move an open branch to the head, and print what changed among its reads." + refreshHelp,
+		Example: "  branchyard branch refresh fix-42",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	flags := addRefreshFlags(command)
+	command.RunE = Connected(func(c Call) error {
+		paths := c.Operands[1:]
+		if err := flags.check(paths); err != nil {
+			return err
+		}
+		argv := append([]string{
+			confine.BinaryDir + "/branchyard", "refresh", fmt.Sprint("--json=", WantsJSON(c.Command)),
+			fmt.Sprint("--last=", flags.last), fmt.Sprint("--size=", flags.size), "--",
+		}, paths...)
+		code, err := c.Cluster.Branch(c.Operands[0]).Exec(c.Context(), argv, nil, c.OutOrStdout(), c.ErrOrStderr())
+		if err != nil || code == 0 {
+			return err
+		}
+		return exitError{code: exitFailed}
+	})
+	return command
+}
+
 func newBranchCommit() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "commit ID",
 		Short: "Land an open branch, or say what it must repair",
 		Long: `Land an open branch. After a conflict this exits 6 and prints what changed. The branch has then moved to the head
-and dropped its writes to the stale paths. Read each of those again, repair the work, and commit again.
+and dropped its writes to the stale paths. Read each of those again, or call branch refresh, which also
+prints the dropped edits. Then repair the work, and commit again.
 ` + runExitCodes,
 		Example: "  branchyard branch commit fix-42 -m 'Fix the parser'",
 		Args:    cobra.ExactArgs(1),
@@ -112,7 +142,7 @@ func reportConflict(c Call, id string, conflict *api.BranchConflict) error {
 		object["id"], object["outcome"] = id, "conflict"
 		return errors.Join(PrintJSON(c.Command, object), exitError{code: exitStale})
 	}
-	advice := "Its writes to these are dropped. Read each again, repair the work, and commit again:"
+	advice := "Its writes to these are dropped. Read each again or refresh, repair the work, and commit again:"
 	if conflict.Restarted {
 		advice = "That cannot be repaired, so it is a fresh branch now. Do all of the work again. It lost:"
 	}

@@ -96,6 +96,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	if receipt.Repairs > 0 {
 		fmt.Fprintf(out, "  %s kept earlier writes on the agent's own word\n", Count(receipt.Repairs, "repair"))
 	}
+	if receipt.Refreshes > 0 {
+		fmt.Fprintf(out, "  refreshed %s, and kept earlier writes on the agent's own word\n", Count(receipt.Refreshes, "time"))
+	}
 	if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
 		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", Inert(receipt.AppliedFrom))
 	}

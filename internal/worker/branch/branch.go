@@ -133,9 +133,7 @@ type Branch struct {
 	pause pause
 	times times
 
-	// What a repair has yet to read again, and the names whose writes it dropped.
-	owed, dropped map[string]bool
-	owedSearches  []*recordedSearch
+	debts
 	// excused holds the files whose reads a rule excused before the branch last moved past them.
 	excused map[string]bool
 }
@@ -159,8 +157,8 @@ func New(ctx context.Context, world World, options Options) *Branch {
 func (b *Branch) clear() {
 	b.paths, b.entries = make(map[string]*entry, entryBatch), make([]*entry, 0, entryBatch)
 	b.otherReads, b.otherNames, b.readCount, b.pinned = nil, nil, 0, nil
-	b.data, b.owed, b.released = data{space: &b.space, oversize: b.options.Oversize}, nil, 0
-	b.dropped, b.owedSearches, b.excused = nil, nil, nil
+	b.data, b.released = data{space: &b.space, oversize: b.options.Oversize}, 0
+	b.debts, b.excused = debts{}, nil
 	b.space.retained, b.space.values, b.space.names = 0, 0, 0
 	b.searches, b.space.searches, b.times = nil, 0, times{}
 	b.pause = pause{lastKey: b.world.Now()}
@@ -199,6 +197,11 @@ func (b *Branch) enter(program func() string) error {
 	if tenant := b.world.Settings().Tenants[b.options.Tenant.GetName()]; tenant != nil {
 		b.rules.Tenant = tenant // its prefixes bind from when they are set
 	}
+	return b.refusal()
+}
+
+// refusal returns why the branch takes no call, or nil if it does.
+func (b *Branch) refusal() error {
 	switch {
 	case b.failure != nil:
 		return b.failure

@@ -440,9 +440,9 @@ func TestALargeDoomedAttemptIsStoppedOnlyOnceItFindsNoNewKeys(t *testing.T) {
 	land(t, w, write("n", "6"))
 	w.Pass(time.Second)
 	must(t, look("Read", "dir/one")(b))
-	b.Refresh()
+	b.Check()
 	must(t, look("Read", "dir/one")(b))
-	b.Refresh()
+	b.Check()
 	if _, err := b.ReadFile("dir/one"); !errors.Is(err, syscall.ESTALE) {
 		t.Fatalf("an attempt that had settled went on, and got %v", err)
 	}

@@ -116,11 +116,11 @@ func kindOf(m *pb.Mutation) string {
 
 // catchUp moves a sealed branch to the head, as a repair does that leaves the agent nothing to do.
 func (b *Branch) catchUp() error {
-	r := repair{Branch: b, diffBytes: diffBytes + 1}
-	switch err := r.run(b.guard.Guard); {
+	r := rebase{Branch: b}
+	switch err := r.repair(b.guard.Guard); {
 	case errors.Is(err, ErrCannotRepair):
 		return &Conflict{r.changed}
-	case err != nil || len(r.stale) == 0 && !r.hidden:
+	case err != nil || len(b.forgotten) == 0 && !r.hidden:
 		return err
 	}
 	// What merged is served again, and did not cause the conflict.

@@ -51,14 +51,27 @@ func (b *Branch) Seal() (*Effects, error) {
 	if err := b.enter(nil); err != nil {
 		return nil, err
 	}
+	b.notePause()
+	effects, err := b.netEffects(false)
+	if err != nil {
+		return nil, err
+	}
+	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
+		return nil, err
+	}
+	b.sealed = effects
+	return effects, nil
+}
+
+// netEffects works out what the branch would commit. Unfinished work may have files where the tenant may leave none.
+func (b *Branch) netEffects(unfinished bool) (*Effects, error) {
 	// What is read from here on is the runtime's own business, and takes no quota.
 	defer b.liftQuota()()
 	checking := b.checking
 	defer func() { b.checking = checking }()
 	b.checking = false
 
-	b.notePause()
-	s := sealer{Branch: b, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
+	s := sealer{Branch: b, unfinished: unfinished, effects: &Effects{Mutations: make([]*pb.Mutation, 0, 4)}}
 	// This may read .gitignore files, which adds entries.
 	var err error
 	if s.scratch, s.effects.Ignored, err = b.findScratch(); err != nil {
@@ -84,10 +97,6 @@ func (b *Branch) Seal() (*Effects, error) {
 	effects.Fork, effects.OwnMailboxes = b.version, b.data.ownNames()
 	effects.WritePrefixes = b.rules.Tenant.GetWritePrefixes()
 	effects.LoggedBytes += b.space.values
-	if err := effects.CheckSize(); err != nil && !b.options.Oversize {
-		return nil, err
-	}
-	b.sealed = effects
 	return effects, nil
 }
 
@@ -97,6 +106,8 @@ type sealer struct {
 	removals []*pb.Mutation
 	scratch  map[*entry]bool
 	created  []string
+
+	unfinished bool
 }
 
 // settle adds the net effect at one path.
@@ -117,7 +128,7 @@ func (s *sealer) settle(e *entry) error {
 }
 
 func (s *sealer) account(path string, logged int) error {
-	if !s.rules.CanWrite(path) {
+	if !s.unfinished && !s.rules.CanWrite(path) {
 		return s.forbid("change", path)
 	}
 	s.effects.LoggedBytes += int64(len(path) + logged)

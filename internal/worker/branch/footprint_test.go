@@ -52,7 +52,7 @@ func TestAnAttemptThatLosesAKeyAgainRunsToItsEnd(t *testing.T) {
 	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true, Unexplained: []keys.Key{keys.File("n")}}})
 	must(t, look("Read", "n")(b))
 	land(t, w, write("n", "6"))
-	b.Refresh()
+	b.Check()
 	if must(t, write("n", "7")(b)); !takesTurns(lose(t, b, keys.File("n"))) {
 		t.Fatal("the run did not learn that it writes the file")
 	}

@@ -56,7 +56,7 @@ type guardState struct {
 	Guard
 	checked time.Time
 	pinned  bool // something served has changed, so the snapshot can never advance
-	settled int  // how many keys had been served at the last Refresh
+	settled int  // how many keys had been served at the last Check
 }
 
 func (g *guardState) holds(key keys.Key) bool { return g.Held.Holds(key) }
@@ -211,9 +211,9 @@ func (b *Branch) mayBeExcused(e *entry) bool {
 	return e.wasFile() && e.reliance < strict && b.guess(e.path).Rule.Kind != merge.None
 }
 
-// Refresh checks the branch against the head: it advances if it can, and stops early if it must.
+// Check checks the branch against the head: it advances if it can, and stops early if it must.
 // It needs a Judge.
-func (b *Branch) Refresh() {
+func (b *Branch) Check() {
 	defer b.leave()
 	if b.enter(nil) == nil {
 		_ = b.check() // World.Failed hears of any error

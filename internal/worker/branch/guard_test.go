@@ -27,7 +27,7 @@ func TestAnOverriddenHoldStopsOnlyWorkThatIsNotKept(t *testing.T) {
 		b := branchtest.New(t, map[string]string{"a": "1"}).Branch(branch.Options{Guard: guard})
 		_ = b.ContextPut("work", []byte("done")) // Seal reports any failure
 		_, _, _ = b.ContextGet("key")
-		b.Refresh()
+		b.Check()
 		if effects, err := b.Seal(); (err != nil) != guard.StopEarly || err == nil && len(effects.Mutations) != 1 {
 			t.Errorf("under %+v the branch sealed with %v, %v", guard, effects, err)
 		}

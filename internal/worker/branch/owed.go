@@ -5,9 +5,37 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
+
+// debts are the reads that a move to the head has forgotten. The agent pays each by reading it again, or a refresh does.
+type debts struct {
+	// owed has the names that are yet to be read again, and dropped those whose writes were dropped.
+	owed, dropped map[string]bool
+	owedSearches  []*recordedSearch
+	// forgotten has all that it takes to report the reads and to make them again, in the order found.
+	forgotten []*debt
+}
+
+// A debt is about one name.
+type debt struct {
+	agent.Stale
+	// search is set if the name is that of a search, which others may share.
+	search *recordedSearch
+	// A silent debt is about nothing that the agent was shown, or that changed.
+	silent bool
+	// Each reread records a read at the branch's version, and returns a diff from what the agent saw.
+	rereads []func(*differ) (string, error)
+}
+
+func (d *debts) owes(item *debt) bool {
+	if item.search != nil {
+		return slices.Contains(d.owedSearches, item.search)
+	}
+	return d.owed[item.Path]
+}
 
 // Owed returns the stale names that the agent has not read again since the repair began.
 // What lay in a directory cannot be read once that is gone, so seeing that it is gone pays for it.

@@ -68,7 +68,7 @@ func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (in
 		command.Mount = nil
 	}
 	if s.spec.Open && isAgent && slices.Equal(argv, s.spec.Command) {
-		command.Open, command.Socket = &Open{s}, checkSocket{socket{s.branch, s}}
+		command.Open, command.Socket = &Open{s}, openSocket{socket{s.branch, s}}
 	}
 	if len(s.spec.Effects) > 0 {
 		command.Stdout = command.Stderr // standard output is for the messages received

@@ -137,7 +137,7 @@ func (s *session) resumeAfterCheck() error {
 	if err := s.reenterSlot(); err != nil {
 		return err
 	}
-	switch stale, err := s.refresh(); {
+	switch stale, err := s.repair(); {
 	case err != nil || len(stale) == 0:
 		return err
 	case len(s.spec.RepairCommand) == 0:

@@ -24,7 +24,7 @@ func (s *session) newCheckoutSocket() (Socket, error) {
 		Version: s.branch.Origin() + 1, UnixNs: s.host.Clock.Now().UnixNano(),
 		Run: s.spec.Id, Tenant: s.spec.Tenant, Message: s.newReceipt().Message,
 	}
-	return checkoutSocket{checkSocket{socket{s.branch, s}}, checkout, commit}, err
+	return checkoutSocket{checkSocket{openSocket{socket{s.branch, s}}}, checkout, commit}, err
 }
 
 func (k checkoutSocket) Trunk() (version uint64, checking bool, err error) {

@@ -49,7 +49,15 @@ func (o *Open) OutOfMemory() bool { return o.session.outOfMemory() }
 // Commit tries to land the branch, and returns what must be repaired first. If that is nil, the supervisor is being stopped.
 func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	s := o.session
+	s.steering.Lock()
+	defer s.steering.Unlock()
 	s.spec.Message = cmp.Or(message, s.spec.Message)
+	if s.submitting.Load() { // a refresh has stopped the supervisor
+		return nil
+	}
+	if unheard := s.refreshes.takeUnheard(); len(unheard) > 0 {
+		return o.conflict(unheard)
+	}
 	// Another agent would be run again for this. Here that would lose the caller's work, so it is only reminded.
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return o.conflict(slices.DeleteFunc(slices.Clone(*s.stale.Load()), func(item agent.Stale) bool {
@@ -58,16 +66,14 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 		}))
 	}
 	if !slices.Equal(s.spec.RepairCommand, s.spec.Command) {
-		s.submitting.Store(true)
-		s.verdict = s.sealWork()
-		s.stopAgent()
+		s.handOver(s.sealWork())
 		return nil
 	}
 	repairing, _ := s.submitFromAgent(func() (bool, error) { // the session hears of any error
 		stale, err := s.moveOn()
 		conflict = o.conflict(stale)
 		if conflict.Restarted = errors.Is(err, errAgain); conflict.Restarted {
-			s.repairs = 0
+			s.repairs, s.refreshed = 0, 0
 			s.branch.Restart(s.attempt.Load().head, s.guard())
 			return true, nil
 		}
@@ -81,10 +87,11 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 
 func (o *Open) conflict(stale []agent.Stale) *api.BranchConflict {
 	conflict := &api.BranchConflict{}
+	text := func(diff string) string { return strings.ToValidUTF8(o.session.Output.secrets.Mask(diff), "\uFFFD") }
 	for _, item := range stale {
 		conflict.Stale = append(conflict.Stale, &api.StalePath{
 			Path: o.session.shown([]string{item.Path})[0], Version: item.Version, Run: item.Run,
-			Diff: strings.ToValidUTF8(o.session.Output.secrets.Mask(item.Diff), "\uFFFD"),
+			Diff: text(item.Diff), Dropped: item.Dropped, OwnDiff: text(item.OwnDiff),
 		})
 	}
 	return conflict

@@ -38,6 +38,9 @@ func (s *session) sealWork() error {
 	if s.unheard.Load() {
 		return s.rerun("it did not wait to hear that its branch had started again")
 	}
+	if len(s.refreshes.unheard()) > 0 {
+		return s.rerun("it did not wait for the result of a refresh")
+	}
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
 	}
@@ -53,15 +56,15 @@ func (s *session) sealWork() error {
 
 // moveOn takes the branch to the head, for the attempt that repairs it.
 func (s *session) moveOn() ([]agent.Stale, error) {
-	stale, err := s.refresh()
+	stale, err := s.repair()
 	if err == nil {
 		s.repairs++
 	}
 	return stale, err
 }
 
-// refresh takes the branch to the head, and returns what it had to forget.
-func (s *session) refresh() ([]agent.Stale, error) {
+// repair takes the branch to the head, and returns what it had to forget.
+func (s *session) repair() ([]agent.Stale, error) {
 	defer s.watch.pause()()
 	guard := s.guard()
 	guard.Judge = judge{s}
@@ -73,16 +76,22 @@ func (s *session) refresh() ([]agent.Stale, error) {
 	if err != nil {
 		return nil, err
 	}
-	winners := map[uint64]string{0: ""}
-	for i := range stale {
-		if stale[i].Run = winners[stale[i].Version]; len(winners) < namedWinners {
-			if stale[i].Run, err = s.winnerOf(stale[i].Version, winners); err != nil {
-				return nil, err
-			}
-		}
+	if err := s.nameWinners(stale); err != nil {
+		return nil, err
 	}
 	s.stale.Store(&stale)
 	return stale, nil
+}
+
+// nameWinners fills in the runs that made the changes.
+func (s *session) nameWinners(stale []agent.Stale) (err error) {
+	winners := map[uint64]string{0: ""}
+	for i := 0; i < len(stale) && err == nil; i++ {
+		if stale[i].Run = winners[stale[i].Version]; len(winners) < namedWinners {
+			stale[i].Run, err = s.winnerOf(stale[i].Version, winners)
+		}
+	}
+	return err
 }
 
 func (s *session) reenterSlot() error {
@@ -202,10 +211,18 @@ func (s *session) submitFromAgent(repair func() (bool, error)) (repairing bool, 
 	return repairing, nil
 }
 
-// checkSocket is the socket of a check, or of an open branch's commands, which may not end the attempt.
-type checkSocket struct{ socket }
+// openSocket is the socket of an open branch's commands, which may not end the attempt.
+type openSocket struct{ socket }
 
-var errCheckSubmits = fmt.Errorf("neither a check nor a command in an open branch can submit: %w", syscall.EINVAL)
+// checkSocket is the socket of a check, which must also see no other files than those that land.
+type checkSocket struct{ openSocket }
 
-func (checkSocket) Submit() ([]agent.Stale, error) { return nil, errCheckSubmits }
-func (checkSocket) SubmitOrRestart() (bool, error) { return false, errCheckSubmits }
+var (
+	errCheckSubmits   = fmt.Errorf("neither a check nor a command in an open branch can submit: %w", syscall.EINVAL)
+	errCheckRefreshes = fmt.Errorf("a check cannot refresh, since it must pass on what lands: %w", syscall.EINVAL)
+)
+
+func (openSocket) Submit() ([]agent.Stale, error)          { return nil, errCheckSubmits }
+func (openSocket) SubmitOrRestart() (bool, error)          { return false, errCheckSubmits }
+func (openSocket) SubmitOrRefresh() ([]agent.Stale, error) { return nil, errCheckSubmits }
+func (checkSocket) Refresh() ([]agent.Stale, error)        { return nil, errCheckRefreshes }

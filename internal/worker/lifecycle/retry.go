@@ -64,19 +64,28 @@ func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
 // retry reports a conflict, and waits until the next attempt may start. After the last one it returns the run's ending.
 func (s *session) retry(conflict *branch.Conflict, repair bool) error {
 	defer s.watch.pause()()
+	retry, err := s.endAttempt(conflict, repair)
+	if err != nil {
+		return err
+	}
+	return s.sendRetry(retry)
+}
+
+// endAttempt returns the request for the next attempt, or else the run's ending.
+func (s *session) endAttempt(conflict *branch.Conflict, repair bool) (*pb.Retry, error) {
 	s.watch.restart()
 	names := s.branch.Names()
 	conflicts, err := s.nameConflicts(conflict.Stale, names)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if s.lastAttempt() {
-		return s.noteFork(s.outOfAttempts(conflicts))
+		return nil, s.noteFork(s.outOfAttempts(conflicts))
 	}
 	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()
 	s.footprint.Finished, s.effects = s.footprint.Finished || s.effects != nil, nil
-	return s.sendRetry(&pb.Retry{Conflicts: conflicts, Repair: repair})
+	return &pb.Retry{Conflicts: conflicts, Repair: repair}, nil
 }
 
 func (r *Run) sendRetry(retry *pb.Retry) error {

@@ -54,6 +54,7 @@ type Run struct {
 	// Only whoever drives the run uses the rest.
 	footprint reservation.Footprint
 	repairs   uint32 // of the current branch
+	refreshed uint32 // likewise
 	ordinal   uint32 // of the last body staged
 	staged    staging
 	fork      uint64 // what the last attempt saw

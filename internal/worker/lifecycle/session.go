@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,10 @@ type session struct {
 	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
+	refreshes refreshes
+	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
+	steering sync.Locker
+
 	repairedByCommand bool // another program than the agent has been given the last conflict
 
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
@@ -52,9 +57,9 @@ type session struct {
 
 // play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
-	s := &session{Run: r, began: r.attempt.Load().Attempt}
+	s := &session{Run: r, began: r.attempt.Load().Attempt, steering: r.host.Clock.NewLock()}
 	r.readHistory.Store(false)
-	r.repairs = 0 // nothing that an earlier session kept is in this one
+	r.repairs, r.refreshed = 0, 0 // nothing that an earlier session kept is in this one
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
 	defer s.stop(nil)
 	defer s.leaveSlot()

@@ -158,8 +158,9 @@ func (r *Run) newReceipt() *api.Receipt {
 	own, _ := r.ownMessage.Load().(string)
 	return &api.Receipt{
 		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
-		WaitedUs: uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
-		CpuUs:    uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
+		Refreshes: r.refreshed,
+		WaitedUs:  uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
+		CpuUs:     uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),
 	}
 }
 

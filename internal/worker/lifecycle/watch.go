@@ -193,7 +193,7 @@ func (w *watch) subscribe() {
 func (s *session) poll() {
 	attempt := s.attempt.Load()
 	if s.optimized() || attempt.Reserving {
-		s.branch.Refresh()
+		s.branch.Check()
 		return
 	}
 	_, err := s.call(s.ctx, &pb.Request{Call: &pb.Request_Check{Check: &pb.Check{Since: attempt.head}}})

@@ -25,6 +25,11 @@ const (
 type Branch interface {
 	agent.Calls
 	agent.Repairer
+	agent.Refresher
+	// LastRefresh is agent.Client's.
+	LastRefresh() ([]agent.Stale, error)
+	// RefreshUnheard says that whoever asked for the last refresh had gone before its result was sent.
+	RefreshUnheard()
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
@@ -66,19 +71,42 @@ func (s *Server) Serve(connection io.ReadWriter) {
 			meter.lock()
 			reply = s.answer(string(request[0]), request[1:])
 		}
-		if size(reply) <= largeFrame {
-			meter.reset()
-		} else if err := meter.cover(size(reply)); err != nil {
-			reply = failure(err)
-		}
-		if send(connection, reply) != nil {
-			if string(request[0]) == restartVerb && len(reply) > 1 && string(reply[0]) == "ok" {
-				s.Branch.RestartUnheard()
-			}
+		if s.deliver(string(request[0]), reply, connection, meter) != nil {
 			return
 		}
+	}
+}
+
+// deliver sends a reply. The branch hears if it was news that the agent must not miss, and did not get through.
+func (s *Server) deliver(verb string, reply fields, connection io.Writer, meter *meter) error {
+	defer meter.reset()
+	var unheard func()
+	if len(reply) > 1 && string(reply[0]) == "ok" {
+		unheard = s.whenUnheard(verb)
+	}
+	var refusal error
+	if size(reply) > largeFrame {
+		if refusal = meter.cover(size(reply)); refusal != nil {
+			reply = failure(refusal)
+		}
+	} else if unheard == nil { // otherwise no other call may come first
 		meter.reset()
 	}
+	err := send(connection, reply)
+	if (err != nil || refusal != nil) && unheard != nil {
+		unheard()
+	}
+	return err
+}
+
+func (s *Server) whenUnheard(verb string) func() {
+	switch verb {
+	case restartVerb:
+		return s.Branch.RestartUnheard
+	case refreshVerb, submitOrRefreshVerb:
+		return s.Branch.RefreshUnheard
+	}
+	return nil
 }
 
 // Each write wakes the agent, so a reply should leave in one. The buffers are shared, since most agents are thinking.

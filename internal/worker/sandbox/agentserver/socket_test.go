@@ -29,6 +29,13 @@ func (losing) Submit() ([]agent.Stale, error) {
 	return []agent.Stale{{Path: "n", Version: 7, Run: "rival", Diff: "-5\n+6\n"}}, nil
 }
 
+func (losing) RefreshUnheard()                           {}
+func (l losing) LastRefresh() ([]agent.Stale, error)     { return l.Refresh() }
+func (l losing) SubmitOrRefresh() ([]agent.Stale, error) { return l.Refresh() }
+func (losing) Refresh() ([]agent.Stale, error) {
+	return []agent.Stale{{Path: "n", Version: 7, Diff: "-5\n+6\n", Dropped: true, OwnDiff: "-5\n+7\n"}, {Path: "d/"}}, nil
+}
+
 func newBranch(t testing.TB) losing {
 	return losing{branchtest.New(t, map[string]string{"d/text": "a\nb\n", "keys": "k=v\n"}).Branch(branch.Options{})}
 }
@@ -37,6 +44,7 @@ func newBranch(t testing.TB) losing {
 type calls interface {
 	agent.Calls
 	agent.Repairer
+	agent.Refresher
 	Stale() ([]agent.Stale, error)
 }
 
@@ -46,6 +54,8 @@ func transcript(b calls) string {
 		err, _ := results[len(results)-1].(error)
 		fmt.Fprintln(&lines, fmt.Sprint(results...), errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrPermission))
 	}
+	note(b.Refresh())
+	note(b.SubmitOrRefresh())
 	odd := "odd \xff\n name"
 	note(b.WriteFile(odd, []byte("\x00\n")), b.Append(odd, nil), b.Rename(odd, "d/moved"), b.Remove("none"))
 	note(b.SetLine("d/text", 1, "B"), b.SetEntry("keys", "a", "1"), b.EditFile("new", bytes.Repeat([]byte("x"), 3<<20)))

@@ -81,9 +81,17 @@ var verbs = map[string]struct {
 		restarted, err := b.SubmitOrRestart()
 		return optional("restarted", restarted, err)
 	}},
+
+	refreshVerb:         {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.Refresh()) }},
+	submitOrRefreshVerb: {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.SubmitOrRefresh()) }},
+	"last_refresh":      {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.LastRefresh()) }},
 }
 
-const restartVerb = "submit_or_restart"
+const (
+	restartVerb         = "submit_or_restart"
+	refreshVerb         = "refresh"
+	submitOrRefreshVerb = "submit_or_refresh"
+)
 
 // numbered parses a call's second argument.
 func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {
@@ -111,9 +119,22 @@ func each[T any](items []T, encode func(T) fields) (all fields) {
 }
 
 func staleFields(stale []agent.Stale, err error) (fields, error) {
-	return each(stale, func(s agent.Stale) fields {
-		return fields{[]byte(s.Path), decimal(int64(s.Version)), []byte(s.Run), []byte(s.Diff)}
-	}), err
+	return each(stale, encodeStale), err
+}
+
+func encodeStale(s agent.Stale) fields {
+	return fields{[]byte(s.Path), decimal(int64(s.Version)), []byte(s.Run), []byte(s.Diff)}
+}
+
+// refreshFields puts the summary first. There are no fields if nothing is stale.
+func refreshFields(stale []agent.Stale, err error) (fields, error) {
+	if len(stale) == 0 {
+		return nil, err
+	}
+	records := each(stale, func(s agent.Stale) fields {
+		return append(encodeStale(s), flag(s.Dropped), []byte(s.OwnDiff))
+	})
+	return append(fields{[]byte(agent.Summarize(stale, agent.SummarySize))}, records...), err
 }
 
 func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }

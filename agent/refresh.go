@@ -1,0 +1,129 @@
+package agent
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A Refresher can follow other runs' commits while it works, and so seldom has to do anything twice.
+type Refresher interface {
+	// Refresh moves the branch to the head, and returns the change to everything that the agent had read. That counts
+	// as reading it again. The branch keeps its writes, but for those that are marked Dropped, which count as one abort.
+	// Call it first, and then between turns: an agent that has called it is not stopped early.
+	Refresh() ([]Stale, error)
+	// SubmitOrRefresh declares the work done, as exiting 0 does, and waits for the verdict. It returns nothing if the
+	// run has ended, and the agent should then exit. Otherwise the commit was turned back, and this was a Refresh.
+	SubmitOrRefresh() ([]Stale, error)
+}
+
+var _ Refresher = (*Client)(nil)
+
+// Refresh implements Refresher.
+func (c *Client) Refresh() ([]Stale, error) { return c.refreshed("refresh") }
+
+// SubmitOrRefresh implements Refresher.
+func (c *Client) SubmitOrRefresh() ([]Stale, error) { return c.refreshed("submit_or_refresh") }
+
+// LastRefresh returns again the last result of Refresh or SubmitOrRefresh that was not empty.
+func (c *Client) LastRefresh() ([]Stale, error) { return c.refreshed("last_refresh") }
+
+// refreshed makes a call whose result is a summary, and then six fields for each stale name.
+func (c *Client) refreshed(verb string) (stale []Stale, err error) {
+	const width = 6
+	result, err := c.call(1, verb)
+	if len(result) == 0 {
+		return nil, err
+	}
+	for f := result[1:]; len(f) >= width; f = f[width:] {
+		item := parseStale(f)
+		item.Dropped, item.OwnDiff = number(f[4]) == 1, string(f[5])
+		stale = append(stale, item)
+	}
+	return stale, nil
+}
+
+// SummarySize is a size for Summarize that suits a model: about 2,000 tokens.
+const SummarySize = 8000
+
+// Summarize returns the result of a refresh as text. It names every path, and then fits as many diffs into about size
+// bytes as it can: first those of dropped edits, and then the shortest. With size 0 it leaves nothing out.
+func Summarize(stale []Stale, size int) string {
+	shown := make([]bool, len(stale))
+	order := make([]int, len(stale))
+	room := size
+	for i, item := range stale {
+		order[i] = i
+		room -= len(item.brief())
+	}
+	rank := func(s Stale) int {
+		if s.Dropped {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(order, func(i, j int) int {
+		a, b := stale[i], stale[j]
+		return cmp.Or(rank(a)-rank(b), len(a.Diff)+len(a.OwnDiff)-len(b.Diff)-len(b.OwnDiff))
+	})
+	for _, i := range order {
+		if more := len(stale[i].whole()) - len(stale[i].brief()); size == 0 || more <= room {
+			shown[i] = true
+			room -= more
+		}
+	}
+	var whole, brief strings.Builder
+	for i, item := range stale {
+		if shown[i] {
+			whole.WriteString(item.whole())
+		} else {
+			brief.WriteString(item.brief())
+		}
+	}
+	if brief.Len() == 0 {
+		return whole.String()
+	}
+	return whole.String() + "# These changed too. `branchyard refresh --last PATH...` prints their diffs.\n" + brief.String()
+}
+
+func (s Stale) whole() string {
+	text := "# " + QuoteName(s.Path) + " was changed"
+	if s.Version > 0 {
+		text += fmt.Sprint(" at version ", s.Version)
+	}
+	if s.Run != "" {
+		text += " by run " + QuoteName(s.Run)
+	}
+	text += "\n" + s.Diff
+	switch {
+	case s.Dropped && s.OwnDiff == "":
+		text += "# Your change to " + QuoteName(s.Path) + " was dropped. Make it again if it is still needed.\n"
+	case s.Dropped:
+		text += "# Your change to " + QuoteName(s.Path) + " was dropped. Make it again if it is still needed. It was:\n"
+	}
+	return text + s.OwnDiff
+}
+
+// brief is one line, with the numbers of lines added and removed.
+func (s Stale) brief() string {
+	text := "# " + QuoteName(s.Path)
+	if _, hunks, found := strings.Cut(s.Diff, "\n@@"); found {
+		text += fmt.Sprintf(" +%d -%d", strings.Count(hunks, "\n+"), strings.Count(hunks, "\n-"))
+	}
+	if s.Dropped {
+		text += " (your change to it was dropped)"
+	}
+	return text + "\n"
+}
+
+// QuoteName returns a name as one line of text. It is quoted as in Go only if it needs that, or starts with a quote.
+func QuoteName(name string) string {
+	if !utf8.ValidString(name) || strings.HasPrefix(name, `"`) || strings.ContainsFunc(name, unicode.IsControl) {
+		return strconv.Quote(name)
+	}
+	return name
+}

@@ -1,0 +1,142 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// refresh asks an open branch to refresh, and returns what it prints.
+func (b openBranch) refresh(arguments ...string) string {
+	b.t.Helper()
+	return b.ok(append([]string{"branch", "refresh", b.id}, arguments...)...)
+}
+
+// awaitFile is a script that waits, as an agent between turns does, until a refresh tells it of a path.
+func awaitFile(path string) string {
+	return fmt.Sprintf("test ! -e %[1]s; echo waiting; until test -e %[1]s; do sleep 0.02; branchyard refresh; done\n", path)
+}
+
+func TestRefresh(t *testing.T) {
+	c := up(t)
+	c.setPolicy("[[merge]]\npath = \"text\"\nrule = \"lines\"\n")
+
+	t.Run("keeps processes, scratch and edits", func(t *testing.T) {
+		c := c.with(t)
+		c.put("src/a", "old\n", "src/gone", "x\n", "text", "a\nb\nc\nd\ne\n", ".gitignore", "*.o\n")
+		b := c.open()
+		b.exec(`ls src; cat src/gone; test ! -e src/new; cp src/a a.o; sed -i s/a/A/ text; echo paid > work
+			sleep 1000 < src/a & echo $! > /tmp/pid; grep -r old src`)
+		if got := b.refresh(); got != "" {
+			t.Errorf("nothing has changed, and it printed %q", got)
+		}
+		c.sh("echo longer > src/a; rm src/gone; echo y > src/new; sed -i s/e/E/ text; echo 1 > unread", "--id", "rival")
+		b.exec("touch a.o") // as a build would, from the old source
+		got := b.refresh()
+		contains(t, got, "# src/a was changed", "by run rival", "-old\n+longer\n", "-gone\n+new\n", "+y\n", "-e\n+E\n", "-src/a:old")
+		if strings.Contains(got, "unread") || b.refresh() != "" {
+			t.Errorf("it told of something twice, or of what was not read:\n%s", got)
+		}
+		b.prints("a\nnew\nlonger\nlonger\nold\nA\nb\nc\nd\nE\n1\n",
+			b.script("ls src; cat src/a /proc/$(cat /tmp/pid)/fd/0 a.o text unread; test src/a -nt a.o")...)
+		if receipt := b.commit(0); receipt.Attempts != 1 || receipt.Refreshes != 1 {
+			t.Errorf("got %v", receipt)
+		}
+		c.prints("paid\n", "cat", "work")
+	})
+
+	t.Run("goes on validating what it told of", func(t *testing.T) {
+		c := c.with(t)
+		c.put("told", "0\n")
+		b := c.open()
+		b.exec("cp told copy")
+		c.put("told", "1\n")
+		contains(t, b.refresh(), "+1\n")
+		c.put("told", "2\n")
+		b.loses("told")
+		contains(t, b.refresh(), "-1\n+2\n") // which stands for reading it again
+		b.commit(0)
+	})
+
+	t.Run("hands a displaced edit back", func(t *testing.T) {
+		c := c.with(t)
+		c.put("n", "0\n")
+		b := c.open()
+		b.exec("echo ours > n")
+		c.put("n", "theirs\n")
+		stale := decode[*api.Refreshed](t, b.refresh("--json")).Stale
+		if len(stale) != 1 || !stale[0].Dropped {
+			t.Fatalf("got %v", stale)
+		}
+		contains(t, stale[0].Diff, "-0\n+theirs\n")
+		contains(t, stale[0].OwnDiff, "-0\n+ours\n")
+		b.prints("theirs\n", b.script("cat n; echo both > n")...)
+		if receipt := b.commit(0); receipt.ConflictAborts != 1 || receipt.Conflicts[0].Path != "n" {
+			t.Errorf("got %v", receipt)
+		}
+
+		last := c.open("--max-attempts", "1")
+		last.exec("echo kept > n")
+		c.put("n", "again\n")
+		c.exits(1, "branch", "refresh", last.id)
+		contains(t, c.ok("diff", last.id), "+kept\n")
+	})
+
+	t.Run("is not stopped early", func(t *testing.T) {
+		c := c.with(t)
+		c.put("input", "1\n")
+		c.ok("run", "--detach", "--id", "agent", "--", "sh", "-ec", "echo started; branchyard refresh; cp input output\n"+
+			awaitFile("go")+"cp input output")
+		c.awaitOutput("agent", "waiting")
+		c.put("input", "2\n")
+		c.awaitOutput("agent", "+2")
+		c.put("go", "")
+		if receipt := c.receipt("agent"); receipt.Attempts != 1 || receipt.Refreshes != 2 {
+			t.Errorf("got %v", receipt)
+		}
+		c.prints("2\n", "cat", "output")
+	})
+
+	t.Run("goes on after a commit is turned back", func(t *testing.T) {
+		c := c.with(t)
+		c.put("count", "1\n")
+		gate := newGate()
+		c.ok("run", "--detach", "--id", "late", "--", "sh", "-ec", `memory=kept; branchyard refresh
+			echo $(($(cat count) + 1)) > count; echo waiting; `+gate.script()+`
+			until branchyard submit; do echo "exit $? $memory"; echo $(($(cat count) + 1)) > count; done`)
+		c.awaitOutput("late", "waiting")
+		c.put("count", "5\n")
+		gate.open(t)
+		if receipt := c.receipt("late"); receipt.ConflictAborts != 1 || receipt.Refreshes != 1 {
+			t.Errorf("got %v", receipt)
+		}
+		contains(t, c.ok("logs", "late"), "-1\n+5\n", "-1\n+2\n", "exit 6 kept\n")
+		c.prints("6\n", "cat", "count")
+	})
+
+	t.Run("summarizes, and names every path", func(t *testing.T) {
+		c := c.with(t)
+		const rewrite = "mkdir -p many; for n in $(seq 100); do seq $n %d > many/file$n; done"
+		c.sh(fmt.Sprintf(rewrite, 200))
+		b := c.open()
+		b.exec("cat many/* > /dev/null")
+		c.sh(fmt.Sprintf(rewrite, 300))
+		got := b.refresh()
+		for n := 1; n <= 100; n++ {
+			contains(t, got, fmt.Sprintf("# many/file%d ", n))
+		}
+		if len(got) > 8200 {
+			t.Errorf("it printed %d bytes", len(got))
+		}
+		contains(t, b.refresh("--last", "many/file99"), "+201\n", "+300\n")
+		c.exits(2, "branch", "refresh", b.id, "many/file99")
+		b.commit(0)
+	})
+
+	contains(t, c.exits(2, "refresh").stderr, "branch refresh")
+	c.ok("tenant", "set", "checked", "--required-check", "branchyard refresh")
+	contains(t, c.exits(1, "run", "--tenant", "checked", "--", "touch", "x").stderr, "a check cannot refresh")
+	c.ok("verify")
+}

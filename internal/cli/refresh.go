@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/api"
+)
+
+const refreshHelp = ` It prints nothing if none did.
+
+That counts as reading them again, so show the output to whatever decides the next step. The branch keeps its processes,
+scratch files and edits. An edit that another run's change displaces is dropped and printed, which counts as one abort.
+Every path is named, and diffs are left out once they come to --size. With --last, it prints an earlier result again.`
+
+type refreshFlags struct {
+	last bool
+	size int
+}
+
+func addRefreshFlags(command *cobra.Command) *refreshFlags {
+	flags := &refreshFlags{}
+	command.Flags().BoolVar(&flags.last, "last", false,
+		"do not move: print the last result that was not empty, or all of its part about each PATH")
+	command.Flags().IntVar(&flags.size, "size", agent.SummarySize, "about how many bytes to print; 0 for everything")
+	return flags
+}
+
+func (f *refreshFlags) check(paths []string) error {
+	if len(paths) > 0 && !f.last {
+		return UsageError("a refresh covers all that the branch has read: paths go only with --last")
+	}
+	if f.size < 0 {
+		return UsageError("--size is a number of bytes, 0 or more")
+	}
+	return nil
+}
+
+func newRefresh() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "refresh [PATH...]",
+		Short: "Move this run's branch to the head, and print what changed among its reads",
+		Long: "Move this run's branch to the head, and print what changed among its reads." + refreshHelp +
+			"\nCall it first, and then between turns: an agent that has called it is not stopped early.",
+		Example: "  branchyard refresh\n  branchyard refresh --last src/parser.go",
+	}
+	flags := addRefreshFlags(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		if err := flags.check(paths); err != nil {
+			return err
+		}
+		call := (*agent.Client).Refresh
+		if flags.last {
+			call = (*agent.Client).LastRefresh
+		}
+		stale, err := callOwnBranch(command, "`branchyard branch refresh ID` refreshes an open branch", call)
+		if err != nil {
+			return err
+		}
+		if len(paths) == 0 {
+			return reportRefreshed(command, stale, flags.size)
+		}
+		if stale, err = selectStale(stale, paths); err != nil {
+			return err
+		}
+		return reportRefreshed(command, stale, 0)
+	}
+	return command
+}
+
+func newSubmit() *cobra.Command {
+	return &cobra.Command{
+		Use:   "submit",
+		Short: "Commit this run's work, or refresh if the commit is turned back",
+		Long: `Commit this run's work, as exiting 0 would. If it lands, the sandbox ends. If the commit is turned back, this does
+what refresh does and exits 6, so that the agent can go on with its memory intact.`,
+		Example: `  until news=$(branchyard submit); do ./agent --continue "$news"; done`,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			stale, err := callOwnBranch(command, "`branchyard branch commit ID` lands an open branch", (*agent.Client).SubmitOrRefresh)
+			if err != nil || len(stale) == 0 {
+				return err
+			}
+			return errors.Join(reportRefreshed(command, stale, agent.SummarySize), exitError{code: exitStale})
+		},
+	}
+}
+
+// callOwnBranch makes a call on the branch of the run that the command is in. The hint is for those who are in none.
+func callOwnBranch(command *cobra.Command, hint string, call func(*agent.Client) ([]agent.Stale, error)) ([]agent.Stale, error) {
+	branch, err := agent.Connect()
+	if errors.Is(err, agent.ErrOutsideRun) {
+		return nil, UsageError("%s works only inside a run. %s", command.Name(), hint)
+	} else if err != nil {
+		return nil, err
+	}
+	defer branch.Close()
+	defer context.AfterFunc(command.Context(), func() { os.Exit(exitFailed) })() // nothing else interrupts a call that waits
+	return call(branch)
+}
+
+func selectStale(stale []agent.Stale, paths []string) (selected []agent.Stale, err error) {
+	for _, path := range paths {
+		others := func(item agent.Stale) bool { return item.Path != path && agent.QuoteName(item.Path) != path }
+		found := slices.DeleteFunc(slices.Clone(stale), others)
+		if len(found) == 0 {
+			return nil, fmt.Errorf("the last refresh did not name %q", path)
+		}
+		selected = append(selected, found...)
+	}
+	return selected, nil
+}
+
+func reportRefreshed(command *cobra.Command, stale []agent.Stale, size int) error {
+	summary := agent.Summarize(stale, size)
+	text := func(bytes string) string { return strings.ToValidUTF8(bytes, "\uFFFD") }
+	refreshed := &api.Refreshed{Summary: text(summary)}
+	for _, item := range stale {
+		refreshed.Stale = append(refreshed.Stale, &api.StalePath{
+			Path: api.QuotePath(item.Path), Version: item.Version, Run: item.Run,
+			Diff: text(item.Diff), Dropped: item.Dropped, OwnDiff: text(item.OwnDiff),
+		})
+	}
+	return Report(command, refreshed, func(out io.Writer) { fmt.Fprint(out, summary) })
+}

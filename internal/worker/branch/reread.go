@@ -1,0 +1,148 @@
+package branch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/search"
+)
+
+// A reread pays a debt on the agent's behalf. It records the read at the branch's version, and returns a diff from what
+// the agent saw. Unlike the agent's own reads it never moves the snapshot, or the diff would stop short of it.
+type reread = func(*differ) (string, error)
+
+func (d *debt) onRefresh(read reread) { d.rereads = append(d.rereads, read) }
+
+// rereadPath is for an entry that was as old is. It needs no round trip if what survey found still holds.
+func (r *rebase) rereadPath(e, old *entry, surveyed *change) reread {
+	b, head := r.Branch, r.head
+	before, level := origin{r.before, e.path, old.base}, cmp.Or(old.reliance, excusable)
+	return func(diffs *differ) (string, error) {
+		after := origin{snapshot: b.snapshot, path: e.path}
+		if surveyed != nil && b.version == head {
+			after = surveyed.after
+		} else if found, err := b.snapshot.Lookup(b.ctx, []string{e.path}, true); err != nil {
+			return "", b.fail(err)
+		} else {
+			after.stored = found[0]
+		}
+		if !e.changed {
+			b.learn(e.path, after.stored, level)
+			b.notice(e.path)
+		}
+		was, is := before.stored, after.stored
+		if surveyed == nil && was.GetKind() == is.Kind && (is.Kind != pb.Entry_FILE || was.Version == is.Version) {
+			return "", nil
+		}
+		diff, err := diffs.paths(before, after)
+		if err != nil || is.Kind != pb.Entry_DIRECTORY || was.GetKind() == is.Kind {
+			return diff, err
+		}
+		// The agent may have looked for anything in it, with no record but that the directory was missing.
+		names, err := b.rereadListing(e, nil)(diffs)
+		return diff + names, err
+	}
+}
+
+func (b *Branch) rereadListing(e *entry, old []*pb.Entry) reread {
+	return func(diffs *differ) (string, error) {
+		if !e.namesRead {
+			listing, err := b.askNames(e.path)
+			if err != nil {
+				return "", b.fail(err)
+			}
+			e.listing, e.listedAt, e.namesRead = listing, b.version, true
+			b.count(keys.Names(e.path))
+		}
+		return diffs.texts(keys.Child(e.path, ""), b.listingText(e.path, old), b.listingText(e.path, e.listing)), nil
+	}
+}
+
+// listingText shows the names that the tenant may see, marked as by ls -F.
+func (b *Branch) listingText(dir string, listing []*pb.Entry) []byte {
+	text := []byte{}
+	for _, stored := range listing {
+		mark := ""
+		if stored.Kind == pb.Entry_DIRECTORY {
+			mark = "/"
+		} else if stored.Mode&agent.ModeType == agent.ModeLink {
+			mark = "@"
+		}
+		if b.rules.CanSee(keys.Child(dir, stored.Name)) {
+			text = fmt.Appendf(text, "%s%s\n", agent.QuoteName(stored.Name), mark)
+		}
+	}
+	return text
+}
+
+func (r *rebase) rereadValue(key keys.Key, name string) reread {
+	b, before, text := r.Branch, r.before, r.valueText(key, name)
+	return func(diffs *differ) (string, error) {
+		if b.record(key, name); text == nil {
+			return "", nil
+		}
+		old, err := text(before)
+		if err != nil {
+			return "", b.fail(err)
+		}
+		now, err := text(b.snapshot)
+		return diffs.texts(name, old, now), b.stored(err)
+	}
+}
+
+func (r *rebase) rereadSearch(old *recordedSearch) reread {
+	b, before := r.Branch, r.seen
+	return func(diffs *differ) (string, error) {
+		given, err := b.hitsAt(old, before)
+		if err != nil {
+			return "", err
+		}
+		s := &recordedSearch{key: old.key, scope: old.scope, own: old.own, edited: map[string]editedHit{}}
+		var hits []agent.Hit
+		if s.Result, hits, err = search.Run(b.ctx, b.options.Searches, old.Search, old.Spec, b.version); err != nil {
+			return "", b.fail(err)
+		}
+		for p := range s.own {
+			s.own[p] = s.Keeps(p.path, p.kind)
+		}
+		for _, hit := range hits {
+			if e := b.paths[hit.Path]; e != nil && e.changed {
+				b.hide(s, hit)
+			}
+		}
+		if _, recorded := b.otherNames[s.key]; !recorded {
+			b.record(s.key, s.Name())
+			b.keep(s)
+		}
+		return diffs.texts(s.Name(), hitsText(given), hitsText(hits)), nil
+	}
+}
+
+func (b *Branch) hitsAt(s *recordedSearch, version uint64) ([]agent.Hit, error) {
+	_, hits, err := search.Run(b.ctx, b.options.Searches, s.Search, s.Spec, version)
+	return hits, b.stored(err)
+}
+
+// hitsText shows hits as grep does.
+func hitsText(hits []agent.Hit) []byte {
+	text := []byte{}
+	for _, hit := range search.Sorted(slices.Clone(hits)) {
+		path := agent.QuoteName(hit.Path)
+		for _, line := range hit.Lines {
+			if text = fmt.Appendf(text, "%s:", path); line.Number > 0 {
+				text = fmt.Appendf(text, "%d:", line.Number)
+			}
+			text = append(text, asLine(line.Text, true)...)
+		}
+		if len(hit.Lines) == 0 && hit.Count > 1 {
+			text = fmt.Appendf(text, "%s:%d\n", path, hit.Count)
+		} else if len(hit.Lines) == 0 {
+			text = fmt.Appendf(text, "%s\n", path)
+		}
+	}
+	return text
+}
