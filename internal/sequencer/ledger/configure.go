@@ -114,10 +114,8 @@ func (l *Leader) removeNode(name string) error {
 			return fmt.Errorf("%s still has shard %d: drain it, and wait until its shards have moved", name, i)
 		}
 	}
-	for r := range s.runs.all() {
-		if r.Node == name && !r.orphaned {
-			return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, r.Run)
-		}
+	if runs := s.runs.on(name); len(runs) > 0 {
+		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
 	}
 	l.reconfigure(&pb.Reconfigured{RemoveNode: name})
 	delete(l.members, name)

@@ -28,6 +28,8 @@ const (
 	gatewaySilence = 3 * time.Second
 
 	maxNodes = 4096
+	// runsPerWork is how many runs runTable.on passes over in the time of a key lookup.
+	runsPerWork = 128
 )
 
 // A member is what the leader has heard from a node.
@@ -129,9 +131,12 @@ func (l *Leader) configFor(role string) *pb.Config {
 	return l.shortConfig
 }
 
+// expireLeases loses at least one node whose lease has run out, and leaves to the next batch those that would make this one long.
+// A node and its runs are lost in one batch, so a new leader finds either both lost or neither.
 func (l *Leader) expireLeases() {
 	nodes := l.state.config.Nodes
-	gateways, heard := 0, 0
+	gateways, heard, lost := 0, 0, 0
+	l.leasesDue = false
 	for _, node := range nodes {
 		if node.Role == roleGateway {
 			gateways++
@@ -148,12 +153,18 @@ func (l *Leader) expireLeases() {
 		case node.Role == roleStore || node.Role == roleSequencer:
 			lease = otherLease
 		}
-		if !node.Lost && l.clock-m.heard > lease {
-			l.loseRunsOf(node, "stopped answering")
-			lost := node.CloneVT()
-			lost.Lost = true
-			l.reconfigure(&pb.Reconfigured{SetNode: lost})
+		if node.Lost || l.clock-m.heard <= lease {
+			continue
 		}
+		if lost > 0 && l.work >= flushWork {
+			l.leasesDue = true
+			return
+		}
+		l.loseRunsOf(node, "stopped answering")
+		next := node.CloneVT()
+		next.Lost = true
+		l.reconfigure(&pb.Reconfigured{SetNode: next})
+		lost++
 	}
 }
 
@@ -161,11 +172,11 @@ func (l *Leader) loseRunsOf(node *pb.Node, what string) {
 	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
 		return
 	}
-	for r := range l.state.runs.all() {
-		if r.Node == node.Name && !r.orphaned {
-			l.loseWorker(r, what)
-		}
+	runs := l.state.runs.on(node.Name)
+	for _, r := range runs {
+		l.loseWorker(r, what)
 	}
+	l.work += uint64(callWork*len(runs) + l.state.runs.count/runsPerWork)
 }
 
 // countCPU adds what a worker has used since its last heartbeat, or since it started.

@@ -42,6 +42,7 @@ type run struct {
 
 	endedKey  uint64 // its id in State.ended
 	idHash    uint64
+	nodeHash  uint64
 	nextByID  *run
 	began     *pb.Began // nil for a first, optimistic attempt
 	aborts    uint32
@@ -92,9 +93,11 @@ func (s *State) applyAccepted(accepted *pb.Accepted) *run {
 	return s.add(newRun(accepted), s.tenants[accepted.Tenant])
 }
 
-// newRun needs only the run's id to be known. Any thread may call it.
+// newRun needs only the run's id and node to be known. Any thread may call it.
 func newRun(accepted *pb.Accepted) *run {
-	return &run{Accepted: accepted, endedKey: xxhash.Sum64String(accepted.Run), idHash: hashID(accepted.Run)}
+	return &run{
+		Accepted: accepted, endedKey: xxhash.Sum64String(accepted.Run), idHash: hashID(accepted.Run), nodeHash: hashID(accepted.Node),
+	}
 }
 
 func (s *State) add(r *run, t *tenant) *run {

@@ -9,7 +9,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/prefetch"
 )
 
-const pageRuns = 1024
+const pageRuns, idPartBits = 1024, 6
 
 // A runTable holds the live runs in order of serial, and finds them by id.
 //
@@ -18,13 +18,20 @@ const pageRuns = 1024
 type runTable struct {
 	pages      []*runPage // nil where no run is live, except the first
 	firstPage  uint64
-	ids        []*run // a power of two of chains
+	ids        [1 << idPartBits]idPart
 	count      int
 	nextSerial uint64
 }
 
+// An idPart has the runs whose ids' hashes start alike. Each part grows by itself, so that no step is long.
+type idPart struct {
+	chains []*run // a power of two of them
+	count  int
+}
+
 type runPage struct {
 	runs  [pageRuns]*run
+	nodes [pageRuns]uint32 // part of each run's nodeHash, so that finding a node's runs touches few others
 	count int
 }
 
@@ -32,7 +39,13 @@ var idSeed = maphash.MakeSeed()
 
 func hashID(id string) uint64 { return maphash.String(idSeed, id) }
 
-func newRunTable() runTable { return runTable{ids: make([]*run, 64), nextSerial: 1} }
+func newRunTable() runTable {
+	t := runTable{nextSerial: 1}
+	for i := range t.ids {
+		t.ids[i].chains = make([]*run, 1)
+	}
+	return t
+}
 
 func (t *runTable) place(serial uint64) **run {
 	if page := serial/pageRuns - t.firstPage; page < uint64(len(t.pages)) && t.pages[page] != nil {
@@ -48,7 +61,11 @@ func (t *runTable) bySerial(serial uint64) *run {
 	return nil
 }
 
-func (t *runTable) chain(idHash uint64) **run { return &t.ids[idHash&uint64(len(t.ids)-1)] }
+func (t *runTable) part(idHash uint64) *idPart { return &t.ids[idHash>>(64-idPartBits)] }
+
+func (t *runTable) chain(idHash uint64) **run { return t.part(idHash).chain(idHash) }
+
+func (p *idPart) chain(idHash uint64) **run { return &p.chains[idHash&uint64(len(p.chains)-1)] }
 
 func (t *runTable) byID(id string) *run { return t.byHash(hashID(id), id) }
 
@@ -70,21 +87,35 @@ func (t *runTable) add(r *run) {
 	if t.pages[number] == nil {
 		t.pages[number] = &runPage{}
 	}
-	// Most chains are empty, so that looking for a new id seldom touches a run.
-	if t.count*4 >= len(t.ids) {
-		t.ids = make([]*run, 2*len(t.ids))
-		for r := range t.all() {
-			t.link(r)
-		}
-	}
 	page := t.pages[number]
-	page.runs[r.Serial%pageRuns] = r
-	t.link(r)
+	page.runs[r.Serial%pageRuns], page.nodes[r.Serial%pageRuns] = r, uint32(r.nodeHash)
+	t.part(r.idHash).add(r)
 	page.count, t.count, t.nextSerial = page.count+1, t.count+1, r.Serial+1
 }
 
-func (t *runTable) link(r *run) {
-	head := t.chain(r.idHash)
+func (p *idPart) add(r *run) {
+	// Most chains are empty, so that looking for a new id seldom touches a run.
+	if p.count*4 >= len(p.chains) {
+		p.grow()
+	}
+	p.link(r)
+	p.count++
+}
+
+func (p *idPart) grow() {
+	old := p.chains
+	p.chains = make([]*run, 2*len(old))
+	for _, r := range old {
+		for r != nil {
+			next := r.nextByID
+			p.link(r)
+			r = next
+		}
+	}
+}
+
+func (p *idPart) link(r *run) {
+	head := p.chain(r.idHash)
 	r.nextByID, *head = *head, r
 }
 
@@ -94,6 +125,7 @@ func (t *runTable) remove(r *run) {
 		at = &(*at).nextByID
 	}
 	*at, r.nextByID = r.nextByID, nil
+	t.part(r.idHash).count--
 	number := r.Serial/pageRuns - t.firstPage
 	page := t.pages[number]
 	page.runs[r.Serial%pageRuns], page.count, t.count = nil, page.count-1, t.count-1
@@ -137,6 +169,22 @@ func (t *runTable) from(serial uint64) iter.Seq[*run] {
 			}
 		}
 	}
+}
+
+// on returns the runs that a node executes, oldest first.
+func (t *runTable) on(node string) (runs []*run) {
+	hash := uint32(hashID(node))
+	for _, page := range t.pages {
+		if page == nil {
+			continue
+		}
+		for i, other := range &page.nodes {
+			if other == hash && page.runs[i] != nil {
+				runs = append(runs, page.runs[i])
+			}
+		}
+	}
+	return slices.DeleteFunc(runs, func(r *run) bool { return r.Node != node || r.orphaned })
 }
 
 func (t *runTable) oldestSerial() uint64 {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,11 +21,18 @@ const snapshotFormat = "branchyard ledger 1\n"
 
 type snapshot struct {
 	header         *pb.LedgerSnapshot
-	runs           []pb.RunSnapshot
+	runs           []runSnapshot
 	dirs           map[string]int64
 	edited         map[string]edit.Snapshot
 	changed, ended *frozenTable
 	newest         *pb.Commit
+}
+
+// A runSnapshot is small, since there may be a million. Most have nothing but an acceptance and a fork.
+type runSnapshot struct {
+	accepted *pb.Accepted
+	fork     uint64
+	rest     *pb.RunSnapshot
 }
 
 // Snapshot captures the state as of Index. It copies only the run table and the directory counts.
@@ -40,25 +48,31 @@ func (s *State) Snapshot() io.WriterTo {
 		header.Totals = append(header.Totals, &pb.LedgerSnapshot_TenantTotals{Tenant: t.Name, Commits: t.commits, Cost: t.cost, Bytes: t.bytes, Charges: t.attached.encode()})
 	}
 	snap := &snapshot{
-		header: header, runs: make([]pb.RunSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
+		header: header, runs: make([]runSnapshot, 0, s.runs.count), dirs: maps.Clone(s.dirs),
 		edited: make(map[string]edit.Snapshot, len(s.edited)), changed: s.changed.freeze(s.head), ended: s.ended.freeze(s.index),
 		newest: s.newest,
 	}
 	for r := range s.runs.all() {
-		var held *pb.Held
-		if r.owner.Count() > 0 || len(r.heldNames) > 0 {
-			held = &pb.Held{Serial: r.Serial, Names: r.heldNames}
-			held.Shared, held.Exclusive = r.owner.Held()
-		}
-		snap.runs = append(snap.runs, pb.RunSnapshot{
-			Accepted: r.Accepted, Began: r.began, Fork: r.fork, Aborts: r.aborts, Conflicts: r.conflicts,
-			Held: held, Breached: r.breached, Chunks: r.chunks, Orphaned: r.orphaned,
-		})
+		snap.runs = append(snap.runs, r.snapshot())
 	}
 	for path, file := range s.edited {
 		snap.edited[path] = file.Snapshot()
 	}
 	return snap
+}
+
+func (r *run) snapshot() runSnapshot {
+	rest := pb.RunSnapshot{
+		Began: r.began, Aborts: r.aborts, Conflicts: r.conflicts, Breached: r.breached, Chunks: r.chunks, Orphaned: r.orphaned,
+	}
+	if r.owner.Count() > 0 || len(r.heldNames) > 0 {
+		rest.Held = &pb.Held{Serial: r.Serial, Names: r.heldNames}
+		rest.Held.Shared, rest.Held.Exclusive = r.owner.Held()
+	}
+	if rest.SizeVT() == 0 {
+		return runSnapshot{r.Accepted, r.fork, nil}
+	}
+	return runSnapshot{r.Accepted, r.fork, new(rest)}
 }
 
 // SnapshotBytes estimates the size of a snapshot.
@@ -72,8 +86,10 @@ func (snap *snapshot) WriteTo(w io.Writer) (int64, error) {
 	snap.header.Hash = snap.newest.GetHash()
 	e.message(snap.header)
 	e.number(uint64(len(snap.runs)))
-	for i := range snap.runs {
-		e.message(&snap.runs[i])
+	for _, r := range snap.runs {
+		saved := cmp.Or(r.rest, &pb.RunSnapshot{})
+		saved.Accepted, saved.Fork = r.accepted, r.fork
+		e.message(saved)
 	}
 	e.number(uint64(len(snap.dirs)))
 	for _, dir := range slices.Sorted(maps.Keys(snap.dirs)) {
