@@ -134,7 +134,10 @@ func (c *Core) QuietTicks() int {
 	return c.group.QuietTicks()
 }
 
-// Advance does all the work that has become possible.
+// Unfinished reports whether Advance has left work that needs no event or tick to go on.
+func (c *Core) Unfinished() bool { return c.term != nil && c.term.unfinished }
+
+// Advance does the work that has become possible.
 func (c *Core) Advance(now time.Time) {
 	c.settle()
 	if c.term == nil {

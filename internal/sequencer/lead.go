@@ -34,9 +34,10 @@ type term struct {
 	sealed, unsealed  []*flight
 	sealing, indexing bool
 
-	bytes     int // proposed, and not landed
-	decidedAt time.Time
-	landed    position // of the last reply that a flight carried; zero before the first
+	bytes      int // proposed, and not landed
+	decidedAt  time.Time
+	unfinished bool     // the last round of deciding made no flight, and left work
+	landed     position // of the last reply that a flight carried; zero before the first
 }
 
 // A position is what a response says about the ledger as a whole.
@@ -55,6 +56,7 @@ type flight struct {
 
 func (c *Core) decide(now time.Time) {
 	t := c.term
+	t.unfinished = false
 	if !t.leader.Pending() || !c.group.CanClaim() || c.replica.state.Unindexed() >= maxUnindexed {
 		return
 	}
@@ -73,6 +75,7 @@ func (c *Core) decide(now time.Time) {
 	case len(next.decided.Replies) > 0:
 		next.index, next.ticket = next.index-1, c.group.Confirm()
 	default:
+		t.unfinished = t.leader.Pending()
 		return
 	}
 	t.flights, t.unsealed, t.decidedAt = append(t.flights, next), append(t.unsealed, next), now

@@ -40,7 +40,8 @@ func (c *Core) KeyIndex() *ledger.Index {
 // index starts a job for the changes that have gathered, unless one is under way.
 func (c *Core) index() {
 	t, state := c.term, c.replica.state
-	if t.indexing || state.Unindexed() <= c.config.Pipeline.IndexChanges {
+	due := state.Unindexed() > c.config.Pipeline.IndexChanges || state.KeyIndex().Merging()
+	if t.indexing || !due {
 		return
 	}
 	t.indexing = true

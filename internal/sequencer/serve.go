@@ -157,6 +157,9 @@ func (p *process) loop() {
 		if rest > 0 {
 			sleep = min(sleep, pacer.Left())
 		}
+		if p.core.Unfinished() {
+			sleep = 0
+		}
 		due.Reset(sleep)
 		p.metrics.busy.Add(end.Sub(now).Seconds())
 		p.metrics.calls.Add(float64(len(calls)))

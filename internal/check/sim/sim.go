@@ -109,6 +109,7 @@ type shape struct {
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
+	importStep                          int
 	pipeline                            sequencer.Pipeline
 	threadDelay                         time.Duration // the longest for which a sequencer's other threads usually take
 }

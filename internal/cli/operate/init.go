@@ -15,6 +15,9 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
+// initShards leaves room for dozens of stores, since the number cannot change. journal/leader-pipeline.md has its cost.
+const initShards = 240
+
 // defaultPorts are where each role listens for other nodes. HTTP is on the port after.
 var defaultPorts = map[string]int{identity.Sequencer: 7410, identity.Store: 7420, identity.Gateway: 7430, identity.Worker: 7440}
 
@@ -64,7 +67,7 @@ No machine may hold a majority of the sequencers, unless it is the only one. Nor
 	for _, role := range identity.Roles {
 		hosts[role] = command.Flags().StringSlice(role+"s", nil, "the "+role+"s, each as HOST[:PORT][@ZONE]")
 	}
-	optionFlags(command.Flags(), new(identity.Options))
+	optionFlags(command.Flags(), new(identity.Options), initShards)
 	return command
 }
 

@@ -68,13 +68,13 @@ values, a changed option restarts the nodes, and a larger number of stores, gate
 		sizes[role] = command.Flags().Int(role+"s", size, "how many "+role+"s")
 	}
 	command.Flags().Var(&zones, "zones", "deal each role's nodes out to this many zones, to try the loss of one")
-	optionFlags(command.Flags(), new(identity.Options))
+	optionFlags(command.Flags(), new(identity.Options), local.DefaultShards)
 	return command
 }
 
 // optionFlags binds the options that up and init share, and sets them to their defaults.
-func optionFlags(flags *pflag.FlagSet, options *identity.Options) {
-	flags.IntVar(&options.Shards, "shards", local.DefaultShards, "how many shards; fixed for the cluster's life")
+func optionFlags(flags *pflag.FlagSet, options *identity.Options, shards int) {
+	flags.IntVar(&options.Shards, "shards", shards, "how many shards; fixed for the cluster's life")
 	flags.BoolVar(&options.AllowInline, "allow-inline", false, "let benchmark scripts run inside workers, with no sandbox")
 	flags.BoolVar(&options.NoCgroups, "no-cgroups", false, "create no cgroups, and so do not share CPU by weight")
 	flags.BoolVar(&options.FIFO, "fifo", false, "serve queues in order of arrival, to measure what fair queuing adds")
@@ -100,7 +100,8 @@ func (c *count) Set(text string) error {
 func givenOptions(given *pflag.FlagSet, current *identity.Options) identity.Options {
 	var options identity.Options
 	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
-	optionFlags(bound, &options)
+	shards, _ := given.GetInt("shards") // each command has its own default
+	optionFlags(bound, &options, shards)
 	if current != nil {
 		options = *current
 	}

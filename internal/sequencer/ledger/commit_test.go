@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/check/known"
 	"github.com/branchyard/branchyard/internal/workspace/edit"
 	"github.com/branchyard/branchyard/internal/workspace/hashchain"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -264,21 +263,4 @@ func TestALoneImportIsForgottenAtOnce(t *testing.T) {
 	early.fork = 0
 	early.check(files("d/x")...).is(pb.Response_CONFLICT)
 	late.submit(nil, put("d/x")).commits()
-}
-
-// The work of one step is what keeps other commits waiting, and what can outlast a leader.
-func TestKnownAnImportIsPublishedInOneStep(t *testing.T) {
-	marked := func(chunks uint32) int {
-		c := newCluster(t, Options{})
-		a := c.start("import")
-		c.start("live")
-		for number := range chunks {
-			a.chunk(number, create(fmt.Sprint("d/", number))).ok()
-		}
-		before := c.follower.changed.remembered()
-		a.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: chunks}}).commits()
-		return c.follower.changed.remembered() - before
-	}
-	small, large := marked(100), marked(400)
-	known.Issue(t, large < 2*small, "the last step marked", small, "keys for 100 chunks, and", large, "for 400")
 }

@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"fmt"
-	"maps"
 	"slices"
+	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -37,13 +37,15 @@ func (s *State) withDirs(mutations []*pb.Mutation, chunks []*pb.ChunkSummary) ([
 	if len(chunks) == 0 && !slices.ContainsFunc(mutations, func(m *pb.Mutation) bool { return childGain(m) != 0 }) {
 		return mutations, nil
 	}
-	gains, files, size := map[string]int64{}, 0, 0
+	files, dirs, size := 0, 0, 0
 	for _, chunk := range chunks {
 		files += len(chunk.Puts) + len(chunk.Deletes)
+		dirs += len(chunk.Dirs)
 	}
+	counts := dirCounts{state: s.dirs, places: make(map[string]int, dirs), changed: make([]dirCount, 0, dirs)}
 	for _, chunk := range chunks {
 		for i, dir := range chunk.Dirs {
-			size += s.propagate(gains, dir, chunk.Gains[i])
+			size += counts.propagate(dir, chunk.Gains[i])
 			if err := limits.CheckDirs(size, files); err != nil {
 				return nil, err
 			}
@@ -51,45 +53,71 @@ func (s *State) withDirs(mutations []*pb.Mutation, chunks []*pb.ChunkSummary) ([
 	}
 	for _, m := range mutations {
 		if gain := childGain(m); gain != 0 {
-			size += s.propagate(gains, keys.Parent(m.Key), gain)
+			size += counts.propagate(keys.Parent(m.Key), gain)
 			if err := limits.CheckDirs(size, files); err != nil {
 				return nil, err
 			}
 		}
 	}
-	var removed, added []*pb.Mutation
-	for _, dir := range slices.Sorted(maps.Keys(gains)) {
-		switch before, after := s.dirs[dir], s.dirs[dir]+gains[dir]; {
-		case after < 0:
-			return nil, fmt.Errorf("the commit deletes more files than the directory %q has", dir)
-		case dir == "":
-		case before == 0 && after > 0:
-			added = append(added, &pb.Mutation{Op: pb.Mutation_ADD_DIR, Key: dir})
-		case before > 0 && after == 0:
-			removed = append(removed, &pb.Mutation{Op: pb.Mutation_REMOVE_DIR, Key: dir})
+	for _, m := range mutations {
+		if m.Op == pb.Mutation_PUT_FILE && counts.of(m.Key).after > 0 {
+			return nil, fileAndDir(m.Key)
 		}
 	}
-	for _, m := range mutations {
-		if m.Op == pb.Mutation_PUT_FILE && s.dirs[m.Key]+gains[m.Key] > 0 {
-			return nil, fileAndDir(m.Key)
+	flipped := slices.DeleteFunc(counts.changed, func(c dirCount) bool {
+		return c.after >= 0 && (c.dir == "" || c.before > 0 == (c.after > 0))
+	})
+	slices.SortFunc(flipped, func(a, b dirCount) int { return strings.Compare(a.dir, b.dir) })
+	var removed, added []*pb.Mutation
+	for _, c := range flipped {
+		switch {
+		case c.after < 0:
+			return nil, fmt.Errorf("the commit deletes more files than the directory %q has", c.dir)
+		case c.after > 0:
+			added = append(added, &pb.Mutation{Op: pb.Mutation_ADD_DIR, Key: c.dir})
+		default:
+			removed = append(removed, &pb.Mutation{Op: pb.Mutation_REMOVE_DIR, Key: c.dir})
 		}
 	}
 	return slices.Concat(removed, mutations, added), nil
 }
 
+// dirCounts has the number of names in some directories, before a commit and after it.
+type dirCounts struct {
+	state   map[string]int64
+	changed []dirCount
+	places  map[string]int // in changed
+}
+
+type dirCount struct {
+	dir           string
+	before, after int64
+}
+
+func (d *dirCounts) of(dir string) *dirCount {
+	place, found := d.places[dir]
+	if !found {
+		count := d.state[dir]
+		place = len(d.changed)
+		d.places[dir], d.changed = place, append(d.changed, dirCount{dir, count, count})
+	}
+	return &d.changed[place]
+}
+
 // dirRecordBytes is what a directory's mutation takes besides its path.
 const dirRecordBytes = 8
 
-// propagate adds to a directory's gains, and to its parent's if it thereby appears or vanishes.
+// propagate adds to a directory's count, and to its parent's if it thereby appears or vanishes.
 // It returns by how much that changes the size of the directories' mutations.
-func (s *State) propagate(gains map[string]int64, dir string, gain int64) (size int) {
+func (d *dirCounts) propagate(dir string, gain int64) (size int) {
 	for {
-		before := s.dirs[dir] + gains[dir]
-		gains[dir] += gain
-		if dir == "" || before > 0 == (before+gain > 0) {
+		c := d.of(dir)
+		existed := c.after > 0
+		c.after += gain
+		if dir == "" || existed == (c.after > 0) {
 			return size
 		}
-		if before > 0 == (s.dirs[dir] > 0) {
+		if existed == (c.before > 0) {
 			size += len(dir) + dirRecordBytes
 		} else {
 			size -= len(dir) + dirRecordBytes

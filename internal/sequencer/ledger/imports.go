@@ -145,32 +145,6 @@ func (s *State) summarize(r *run, chunk *pb.Chunk) *pb.ChunkSummary {
 	return summary
 }
 
-// publish applies a run's chunks at the head. With no other run live, nobody can ever ask what changed before
-// the head, so the millions of keys of a first import are forgotten instead of stored.
-func (s *State) publish(r *run) {
-	alone := s.runs.count == 1
-	if alone {
-		marks := s.marks.CloneVT()
-		marks.ForgottenVersion = s.head
-		s.applyMarks(marks)
-	}
-	for _, chunk := range r.chunks {
-		if !alone {
-			s.feed.add(chunk.Changes...)
-			s.changed.addAtOnce(s.head, chunk.Changes)
-		}
-		for i, dir := range chunk.Dirs {
-			s.countChildren(dir, chunk.Gains[i])
-		}
-		for path := range s.edited {
-			if _, replaced := slices.BinarySearch(chunk.Changes, keys.Base(path)); replaced {
-				delete(s.edited, path)
-			}
-		}
-		r.charge(chunk.Bytes)
-	}
-}
-
 // distinct sorts keys in place and drops repeats.
 func distinct(list []keys.Key) []keys.Key {
 	slices.Sort(list)

@@ -10,6 +10,9 @@ func (s *State) KeyIndex() *Index { return s.keyIndex }
 // Unindexed counts the changes that the index lacks. Deciding slows down once they are tens of thousands.
 func (s *State) Unindexed() int { return s.changed.backlog() + s.ended.backlog() }
 
+// Merging reports whether the index has more of an import to take in at its next CatchUp.
+func (x *Index) Merging() bool { return len(x.changed.attachedBulks()) > 0 }
+
 // HandOver gives the index the changes so far, for its next CatchUp.
 func (s *State) HandOver() {
 	s.changed.handOver()

@@ -90,7 +90,8 @@ func (l *Leader) restart(r *run, accept *pb.Accept) *pb.Response {
 func (s *State) applyOrphaned(orphaned *pb.Orphaned) {
 	r := s.runs.logged(orphaned.Serial)
 	r.began = &pb.Began{Serial: r.Serial, Attempt: r.aborts + 1, Reserving: r.began.GetReserving()}
-	r.orphaned, r.state, r.age, r.breached, r.chunks, r.imported = true, aborted, 0, nil, nil, nil
+	r.orphaned, r.state, r.age, r.breached = true, aborted, 0, nil
+	s.dropChunks(r)
 	s.feed.add(keys.Run(r.Serial))
 	s.withdraw(r)
 }
@@ -99,6 +100,7 @@ func (s *State) applyRestarted(restarted *pb.Restarted) {
 	orphan := s.runs.logged(restarted.Serial)
 	s.runs.remove(orphan)
 	orphan.tenant.live--
-	r := s.applyAccepted(restarted.Accepted)
+	s.applyAccepted(restarted.Accepted)
+	r := s.runs.logged(restarted.Accepted.Serial)
 	r.state, r.began, r.aborts, r.conflicts, r.watchers = aborted, orphan.began, orphan.aborts, orphan.conflicts, orphan.watchers
 }

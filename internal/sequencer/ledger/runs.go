@@ -36,6 +36,7 @@ type run struct {
 	fork     uint64             // no later than anything that the attempt was served
 	owner    *reservation.Owner // nil until it holds or waits
 	state    runState
+	named    bool          // by a record since its acceptance, perhaps. Otherwise a snapshot need read no further
 	orphaned bool          // see restart.go
 	age      time.Duration // of the attempt, waits left out. Only a leader sets it, or wait
 	wait     *wait
@@ -63,6 +64,7 @@ type run struct {
 	lostToOthers, losing bool
 	watchers             []*call
 	imported             map[keys.Key]bool
+	publication          *publication
 }
 
 func (r *run) attempt() uint32 { return max(1, r.began.GetAttempt()) }
@@ -111,7 +113,8 @@ func (s *State) applyAborted(abort *pb.Aborted) {
 	r := s.runs.logged(abort.Serial)
 	r.aborts++
 	r.conflicts = slices.Concat(r.conflicts, abort.Conflicts)
-	r.state, r.breached, r.chunks, r.imported = aborted, nil, nil, nil
+	r.state, r.breached = aborted, nil
+	s.dropChunks(r)
 	s.release(r)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -220,4 +221,31 @@ func TestTheHorizonWaitsForLiveForks(t *testing.T) {
 	old.submit(nil).commits()
 	c.pass(2 * time.Second)
 	same(t, c.follower.marks.Horizon, 4)
+}
+
+func TestManyLostWorkersAreSpreadOverBatches(t *testing.T) {
+	const workers, runsEach = 8, flushWork / callWork / 2
+	c := newCluster(t, Options{})
+	for w := range workers {
+		name := fmt.Sprint("worker-", w)
+		c.boot(name, roleWorker, 1)
+		c.stop(name)
+		for i := range runsEach {
+			request := c.acceptance("", fmt.Sprint(name, "-", i))
+			request.GetAccept().Node = name
+			c.enqueue(request)
+		}
+		c.flush()
+	}
+	survivor := c.start("survivor")
+	c.pass(runLease)
+	c.now = c.now.Add(timerPeriod)
+	c.leader.Tick(c.now)
+	c.flushOnce()
+	same(t, len(c.ends), 2*runsEach)
+	same(t, c.follower.nodes["worker-1"].Lost, true)
+	same(t, c.follower.nodes["worker-2"].Lost, false)
+	c.flush()
+	same(t, len(c.ends), workers*runsEach)
+	survivor.submit(nil, create("file")).commits()
 }

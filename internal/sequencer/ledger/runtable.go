@@ -143,6 +143,7 @@ func (t *runTable) logged(serial uint64) *run {
 	if r == nil {
 		panic(fmt.Sprintf("ledger: a record names run %d, which is not live", serial))
 	}
+	r.named = true
 	return r
 }
 

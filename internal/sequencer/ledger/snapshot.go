@@ -53,7 +53,11 @@ func (s *State) Snapshot() io.WriterTo {
 		newest: s.newest,
 	}
 	for r := range s.runs.all() {
-		snap.runs = append(snap.runs, r.snapshot())
+		saved := runSnapshot{accepted: r.Accepted, fork: r.fork}
+		if r.named {
+			saved.rest = r.rest()
+		}
+		snap.runs = append(snap.runs, saved)
 	}
 	for path, file := range s.edited {
 		snap.edited[path] = file.Snapshot()
@@ -61,18 +65,16 @@ func (s *State) Snapshot() io.WriterTo {
 	return snap
 }
 
-func (r *run) snapshot() runSnapshot {
-	rest := pb.RunSnapshot{
+// rest returns all of a run's snapshot but its acceptance and its fork.
+func (r *run) rest() *pb.RunSnapshot {
+	rest := &pb.RunSnapshot{
 		Began: r.began, Aborts: r.aborts, Conflicts: r.conflicts, Breached: r.breached, Chunks: r.chunks, Orphaned: r.orphaned,
 	}
 	if r.owner.Count() > 0 || len(r.heldNames) > 0 {
 		rest.Held = &pb.Held{Serial: r.Serial, Names: r.heldNames}
 		rest.Held.Shared, rest.Held.Exclusive = r.owner.Held()
 	}
-	if rest.SizeVT() == 0 {
-		return runSnapshot{r.Accepted, r.fork, nil}
-	}
-	return runSnapshot{r.Accepted, r.fork, new(rest)}
+	return rest
 }
 
 // SnapshotBytes estimates the size of a snapshot.
@@ -171,6 +173,8 @@ func (s *State) restoreRun(saved *pb.RunSnapshot) error {
 	r.began, r.fork, r.aborts, r.conflicts = saved.Began, saved.Fork, saved.Aborts, saved.Conflicts
 	r.breached, r.chunks, r.orphaned = saved.Breached, saved.Chunks, saved.Orphaned
 	r.state = r.loggedState()
+	saved.Accepted, saved.Fork = nil, 0
+	r.named = saved.SizeVT() > 0
 	if saved.Held != nil {
 		s.applyHeld(saved.Held)
 	}

@@ -131,6 +131,7 @@ func (s *State) applyEnd(end *pb.End, e effects) {
 		s.applyCommit(r, end, e)
 	} else {
 		s.feed.add(keys.Run(r.Serial))
+		s.dropChunks(r)
 	}
 	if end.KeptChanges != nil {
 		s.keepFork(end.Receipt.GetFork())

@@ -31,6 +31,8 @@ type validator struct {
 	dropped    uint64                 // no change up to this number is in the ring, whatever its size
 	limit      uint64                 // changes up to this number overwrite none that the table lacks
 	handedOver uint64                 // the table has a job for changes up to this number
+
+	watches []*watch
 }
 
 type change struct {
@@ -44,6 +46,9 @@ func chainOf(key uint64) uint64 { return keys.Spread(key) % (1 << chainBits) }
 
 // add notes that keys changed at a position, which is no earlier than any before.
 func (v *validator) add(position uint64, changed ...uint64) {
+	for _, w := range v.watches {
+		w.note(position, changed)
+	}
 	if end := v.count + uint64(len(changed)); end > v.limit {
 		v.makeRoom(end)
 	}
@@ -161,22 +166,54 @@ func (v *validator) handOver() {
 	})
 }
 
-// addAtOnce is add for more keys than a ring should hold. It writes the table itself, and voids earlier lookups.
-func (v *validator) addAtOnce(position uint64, changed []uint64) {
+// addBulk is add for any number of keys. Many bypass the ring, which voids earlier lookups and watches.
+func (v *validator) addBulk(b *bulk) {
+	count := 0
+	for _, list := range b.lists {
+		count += len(list)
+	}
+	if b.set == nil && count <= keptRecent {
+		v.add(b.version, slices.Concat(b.lists...)...)
+		return
+	}
+	for _, w := range v.watches {
+		w.missed = true
+	}
 	v.handOver()
 	v.count++
 	v.dropped, v.handedOver = v.count, v.count
 	table, through := v.table, v.count
 	table.enqueue(func() {
-		for group := range slices.Chunk(changed, keysAhead) {
-			table.load(group)
-			for _, key := range group {
-				table.set(key, position)
-			}
-		}
+		table.attach(b)
 		table.through.Store(through)
 	})
 	table.catchUp()
+}
+
+// A watch notes the first change to any of its keys.
+type watch struct {
+	keys   keySet
+	stale  []*pb.Stale
+	missed bool // there was a change that it could not be told of
+}
+
+func (v *validator) watch() *watch {
+	w := &watch{}
+	v.watches = append(v.watches, w)
+	return w
+}
+
+func (v *validator) unwatch(w *watch) {
+	v.watches = slices.DeleteFunc(v.watches, func(other *watch) bool { return other == w })
+}
+
+func (w *watch) note(position uint64, changed []uint64) {
+	if len(w.stale) > 0 {
+		return
+	}
+	for _, key := range distinct(w.keys.among(changed)) {
+		w.stale = append(w.stale, &pb.Stale{Key: key, Version: position})
+	}
 }
 
 // remembered counts the keys in the table that are not forgotten, by a sample if there are many.

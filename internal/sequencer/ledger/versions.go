@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ type versionTable struct {
 	buckets [1 << bucketBits]atomic.Pointer[[]slot] // each has a power of two of slots, or is nil
 	// through counts the changes that are in the table. A reader that loads it first is sure to find them all.
 	through atomic.Uint64
+	// attached has changes that count in through, and that the buckets may lack.
+	attached atomic.Pointer[[]*bulk]
 
 	queueMutex sync.Mutex
 	queue      []func()
@@ -51,7 +54,7 @@ func (t *versionTable) enqueue(job func()) {
 	t.queue = append(t.queue, job)
 }
 
-// catchUp returns once every job that was queued before the call is done.
+// catchUp does every job that was queued before the call, and merges a little of each attached bulk.
 func (t *versionTable) catchUp() {
 	t.writeMutex.Lock()
 	defer t.writeMutex.Unlock()
@@ -62,6 +65,7 @@ func (t *versionTable) catchUp() {
 	for _, job := range jobs {
 		job()
 	}
+	t.merge(mergedAtOnce)
 }
 
 func bucketOf(hash uint64) int { return int(hash >> (64 - bucketBits)) }
@@ -73,7 +77,7 @@ func (t *versionTable) slots(bucket int) []slot {
 	return nil
 }
 
-// get returns the position at which a key last changed, or 0. It may also return 0 for one that is forgotten.
+// get returns the position that the buckets have for a key, or 0.
 func (t *versionTable) get(key uint64) uint64 {
 	hash := keys.Spread(key)
 	slots := t.slots(bucketOf(hash))
@@ -115,16 +119,30 @@ func (t *versionTable) load(wanted []uint64) {
 }
 
 // changedAfter returns the version of each key that changed after since, and 0 for the others. It returns nil if none did.
+// A change that is forgotten may be left out.
 func (t *versionTable) changedAfter(since uint64, wanted []uint64) (versions []uint64) {
+	note := func(i int, version uint64) {
+		if versions == nil {
+			versions = make([]uint64, len(wanted))
+		}
+		versions[i] = max(versions[i], version)
+	}
+	for _, b := range t.attachedBulks() { // before the buckets, to which a bulk's keys move
+		if b.version <= since {
+			continue
+		}
+		for i, inSet := range b.set.table.changedAfter(0, wanted) {
+			if inSet != 0 {
+				note(i, b.version)
+			}
+		}
+	}
 	for i, key := range wanted {
 		if i%keysAhead == 0 {
 			t.load(firstFew(wanted[i:], keysAhead))
 		}
 		if version := t.get(key); version > since {
-			if versions == nil {
-				versions = make([]uint64, len(wanted))
-			}
-			versions[i] = version
+			note(i, version)
 		}
 	}
 	return versions
@@ -206,6 +224,7 @@ func (f *frozenTable) covers(version uint64) bool {
 func (t *versionTable) freeze(forgotten, position uint64) *frozenTable {
 	f := &frozenTable{table: t, forgotten: forgotten, position: position}
 	t.enqueue(func() {
+		t.merge(math.MaxInt)
 		for i := range f.buckets {
 			f.buckets[i] = t.slots(i)
 		}

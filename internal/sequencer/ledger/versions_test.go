@@ -38,10 +38,16 @@ func (m *validatorModel) commit(count int) {
 	for _, key := range changed {
 		m.want[key] = m.head
 	}
-	if count > 100 && m.random.IntN(2) == 0 {
-		m.addAtOnce(m.head, changed)
-	} else {
+	b := &bulk{version: m.head, lists: slices.Collect(slices.Chunk(changed, 1000))}
+	switch way := m.random.IntN(3); {
+	case count < 100 || way == 0:
 		m.add(m.head, changed...)
+	case way == 1:
+		m.addBulk(b)
+	default:
+		b.set = &keySet{}
+		b.set.add(changed)
+		m.addBulk(b)
 	}
 }
 
@@ -103,7 +109,7 @@ func TestAValidatorAnswersAsAMapWouldWhileOtherThreadsScreenAndIndex(t *testing.
 			m.check(t, late[len(late)-1-m.random.IntN(min(len(late), 1<<m.random.IntN(10)))])
 		}
 		m.commit(8)
-		if m.random.IntN(5000) == 0 {
+		if m.random.IntN(2000) == 0 {
 			m.commit(m.random.IntN(5 * keptRecent))
 		}
 		head.Store(m.head)
@@ -125,6 +131,9 @@ func TestAFrozenTableIsUnchangedByLaterWrites(t *testing.T) {
 			m := newValidatorModel(1)
 			for range 10_000 {
 				m.commit(8)
+			}
+			for len(m.table.attachedBulks()) == 0 {
+				m.commit(3 * mergedAtOnce)
 			}
 			m.forgotten = 100
 			frozen, then := m.freeze(m.head), maps.Clone(m.want)

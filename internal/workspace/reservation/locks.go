@@ -108,6 +108,17 @@ func (m *lockMap) homes(lines prefetch.List, wanted []keys.Key) prefetch.List {
 	return lines
 }
 
+// Keys returns every key that is held, and some that are only waited for, in no order.
+func (t *Table) Keys() []keys.Key {
+	all := make([]keys.Key, 0, t.locks.count)
+	for _, slot := range t.locks.slots {
+		if slot.lock != nil {
+			all = append(all, slot.key)
+		}
+	}
+	return all
+}
+
 // Lines adds those at which the table looks for some keys.
 func (t *Table) Lines(lines prefetch.List, wanted []keys.Key) prefetch.List {
 	return t.locks.homes(lines, wanted)
