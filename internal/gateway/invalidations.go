@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cluster/invalidation"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -18,18 +17,12 @@ func (g *gateway) serveInvalidations(ctx context.Context) {
 			reply(invalidations, nil)
 		})
 	})
-	go func() {
-		for next := (&pb.GetChanges{}); sleep.For(ctx, invalidation.Period); {
-			if index.Idle() {
-				continue
-			}
-			// While there is no leader, nothing changes, and the index still answers its calls.
-			response, _ := g.ask(ctx, &pb.Request{Call: &pb.Request_GetChanges{GetChanges: next}})
-			batches := response.GetChanges()
-			if len(batches) > 0 {
-				next.AfterIndex = batches[len(batches)-1].Index
-			}
-			index.Advance(time.Now(), batches)
-		}
-	}()
+	follower := invalidation.NewFollower(index, func(ctx context.Context, next *pb.GetChanges) *pb.Response {
+		response, _ := g.ask(ctx, &pb.Request{Call: &pb.Request_GetChanges{GetChanges: next}}) // nil stands for any error
+		return response
+	})
+	invalidation.Screen.HandleAsync(g.node.Server, func(call *pb.Subscription, reply func(*pb.Screened, error)) {
+		follower.Screen(call, func(screened *pb.Screened) { reply(screened, nil) })
+	})
+	go follower.Run(ctx)
 }

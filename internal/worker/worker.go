@@ -94,7 +94,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		Name: n.Name, InlineBytes: n.Settings.InlineBytes, Memory: w.branchMemory,
 		Sequencer: w.sequencer, Stores: stores{files}, Searches: w.searches, Clock: clock{},
 	}
-	w.host.Invalidations = newSubscriber(w.link)
+	w.host.Invalidations = newInvalidations(w.link)
 	workerapi.Execute.HandleAsync(n.Server, w.execute)
 	workerapi.Tail.Handle(n.Server, w.tail)
 	workerapi.Drive.Handle(n.Server, w.drive)

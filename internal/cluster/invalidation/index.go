@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Period is how often an Index should be told of changes.
+	// Period is the length of an Index's round.
 	Period = 100 * time.Millisecond
 	// MaxKeys bounds a subscription. An attempt that has read more must poll.
 	MaxKeys = 4096
@@ -33,6 +33,7 @@ type Index struct {
 	sessions map[uint64]*session
 	recent   *changeTable // so that a change still counts against a subscription that comes after it
 	changed  bitmap       // in this round
+	noted    bool         // changed is not empty
 }
 
 type session struct {
@@ -103,18 +104,32 @@ func (x *Index) Idle() bool {
 	return len(x.sessions) == 0
 }
 
-// Advance takes what has changed since it was last called, and answers the calls that this concerns.
-func (x *Index) Advance(now time.Time, batches []*pb.Changes) {
+// Note takes what has changed since it was last called.
+func (x *Index) Note(batches []*pb.Changes) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, batch := range batches {
 		for _, key := range batch.Keys {
 			x.recent.set(key, max(batch.Head, 1))
 			x.changed.add(key)
+			x.noted = true
 		}
 	}
+}
+
+// Unchanged reports whether the index has noted no change that a subscription covers.
+func (x *Index) Unchanged(subscription *pb.Subscription) bool {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return !x.invalidates(subscription, nil)
+}
+
+// Advance ends a round, and answers the calls that its changes concern.
+func (x *Index) Advance(now time.Time) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	for id, s := range x.sessions {
-		if len(batches) > 0 {
+		if x.noted {
 			x.match(s)
 		}
 		silence := now.Sub(s.heard).Abs()
@@ -125,8 +140,8 @@ func (x *Index) Advance(now time.Time, batches []*pb.Changes) {
 			delete(x.sessions, id)
 		}
 	}
-	if len(batches) > 0 {
-		x.changed = bitmap{}
+	if x.noted {
+		x.changed, x.noted = bitmap{}, false
 	}
 }
 

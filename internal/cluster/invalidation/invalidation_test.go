@@ -49,14 +49,15 @@ func (r *rig) change(head uint64, changed ...keys.Key) {
 	for _, key := range changed {
 		batch.Keys = append(batch.Keys, keys.Short(key))
 	}
-	r.index.Advance(time.Now(), []*pb.Changes{batch})
+	r.index.Note([]*pb.Changes{batch})
+	r.index.Advance(time.Now())
 }
 
 func (r *rig) pass(d time.Duration) {
 	for range d / Period {
 		time.Sleep(Period)
 		synctest.Wait()
-		r.index.Advance(time.Now(), nil)
+		r.index.Advance(time.Now())
 	}
 }
 
@@ -157,6 +158,7 @@ func BenchmarkRound(b *testing.B) {
 	for b.Loop() {
 		now = now.Add(Period)
 		index.sessions[0].heard = now
-		index.Advance(now, []*pb.Changes{{Head: 1, Keys: someKeys(50_000)}})
+		index.Note([]*pb.Changes{{Head: 1, Keys: someKeys(50_000)}})
+		index.Advance(now)
 	}
 }

@@ -48,15 +48,21 @@ func (s *Subscriber) Subscribe(serial, since uint64, read []keys.Key, invalidate
 	if len(read) > MaxKeys {
 		return false
 	}
-	subscription := &pb.Subscription{Serial: serial, Since: since, Keys: make([]uint32, len(read))}
-	for i, key := range read {
-		subscription.Keys[i] = keys.Short(key)
-	}
+	subscription := NewSubscription(serial, since, read)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.live[serial], s.unsent[serial] = subscriber{subscription, invalidated}, subscription
 	s.schedule()
 	return true
+}
+
+// NewSubscription covers the changes to some keys after a version.
+func NewSubscription(serial, since uint64, read []keys.Key) *pb.Subscription {
+	subscription := &pb.Subscription{Serial: serial, Since: since, Keys: make([]uint32, len(read))}
+	for i, key := range read {
+		subscription.Keys[i] = keys.Short(key)
+	}
+	return subscription
 }
 
 // Cancel ends a run's subscription, if it has one. The gateway hears of that with the next call.

@@ -134,6 +134,7 @@ type Branch struct {
 	times times
 
 	debts
+	refreshes bool // the agent has asked for one
 	// excused holds the files whose reads a rule excused before the branch last moved past them.
 	excused map[string]bool
 }

@@ -12,7 +12,7 @@ import (
 // The calls in this file show the branch its own changes, and record only the .gitignore files that decide on a new
 // one. They need no more: a change has read the file that it replaces.
 
-// Origin returns the version at which the branch started, or to which it last moved after a conflict.
+// Origin returns the version at which the branch started, or to which it last moved after a conflict or in a refresh.
 func (b *Branch) Origin() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -28,6 +28,9 @@ func (b *Branch) DependOnPast(path string) error {
 		}
 		defer b.liftQuota()()
 		e, err := b.find(path, excusable)
+		if b.refreshes { // its history may move on, and it must not be stopped
+			b.options.Version = b.version
+		}
 		if err == nil && !e.isDir() && e.base.GetVersion() > b.options.Version && !b.guard.Token {
 			return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})
 		}

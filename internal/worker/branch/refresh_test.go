@@ -1,6 +1,7 @@
 package branch_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,11 +13,13 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/branch/branchtest"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 // refresh does as a run does, and reports whether it counted an abort.
 func refresh(w *branchtest.Workspace, b *branch.Branch, next branch.Guard) (stale []agent.Stale, aborted bool, err error) {
-	stale, err = b.Refresh(w)
+	stale, err = b.Refresh(w, nil)
 	if _, aborted = errors.AsType[*branch.Conflict](err); !aborted {
 		return stale, false, err
 	}
@@ -106,7 +109,7 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 			if aborted != c.aborts || slices.ContainsFunc(c.says, lacks) || len(c.says) == 0 && summary != "" {
 				t.Errorf("aborted: %v, and it said:\n%s", aborted, summary)
 			}
-			if again, err := b.Refresh(w); len(again) > 0 || err != nil || b.Version() != w.Head() {
+			if again, err := b.Refresh(w, nil); len(again) > 0 || err != nil || b.Version() != w.Head() {
 				t.Errorf("a second refresh gave %v, %v, at version %d", again, err, b.Version())
 			}
 			if conflicts := w.Commit(b); conflicts != nil {
@@ -118,6 +121,41 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// countingJudge counts the calls that would go to the leader.
+type countingJudge struct {
+	*branchtest.Workspace
+	calls *int
+}
+
+func (j countingJudge) Check(ctx context.Context, since uint64, served []keys.Key) (uint64, []*pb.Stale, error) {
+	*j.calls++
+	return j.Workspace.Check(ctx, since, served)
+}
+
+func TestAScreenSparesTheJudgeAndIsNotTrusted(t *testing.T) {
+	w := workspace(t)
+	judge := countingJudge{w, new(int)}
+	sayNothing := func(context.Context, uint64, []keys.Key) (uint64, bool) { return w.Head(), true }
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: judge}})
+	must(t, look("Read", "n")(b))
+	land(t, w, write("dir/one", "new"))
+	_, err := b.Refresh(judge, sayNothing)
+	must(t, errors.Join(err, look("Read", "dir/two")(b)))
+	if *judge.calls != 0 {
+		t.Errorf("it made %d calls", *judge.calls)
+	}
+	if got, err := b.ReadFile("dir/one"); string(got) != "new" {
+		t.Errorf("after a refresh it read %q, %v", got, err)
+	}
+
+	land(t, w, write("n", "6\n"))
+	_, err = b.Refresh(judge, sayNothing)
+	must(t, errors.Join(err, write("own", "")(b)))
+	if conflicts := w.Commit(b); !slices.Equal(conflicts, []string{"n"}) {
+		t.Errorf("it lost %q", conflicts)
 	}
 }
 
@@ -170,7 +208,7 @@ func TestARefreshTellsOfEveryChange(t *testing.T) {
 		b, known := doAll(w.Branch(branch.Options{}), looks), current()
 		for range 3 {
 			w.Commit(doAll(w.Branch(branch.Options{}), someSteps(allVerbs, 2).Draw(r, "rival")))
-			stale, err := b.Refresh(w)
+			stale, err := b.Refresh(w, nil)
 			if err != nil || len(stale) == 0 && !slices.Equal(known, current()) {
 				r.Fatalf("it gave %v, though %q is now %q", err, known, current())
 			}

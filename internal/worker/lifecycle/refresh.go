@@ -68,7 +68,7 @@ func (k socket) Refresh() ([]agent.Stale, error) {
 		return nil, errSubmitting
 	}
 	s.willRepair.Store(true)
-	stale, err := s.branch.Refresh(judge{s})
+	stale, err := s.branch.Refresh(judge{s}, s.watch.screen)
 	if conflict, drops := errors.AsType[*branch.Conflict](err); drops && s.ctx.Err() == nil {
 		if stale, err = s.refreshAsAbort(conflict); err != nil {
 			s.handOver(err)
@@ -139,6 +139,7 @@ func (s *session) handOver(verdict error) {
 
 // report completes the result of a refresh.
 func (s *session) report(stale []agent.Stale) []agent.Stale {
+	s.watch.renew()
 	if len(stale) > 0 {
 		s.refreshed++
 		_ = s.nameWinners(stale) // it fails only once the run is over
