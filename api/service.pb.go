@@ -4188,7 +4188,7 @@ type NodeStatus struct {
 	Role        string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	HttpAddress string                 `protobuf:"bytes,4,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	// "up", "starting", "draining", "stopping", "down" or "unknown".
+	// "up", "starting", "stalled", "draining", "stopping", "down" or "unknown".
 	State  string `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
 	Leader bool   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
 	Note   string `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`

@@ -174,8 +174,9 @@ func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed
 func (e *execution) send(ctx context.Context, request *pb.Execute, full ...string) (*pb.Executed, error) {
 	g, tenant := e.gateway, e.Request.Spec.Tenant
 	sandbox := access.Rules{Tenant: e.caller.roster.tenants[tenant], Operator: e.Request.Operator}.NeedsSandbox(e.Request.Spec)
-	target := g.placer.place(time.Now(), tenant, sandbox, full...)
-	for soon := g.contact.soon(); target == nil; target = g.placer.place(time.Now(), tenant, sandbox, full...) {
+	place := func() *worker { return g.placer.placeAway(time.Now(), tenant, sandbox, request.LostWorker, full) }
+	target := place()
+	for soon := g.contact.soon(); target == nil; target = place() {
 		if !sleep.For(ctx, retryDelay) || soon.Err() != nil {
 			return nil, unavailable("no worker is up")
 		}

@@ -18,7 +18,7 @@ func (g *gateway) Export(ctx context.Context, request *api.ExportRequest, stream
 		return err
 	}
 	if !request.OneFile {
-		defer g.pin(v.caller, v.Version, v.caller.linger())()
+		defer g.pin(v.caller, v.Version, pinLingers)()
 	}
 	path, entry, err := v.find(ctx, request.Path, !request.EntriesOnly)
 	if err != nil {

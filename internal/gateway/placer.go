@@ -61,7 +61,7 @@ func (p *placer) update(config *pb.Config) {
 		if n.Lost && known[n.Name] != nil {
 			p.peers.To(n.Address).Reset() // it may still answer pings, and its runs would wait there for ever
 		}
-		if n.Role != identity.Worker || n.Lost || n.Draining {
+		if n.Role != identity.Worker || n.Lost || n.Draining || n.Excluded {
 			continue
 		}
 		if known[n.Name] == nil {
@@ -92,6 +92,16 @@ func (p *placer) place(now time.Time, tenant string, sandbox bool, except ...str
 		w.load.Add(tenant)
 	}
 	return w
+}
+
+// placeAway is place for a run that should go to the worker named lost only if no other answers. That may be empty.
+func (p *placer) placeAway(now time.Time, tenant string, sandbox bool, lost string, except []string) *worker {
+	if lost != "" {
+		if w := p.place(now, tenant, sandbox, append(slices.Clip(except), lost)...); w != nil {
+			return w
+		}
+	}
+	return p.place(now, tenant, sandbox, except...)
 }
 
 func (p *placer) spread(now time.Time, tenant string, except []string) *worker {

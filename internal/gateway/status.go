@@ -52,7 +52,7 @@ func (g *gateway) GetStatus(ctx context.Context, _ *api.Empty) (*api.Status, err
 		status.Nodes = append(status.Nodes, &api.NodeStatus{
 			Name: n.Name, Role: n.Role, Address: n.Address, HttpAddress: n.HttpAddress, State: nodeState(n, beat),
 			Leader: status.Note == "" && n.Address == g.link.Leader(),
-			Note:   beat.GetNote(), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone,
+			Note:   cmp.Or(n.Stall, beat.GetNote()), CpuUs: beat.GetCpuUs(), DiskLow: beat.GetDiskLow(), Zone: n.Zone,
 		})
 	}
 	slices.SortFunc(status.Nodes, func(a, b *api.NodeStatus) int {
@@ -72,6 +72,8 @@ func nodeState(n *pb.Node, beat *pb.Heartbeat) string {
 		return "unknown"
 	case beat.Stopping:
 		return "stopping"
+	case n.Stall != "":
+		return "stalled"
 	case n.Draining:
 		return "draining"
 	case !beat.Ready:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/sleep"
@@ -32,6 +33,7 @@ const (
 type follower struct {
 	*server
 	front bool
+	done  *atomic.Uint64 // counts its steps
 
 	turn     int // which sequencer feeds it
 	switched time.Time
@@ -72,6 +74,9 @@ func (f *follower) run(ctx context.Context, r *replica.Replica) {
 				sleep.For(ctx, 10*retryDelay)
 			} else {
 				f.noteCurrent(r, request.Shards, reply.CommitIndex)
+				if !f.front && request.FromIndex <= reply.ThroughIndex {
+					f.done.Add(1)
+				}
 				if f.front && request.FromIndex <= reply.ThroughIndex && reply.ThroughIndex >= reply.CommitIndex {
 					f.rest(ctx, assigned)
 				}
@@ -175,13 +180,13 @@ func (f *follower) apply(ctx context.Context, r *replica.Replica, request *pb.Fe
 				patient = false
 			}
 		}
-		lacking, err := f.fetch(ctx, missing, func(pieces []*pb.Piece) error {
+		lacking, err := f.fetch(ctx, missing, counting(f.done, func(pieces []*pb.Piece) error {
 			if f.halted() {
 				return errDiskFull
 			}
 			f.overdrawn.Add(int64((&pb.Pieces{Pieces: pieces}).SizeVT()))
 			return r.Stage(pieces)
-		})
+		}))
 		if err != nil {
 			return err
 		} else if len(lacking) == len(missing) {

@@ -164,6 +164,7 @@ func (s *server) copyShard(ctx context.Context, r *replica.Replica, order copyOr
 			for err = nil; err == nil && !done; {
 				if done, err = s.copyPage(ctx, r, rebuild, order.index, peer, i == len(peers)-1); err == nil {
 					advanced = time.Now()
+					s.steps.catchUp.Add(1)
 					s.shards[order.shard].movedAt.Store(advanced.UnixNano())
 					s.shards[order.shard].copied.Store(rebuild.Target())
 				}
@@ -193,7 +194,7 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *repl
 	if err != nil {
 		return false, err
 	}
-	if lacking, err := s.fetch(ctx, missing, r.Restore); err != nil {
+	if lacking, err := s.fetch(ctx, missing, counting(&s.steps.catchUp, r.Restore)); err != nil {
 		return false, err
 	} else if len(lacking) > 0 {
 		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)

@@ -45,6 +45,7 @@ type server struct {
 	scanners *readers
 	stager   *stager
 	brake    brake
+	steps    steps
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex
@@ -107,7 +108,8 @@ func (s *server) run(parent context.Context) error {
 	s.setReplica(r)
 	ctx, cancel := context.WithCancel(parent)
 	var loops sync.WaitGroup
-	front, behind := &follower{server: s, front: true}, &follower{server: s}
+	front := &follower{server: s, front: true, done: &s.steps.front}
+	behind := &follower{server: s, done: &s.steps.catchUp}
 	for _, loop := range []func(context.Context, *replica.Replica){s.assign, front.run, behind.run, s.rebuild, s.stager.run, s.persist, s.settle, s.repair, s.warm, s.tidy} {
 		loops.Go(func() { loop(ctx, r) })
 	}
@@ -211,9 +213,7 @@ func (s *server) report(heartbeat *pb.Heartbeat) {
 		heartbeat.Node.Incarnation = r.Incarnation()
 	}
 	s.life.RUnlock()
-	for _, shard := range heartbeat.Shards {
-		shard.CopiedIndex = s.shards[shard.Shard].wantedLog()
-	}
+	s.describeProgress(heartbeat.Shards)
 	heartbeat.Ready, heartbeat.DiskLow = ready && !mending, s.room() != disk.Fine
 	switch t := s.trouble.Load(); {
 	case s.disk.Waiting(): // it may lack inodes or quota, which no count of free bytes shows

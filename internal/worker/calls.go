@@ -34,13 +34,9 @@ type liveRun struct {
 
 // execute runs on the connection's reader, and leaves the work to a goroutine that outlives the caller.
 func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
-	if w.diskError.Load() != nil || w.room() == disk.Full {
+	if w.node.DiskError() != nil || w.room() == disk.Full {
 		refusal := &pb.Refusal{Quota: api.QuotaWorkerDisk, RetryAfterMs: 10_000, Detail: "the disk of " + w.node.Name + " is full: free space, or add workers"}
 		reply(&pb.Executed{Status: pb.Response_REFUSED, Refusal: refusal}, nil)
-		return
-	}
-	if w.cutOff.Load() {
-		reply(&pb.Executed{Status: pb.Response_FENCED, Error: errCutOff}, nil)
 		return
 	}
 	w.mu.Lock()

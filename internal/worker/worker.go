@@ -16,7 +16,6 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/disk"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/base/workpool"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/cluster/leaderclient"
@@ -46,17 +45,14 @@ type worker struct {
 	crew      workpool.Crew
 
 	branchMemory *memorypool.Pool
-	behind       atomic.Bool            // new runs have to wait
-	cutOff       atomic.Bool            // from some shard
-	diskError    atomic.Pointer[string] // why it takes no new files
+	behind       atomic.Bool // new runs have to wait
+	cutOff       atomic.Bool // from some shard
 
 	mu       sync.Mutex
 	runs     map[string]*liveRun
 	stopping bool
 	live     sync.WaitGroup
 }
-
-const errCutOff = "it cannot reach stores that are up, and takes no runs"
 
 // Serve runs a worker until ctx ends. It then takes no more runs, and returns once the live ones have their receipts.
 func Serve(ctx context.Context, n *node.Node) error {
@@ -111,7 +107,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 	go w.follow(linked)
 	go w.shareMemory(linked)
 	go w.tickAdmission(linked)
-	go w.watchDisk(linked)
 	go files.WatchReach(linked, w.cutOff.Store)
 
 	<-ctx.Done()
@@ -133,12 +128,15 @@ func (w *worker) room() disk.Level {
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
 	beat.Demands = w.admission.Report(beat.Use)
-	unusable := w.diskError.Load()
+	unusable := w.node.DiskError()
 	if w.room() != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
 	}
 	if unusable != nil {
-		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+*unusable
+		beat.DiskLow, beat.Note = true, "its disk takes no new files: "+unusable.Error()
+	}
+	if w.cutOff.Load() {
+		beat.Problem = "it cannot reach a majority of some shard's stores, though they are up"
 	}
 	select {
 	case <-serving:
@@ -147,34 +145,9 @@ func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	beat.Stuck = len(w.runs) > 0 && (w.cutOff.Load() || unusable == &errDiskHangs)
+	beat.Stuck = len(w.runs) > 0 && beat.Problem != ""
 	if beat.Ready = !w.stopping; w.stopping {
 		beat.Note = fmt.Sprintf("stopping, with %d live runs", len(w.runs))
-	} else if w.cutOff.Load() {
-		beat.Ready, beat.Note = false, errCutOff
-	}
-}
-
-// diskPatience is how long a change to the disk may take before the worker turns runs away.
-const diskPatience = 10 * time.Second
-
-var errDiskHangs = "it does not answer"
-
-// watchDisk is apart from the heartbeats, which a slow disk must not delay.
-func (w *worker) watchDisk(ctx context.Context) {
-	note := func(why *string) {
-		if (w.diskError.Swap(why) == nil) != (why == nil) {
-			w.link.Poke()
-		}
-	}
-	for more := true; more; more = sleep.For(ctx, time.Second) {
-		hanging := time.AfterFunc(diskPatience, func() { note(&errDiskHangs) })
-		var why *string
-		if err := disk.TakesFiles(w.node.Dir); err != nil {
-			why = new(err.Error())
-		}
-		hanging.Stop()
-		note(why)
 	}
 }
 

@@ -87,6 +87,8 @@ func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeSt
 				node.State, node.Leader, node.Note = "unknown", false, "its process does not answer"
 			case health.Stopping:
 				node.State, node.Note = "stopping", health.Note
+			case health.Stall != "":
+				node.State, node.Note = "stalled", health.Stall
 			case !health.Ready:
 				node.State, node.Note = "starting", health.Note
 			case node.State != "draining":

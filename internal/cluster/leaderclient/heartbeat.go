@@ -3,6 +3,7 @@ package leaderclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -110,6 +111,9 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		},
 		ConfigEpoch: l.Config().Epoch, CpuUs: uint64(goruntime.CPU().Microseconds()),
 	}
+	if err := l.node.DiskError(); errors.Is(err, node.ErrDiskHangs) {
+		beat.Problem = err.Error()
+	}
 	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()
 	l.registration.Claim(beat)
@@ -120,7 +124,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	defer cancel()
 	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
 	if err != nil {
-		l.node.SetHealth(false, join("cannot reach a leading sequencer", beat.Note))
+		l.node.SetHealth(node.Health{Note: join("cannot reach a leading sequencer", beat.Note), Stall: beat.Problem})
 		return false
 	}
 	switch l.registration.Note(beat, response); {
@@ -129,11 +133,11 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 		return false
 	case response.Status == pb.Response_FENCED:
 		l.node.Log.Warn("the cluster gave this node up for lost; registering again")
-		l.node.SetHealth(false, "given up for lost")
+		l.node.SetHealth(node.Health{Note: "given up for lost", Stall: beat.Problem})
 		l.renew(current)
 		return false
 	case response.Status != pb.Response_OK:
-		l.node.SetHealth(false, response.Error)
+		l.node.SetHealth(node.Health{Note: response.Error})
 		return false
 	}
 	l.use.Store(&response.Use)
@@ -149,7 +153,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	default:
 		close(current.granted)
 	}
-	l.node.SetHealth(beat.Ready, beat.Note)
+	l.node.SetHealth(node.Health{Ready: beat.Ready, Note: beat.Note, Stall: cmp.Or(beat.Problem, response.Stall)})
 	return beat.Ready
 }
 

@@ -8,24 +8,38 @@ import (
 	"os"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
-// Health is what /healthz answers, with status 200 if the node serves and 503 if not.
+// Health is what /healthz answers, with status 200 if the node serves and is not stalled, and otherwise 503.
 type Health struct {
 	Name  string `json:"name"`
 	Ready bool   `json:"ready"`
 	Note  string `json:"note,omitempty"`
+	// Stall says why the node makes no progress, or why it gets no new work.
+	Stall string `json:"stall,omitempty"`
 	PID   int    `json:"pid"`
 	// Stopping is set once the node has been told to stop, while it finishes its work.
 	Stopping bool `json:"stopping,omitempty"`
 }
 
-// SetHealth records whether the node serves, and if not, why.
-func (n *Node) SetHealth(ready bool, note string) {
-	n.health.Store(&Health{Name: n.Name, Ready: ready, Note: note, PID: os.Getpid()})
+// SetHealth records whether the node serves, and if not, why. It fills in the name and the process.
+func (n *Node) SetHealth(health Health) {
+	health.Name, health.PID = n.Name, os.Getpid()
+	n.health.Store(&health)
+}
+
+func (n *Node) stalledGauge() prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "branchyard_node_stalled", Help: "1 while status calls this node stalled."}
+	return prometheus.NewGaugeFunc(options, func() float64 {
+		if n.health.Load().Stall == "" {
+			return 0
+		}
+		return 1
+	})
 }
 
 // IsAdmin reports whether token is the operator's.
@@ -38,7 +52,7 @@ func (n *Node) mountEndpoints() {
 		health := *n.health.Load()
 		health.Stopping = n.Stopping.Load()
 		w.Header().Set("Content-Type", "application/json")
-		if !health.Ready {
+		if !health.Ready || health.Stall != "" {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
 		_ = json.NewEncoder(w).Encode(health) // fails only if the client has gone

@@ -48,12 +48,13 @@ type Node struct {
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
 
-	tls     *tls.Config
-	lock    *os.File
-	sockets []net.Listener
-	health  atomic.Pointer[Health]
-	closing context.Context
-	close   context.CancelFunc
+	tls       *tls.Config
+	lock      *os.File
+	sockets   []net.Listener
+	health    atomic.Pointer[Health]
+	diskError atomic.Pointer[error]
+	closing   context.Context
+	close     context.CancelFunc
 }
 
 // Open prepares a node with its data in dir. It refuses a folder that another node wrote.
@@ -80,7 +81,8 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	}
 	n.closing, n.close = context.WithCancel(context.Background())
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	n.SetHealth(false, "starting")
+	n.SetHealth(Health{Note: "starting"})
+	n.Metrics.MustRegister(n.stalledGauge())
 	n.mountEndpoints()
 	return n, nil
 }
@@ -154,6 +156,7 @@ func (n *Node) Listen() error {
 	}
 	context.AfterFunc(n.closing, func() { server.Close() })
 	go n.Server.Serve(n.closing, peers)
+	go n.watchDisk()
 	go func() {
 		if err := server.Serve(clients); n.closing.Err() == nil {
 			n.Log.Error("the HTTP server stopped", "error", err)

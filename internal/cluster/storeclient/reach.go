@@ -30,10 +30,16 @@ func (c *Client) WatchReach(ctx context.Context, report func(cutOff bool)) {
 	}
 }
 
+// outOfReach reports whether too few of a group's replicas answer to stage a body, though enough of them are up.
 func (r *routes) outOfReach(g *group) bool {
-	answers := func(s *store) bool { return s.wire.Silence() <= longSilence }
-	isUp := func(node *pb.Node) bool {
-		return !node.Lost && slices.ContainsFunc(g.stores, func(s *store) bool { return s.name == node.Name })
+	answering, up := 0, 0
+	for _, s := range g.stores[:g.replicas] {
+		if s.wire.Silence() <= longSilence {
+			answering++
+		}
+		if slices.ContainsFunc(r.config.Nodes, func(node *pb.Node) bool { return node.Name == s.name && !node.Lost }) {
+			up++
+		}
 	}
-	return !slices.ContainsFunc(g.stores, answers) && slices.ContainsFunc(r.config.Nodes, isUp)
+	return answering < g.quorum && up >= g.quorum || answering == 0 && up > 0
 }

@@ -42,7 +42,7 @@ func (r *Run) StandBy(ctx context.Context) (*pb.Executed, error) {
 		}
 		// The leader ends a run that nobody takes, so whatever fails here is tried again.
 		restart := Kept(&r.Request)
-		restart.AbsentAtIndex, restart.Restart = response.Index, true
+		restart.AbsentAtIndex, restart.Restart, restart.LostWorker = response.Index, true, response.LostWorker
 		if executed, _ := r.Sender.Send(ctx, restart); executed.GetReceipt() != nil {
 			return executed, nil
 		}

@@ -119,5 +119,6 @@ func (l *Leader) removeNode(name string) error {
 	}
 	l.reconfigure(&pb.Reconfigured{RemoveNode: name})
 	delete(l.members, name)
+	l.health.monitor.Forget(name)
 	return nil
 }

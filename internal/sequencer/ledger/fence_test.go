@@ -102,6 +102,6 @@ func TestAStoreThatHasNotActedOnAMoveHasNotCaughtUp(t *testing.T) {
 		joiner.Shards = append(joiner.Shards, &pb.ShardProgress{Shard: shard, DurableIndex: 1 << 40})
 	}
 	joiner.ShardsEpoch = c.follower.Config().Epoch
-	c.follow(deadAfter, "s4")
+	c.follow(shardStallAfter-time.Second, "s4")
 	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 4")
 }

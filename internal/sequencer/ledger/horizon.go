@@ -38,10 +38,9 @@ func (l *Leader) advanceHorizon(marks *pb.Marks, oldestFork uint64) {
 	if len(marks.KeptForks) > 0 {
 		horizon = min(horizon, marks.KeptForks[0].Fork)
 	}
-	for _, node := range s.config.Nodes {
-		if pinned := l.members[node.Name].heartbeat.GetPinnedVersion(); pinned > 0 && !node.Lost {
-			horizon = min(horizon, pinned)
-		}
+	marks.OldestPin = l.pins.oldest(horizon, l.clock)
+	if marks.OldestPin > 0 {
+		horizon = min(horizon, marks.OldestPin)
 	}
 	marks.Horizon = max(marks.Horizon, horizon)
 }

@@ -65,13 +65,16 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	case known == nil && len(s.nodes) >= maxNodes:
 		return invalid(fmt.Errorf("a cluster may have at most %d nodes: remove some that are gone", maxNodes))
 	case fresh:
-		l.loseRunsOf(known, "restarted")
+		if !l.loseRunsOf(known, "restarted") {
+			l.health.monitor.Restarted(node.Name)
+		}
 		l.members[node.Name] = &member{}
 	}
 	// A restart ends a drain, except that a store's lasts until it is removed.
 	draining := node.Draining || known.GetDraining() && (!fresh || node.Role == roleStore)
 	node = node.CloneVT()
 	node.Lost, node.Draining = false, draining
+	node.Stall, node.Excluded = known.GetStall(), known.GetExcluded()
 	if !node.EqualVT(known) {
 		l.reconfigure(&pb.Reconfigured{SetNode: node})
 		if node.Role == roleStore {
@@ -80,16 +83,17 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 	}
 	m := l.members[node.Name]
 	l.countCPU(m, beat)
+	l.pins.hear(node.Incarnation, beat.PinnedVersion, l.clock)
 	l.countWork(beat.Demands)
 	wasLow := m.heartbeat.GetDiskLow()
 	// A worker that is stuck gets no more time on its lease, so that its runs start again on one that is not.
-	if !beat.Stuck || m.heartbeat == nil || !l.hasFitWorker() {
+	if !beat.Stuck || m.heartbeat == nil || !node.Excluded {
 		m.heard = l.clock
 	}
 	if m.heardAtIndex, m.heartbeat = s.index, beat; beat.DiskLow != wasLow {
 		l.diskLow = l.findLowDisks()
 	}
-	response := &pb.Response{KnowsUse: m.knowsUse}
+	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall}
 	switch node.Role {
 	case roleWorker:
 		response.Use = l.recentUse().lags
@@ -100,13 +104,6 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		response.Config = l.configFor(node.Role)
 	}
 	return response
-}
-
-func (l *Leader) hasFitWorker() bool {
-	return slices.ContainsFunc(l.state.config.Nodes, func(node *pb.Node) bool {
-		beat := l.members[node.Name].heartbeat
-		return node.Role == roleWorker && !node.Lost && !node.Draining && beat.GetReady() && !beat.GetDiskLow() && !beat.GetStuck()
-	})
 }
 
 func (l *Leader) reconfigure(change *pb.Reconfigured) {
@@ -168,15 +165,20 @@ func (l *Leader) expireLeases() {
 	}
 }
 
-func (l *Leader) loseRunsOf(node *pb.Node, what string) {
+// loseRunsOf reports whether the node had runs, and if so counts a crash against it.
+func (l *Leader) loseRunsOf(node *pb.Node, what string) bool {
 	if node.GetRole() != roleWorker && node.GetRole() != roleGateway {
-		return
+		return false
 	}
 	runs := l.state.runs.on(node.Name)
 	for _, r := range runs {
 		l.loseWorker(r, what)
 	}
 	l.work += uint64(callWork*len(runs) + l.state.runs.count/runsPerWork)
+	if len(runs) > 0 {
+		l.health.monitor.Crashed(node.Name)
+	}
+	return len(runs) > 0
 }
 
 // countCPU adds what a worker has used since its last heartbeat, or since it started.

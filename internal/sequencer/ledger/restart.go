@@ -43,7 +43,7 @@ func (l *Leader) loseWorker(r *run, what string) {
 	l.log(&pb.Record{Kind: &pb.Record_Orphaned{Orphaned: &pb.Orphaned{Serial: r.Serial}}})
 	for _, c := range r.watchers {
 		if c.request.GetAwaitLoss() != nil {
-			l.answer(c, &pb.Response{})
+			l.answer(c, &pb.Response{LostWorker: r.Node})
 		}
 	}
 }
@@ -68,7 +68,7 @@ func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
 	case r.Digest != await.Digest || !r.mayRestart():
 		l.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
 	case r.orphaned:
-		l.answer(c, &pb.Response{})
+		l.answer(c, &pb.Response{LostWorker: r.Node})
 	default:
 		l.watch(r, c)
 	}

@@ -2,14 +2,10 @@ package ledger
 
 import (
 	"slices"
-	"time"
 
 	"github.com/branchyard/branchyard/internal/sequencer/placement"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-// deadAfter is how long a store is silent before its shards are copied elsewhere.
-const deadAfter = 30 * time.Second
 
 // A move is the step that a shard is at, the index that ends the step, and a configuration that has it.
 type move struct {
@@ -23,22 +19,20 @@ func (l *Leader) stores() (stores []placement.Store) {
 		if node.Role != roleStore {
 			continue
 		}
-		stores = append(stores, placement.Store{
+		verdict := l.health.verdicts[node.Name]
+		store := placement.Store{
 			Name: node.Name, Machine: pb.Machine(node.Address), Zone: node.Zone,
-			Health: l.storeHealth(node), Draining: node.Draining, DiskLow: l.isLow(node.Name),
-		})
+			Draining: node.Draining, DiskLow: l.isLow(node.Name), Excluded: node.Excluded, Suspect: verdict.Suspect,
+		}
+		switch {
+		case verdict.Failed:
+			store.Health = placement.Failed
+		case node.Lost:
+			store.Health = placement.Absent
+		}
+		stores = append(stores, store)
 	}
 	return stores
-}
-
-func (l *Leader) storeHealth(node *pb.Node) placement.Health {
-	switch {
-	case !node.Lost:
-		return placement.Healthy
-	case l.clock-l.members[node.Name].heard > deadAfter:
-		return placement.Failed
-	}
-	return placement.Absent
 }
 
 func (l *Leader) placeFirstShards() {
@@ -51,16 +45,21 @@ func (l *Leader) placeFirstShards() {
 	}
 }
 
-func (l *Leader) tendShards() {
-	if l.wentBack() != "" {
-		return
-	}
+// noteMoves records where each step that was logged since the last call ends.
+func (l *Leader) noteMoves() {
 	config := l.state.config
 	for i, shard := range config.Shards {
 		if l.moves[i].shard != shard {
 			l.moves[i] = move{shard, l.state.index, config.Epoch}
 		}
 	}
+}
+
+func (l *Leader) tendShards() {
+	if l.wentBack() != "" {
+		return
+	}
+	config := l.state.config
 	shards := placement.Next(config.Shards, l.stores(), l.caughtUp)
 	if !slices.Equal(shards, config.Shards) {
 		l.reconfigure(&pb.Reconfigured{Shards: shards})

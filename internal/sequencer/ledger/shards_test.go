@@ -56,7 +56,7 @@ func TestShardsSpreadToAddedStores(t *testing.T) {
 	c.follow(time.Minute)
 	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 0")
 	c.boot("s4", roleStore, 14)
-	c.follow(time.Minute, "s4")
+	c.follow(shardStallAfter-time.Second, "s4")
 	same(t, c.layout(), "map[s1:12 s2:12 s3:12] 4")
 	c.failOver()
 	c.follow(time.Minute)

@@ -41,6 +41,8 @@ func (l *Leader) runTimers() {
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
 		l.swept, l.use, l.slabs = l.clock, nil, slabs{}
 		l.logMarks(l.sweepRuns(elapsed))
+		l.noteMoves()
+		l.judgeHealth(elapsed)
 		l.tendShards()
 		l.diskLow = l.findLowDisks()
 		l.measureLag(elapsed)

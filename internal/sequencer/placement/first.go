@@ -13,7 +13,7 @@ import (
 func First(shardCount int, stores []Store) []*pb.Shard {
 	p := newPlanner(stores)
 	for _, s := range p.stores {
-		s.Health, s.Draining, s.DiskLow = Healthy, false, false
+		s.Store = Store{Name: s.Name} // whatever its state, it gets its part
 	}
 	groups, common := make([]group, shardCount), map[[2]*store]int{}
 	for i := range groups {

@@ -35,6 +35,8 @@ type Store struct {
 	Health        Health
 	// A store that is Draining gives up its shards. Neither it nor one with DiskLow gets more.
 	Draining, DiskLow bool
+	// An Excluded store keeps its shards and gets no more. A Suspect one is the last choice for a repair.
+	Excluded, Suspect bool
 }
 
 type store struct {
@@ -149,7 +151,8 @@ func (g group) admit(in *store, before risk) (best move, found bool) {
 
 // compareLeavers puts first the store that is less fit, or else has more shards.
 func compareLeavers(a, b *store) int {
-	return cmp.Or(int(b.Health-a.Health), count(b.DiskLow)-count(a.DiskLow), b.load-a.load)
+	return cmp.Or(int(b.Health-a.Health), count(b.Excluded)-count(a.Excluded), count(b.DiskLow)-count(a.DiskLow),
+		b.load-a.load)
 }
 
 func count(condition bool) int {

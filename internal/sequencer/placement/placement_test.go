@@ -151,7 +151,8 @@ func TestAnyClusterReachesItsBestPlacementThroughAnyFaults(t *testing.T) {
 				c.step(func(shard int, store string) bool { return luck>>((shard+len(store))%64)&1 == 0 })
 			}
 			for i := range c.stores {
-				if c.stores[i].DiskLow = false; c.stores[i].Health == Absent {
+				c.stores[i].DiskLow, c.stores[i].Excluded = false, false
+				if c.stores[i].Health == Absent {
 					c.stores[i].Health = Healthy
 				}
 			}
@@ -172,7 +173,9 @@ func (c *cluster) injectFault(random *rand.Rand, all []Store) {
 	case 3:
 		s.Draining = s.Draining || random.IntN(3) == 0
 	case 4, 5, 6:
-		s.Health, s.DiskLow = Healthy, false
+		s.Health, s.DiskLow, s.Excluded = Healthy, false, false
+	case 9:
+		s.Excluded, s.Suspect = true, true
 	case 7, 8:
 		c.stores = all[:min(len(all), len(c.stores)+1)]
 	}

@@ -150,7 +150,11 @@ type Node struct {
 	// A gateway that can schedule tenants' queues. Those of release 0.3 cannot.
 	Schedules bool `protobuf:"varint,80,opt,name=schedules,proto3" json:"schedules,omitempty"`
 	// The machines that may fail together with its own. Empty if the operator named none.
-	Zone          string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Why it makes no progress, or why it is still excluded. The leader sets this and the next.
+	Stall string `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`
+	// It gets no new work, since it has stalled and others of its role have not.
+	Excluded      bool `protobuf:"varint,22,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +266,20 @@ func (x *Node) GetZone() string {
 	return ""
 }
 
+func (x *Node) GetStall() string {
+	if x != nil {
+		return x.Stall
+	}
+	return ""
+}
+
+func (x *Node) GetExcluded() bool {
+	if x != nil {
+		return x.Excluded
+	}
+	return false
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -339,7 +357,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
 	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
-	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\x9b\x02\n" +
+	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\xcd\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -351,7 +369,9 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x05slots\x18\b \x01(\rR\x05slots\x12!\n" +
 	"\fhttp_address\x18\t \x01(\tR\vhttpAddress\x12\x1c\n" +
 	"\tschedules\x18P \x01(\bR\tschedules\x12\x12\n" +
-	"\x04zone\x18\x14 \x01(\tR\x04zone\"W\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x14\n" +
+	"\x05stall\x18\x15 \x01(\tR\x05stall\x12\x1a\n" +
+	"\bexcluded\x18\x16 \x01(\bR\bexcluded\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +

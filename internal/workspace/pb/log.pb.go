@@ -904,7 +904,9 @@ type Marks struct {
 	// No live attempt was served anything older. Only a full table makes forgotten_version pass it.
 	OldestFork uint64 `protobuf:"varint,5,opt,name=oldest_fork,json=oldestFork,proto3" json:"oldest_fork,omitempty"`
 	// Kept changes are read against their fork, so that stays until they are collected. Both fields rise along the list.
-	KeptForks     []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
+	KeptForks []*KeptFork `protobuf:"bytes,6,rep,name=kept_forks,json=keptForks,proto3" json:"kept_forks,omitempty"`
+	// The oldest version that a long read was using, for the next leader. Zero means none.
+	OldestPin     uint64 `protobuf:"varint,90,opt,name=oldest_pin,json=oldestPin,proto3" json:"oldest_pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +981,13 @@ func (x *Marks) GetKeptForks() []*KeptFork {
 		return x.KeptForks
 	}
 	return nil
+}
+
+func (x *Marks) GetOldestPin() uint64 {
+	if x != nil {
+		return x.OldestPin
+	}
+	return 0
 }
 
 // A KeptFork is the oldest fork of the runs that kept changes and ended up to a head.
@@ -1713,7 +1722,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x15\n" +
-	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\xfa\x01\n" +
+	"\x06by_run\x18\x04 \x01(\tR\x05byRun\"\x99\x02\n" +
 	"\x05Marks\x12+\n" +
 	"\x11forgotten_version\x18\x01 \x01(\x04R\x10forgottenVersion\x12'\n" +
 	"\x0fforgotten_index\x18\x02 \x01(\x04R\x0eforgottenIndex\x12#\n" +
@@ -1722,7 +1731,9 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\voldest_fork\x18\x05 \x01(\x04R\n" +
 	"oldestFork\x12;\n" +
 	"\n" +
-	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\"2\n" +
+	"kept_forks\x18\x06 \x03(\v2\x1c.branchyard.cluster.KeptForkR\tkeptForks\x12\x1d\n" +
+	"\n" +
+	"oldest_pin\x18Z \x01(\x04R\toldestPin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x89\x02\n" +

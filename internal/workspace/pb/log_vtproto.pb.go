@@ -355,6 +355,7 @@ func (m *Marks) CloneVT() *Marks {
 	r.DurableIndex = m.DurableIndex
 	r.Horizon = m.Horizon
 	r.OldestFork = m.OldestFork
+	r.OldestPin = m.OldestPin
 	if rhs := m.KeptForks; rhs != nil {
 		tmpContainer := make([]*KeptFork, len(rhs))
 		for k, v := range rhs {
@@ -1292,6 +1293,9 @@ func (this *Marks) EqualVT(that *Marks) bool {
 				return false
 			}
 		}
+	}
+	if this.OldestPin != that.OldestPin {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2633,6 +2637,13 @@ func (m *Marks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldestPin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestPin))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.KeptForks) > 0 {
 		for iNdEx := len(m.KeptForks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.KeptForks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3756,6 +3767,9 @@ func (m *Marks) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OldestPin != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestPin))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6081,6 +6095,25 @@ func (m *Marks) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPin", wireType)
+			}
+			m.OldestPin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestPin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9946,6 +9979,25 @@ func (m *Marks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPin", wireType)
+			}
+			m.OldestPin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestPin |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -636,6 +636,12 @@ type Response struct {
 	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
 	// Heartbeat: this leader has had one with whole_use from the caller.
 	KnowsUse bool `protobuf:"varint,20,opt,name=knows_use,json=knowsUse,proto3" json:"knows_use,omitempty"`
+	// Answers a heartbeat with its node's Node.stall.
+	Stall string `protobuf:"bytes,90,opt,name=stall,proto3" json:"stall,omitempty"`
+	// Answers AwaitLoss with the worker that lost the run.
+	LostWorker string `protobuf:"bytes,91,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	// Answers GetHead with the oldest version that can be read.
+	Horizon uint64 `protobuf:"varint,92,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Accept, with WAITING: an earlier leader may have refused a copy of this call. Repeat it with this, to show that it is still wanted.
 	Challenge uint64     `protobuf:"fixed64,21,opt,name=challenge,proto3" json:"challenge,omitempty"`
 	Changes   []*Changes `protobuf:"bytes,40,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -794,6 +800,27 @@ func (x *Response) GetKnowsUse() bool {
 		return x.KnowsUse
 	}
 	return false
+}
+
+func (x *Response) GetStall() string {
+	if x != nil {
+		return x.Stall
+	}
+	return ""
+}
+
+func (x *Response) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
+}
+
+func (x *Response) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 func (x *Response) GetChallenge() uint64 {
@@ -1950,7 +1977,9 @@ type Heartbeat struct {
 	// A worker has runs, and cannot reach its stores or its disk.
 	Stuck bool `protobuf:"varint,61,opt,name=stuck,proto3" json:"stuck,omitempty"`
 	// The process has been told to stop, and is finishing its work.
-	Stopping      bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping bool `protobuf:"varint,40,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	// Why the node can make no progress, as far as it can tell by itself. The text stays the same while the cause does.
+	Problem       string `protobuf:"bytes,90,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2097,6 +2126,13 @@ func (x *Heartbeat) GetStopping() bool {
 	return false
 }
 
+func (x *Heartbeat) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 // Demand is what a worker knows of a tenant's share. Work is in CPU time of all nodes together.
 type Demand struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2175,7 +2211,9 @@ type ShardProgress struct {
 	// Everything up to here would survive power loss, bodies included.
 	DurableIndex uint64 `protobuf:"varint,4,opt,name=durable_index,json=durableIndex,proto3" json:"durable_index,omitempty"`
 	// Set while the replica makes headway in copying the shard and then catching up. It needs the log after this index.
-	CopiedIndex   uint64 `protobuf:"varint,5,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	CopiedIndex uint64 `protobuf:"varint,5,opt,name=copied_index,json=copiedIndex,proto3" json:"copied_index,omitempty"`
+	// Rises with work that the durable index does not show yet, such as copying rows and fetching bodies.
+	Steps         uint64 `protobuf:"varint,6,opt,name=steps,proto3" json:"steps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2241,6 +2279,13 @@ func (x *ShardProgress) GetDurableIndex() uint64 {
 func (x *ShardProgress) GetCopiedIndex() uint64 {
 	if x != nil {
 		return x.CopiedIndex
+	}
+	return 0
+}
+
+func (x *ShardProgress) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
 	}
 	return 0
 }
@@ -2807,7 +2852,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x05Fence\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\tR\asubject\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"\xba\b\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x8b\t\n" +
 	"\bResponse\x12;\n" +
 	"\x06status\x18\x01 \x01(\x0e2#.branchyard.cluster.Response.StatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12%\n" +
@@ -2828,7 +2873,11 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"heartbeats\x12/\n" +
 	"\x03use\x18\x0f \x03(\v2\x1d.branchyard.cluster.TenantUseR\x03use\x12\x14\n" +
 	"\x05known\x18\x10 \x03(\tR\x05known\x12\x1b\n" +
-	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x1c\n" +
+	"\tknows_use\x18\x14 \x01(\bR\bknowsUse\x12\x14\n" +
+	"\x05stall\x18Z \x01(\tR\x05stall\x12\x1f\n" +
+	"\vlost_worker\x18[ \x01(\tR\n" +
+	"lostWorker\x12\x18\n" +
+	"\ahorizon\x18\\ \x01(\x04R\ahorizon\x12\x1c\n" +
 	"\tchallenge\x18\x15 \x01(\x06R\tchallenge\x125\n" +
 	"\achanges\x18( \x03(\v2\x1b.branchyard.cluster.ChangesR\achanges\x12\x12\n" +
 	"\x04lull\x182 \x01(\bR\x04lull\x12 \n" +
@@ -2944,7 +2993,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x126\n" +
-	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xa5\x04\n" +
+	"\x06proofs\x18\x04 \x03(\v2\x1e.branchyard.cluster.StageProofR\x06proofs\"\xbf\x04\n" +
 	"\tHeartbeat\x12,\n" +
 	"\x04node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\x04node\x12!\n" +
 	"\fconfig_epoch\x18\x02 \x01(\x04R\vconfigEpoch\x12\x14\n" +
@@ -2962,19 +3011,21 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\ademands\x18\x19 \x03(\v2\x1a.branchyard.cluster.DemandR\ademands\x12%\n" +
 	"\x0epinned_version\x18< \x01(\x04R\rpinnedVersion\x12\x14\n" +
 	"\x05stuck\x18= \x01(\bR\x05stuck\x12\x1a\n" +
-	"\bstopping\x18( \x01(\bR\bstopping\"{\n" +
+	"\bstopping\x18( \x01(\bR\bstopping\x12\x18\n" +
+	"\aproblem\x18Z \x01(\tR\aproblem\"{\n" +
 	"\x06Demand\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x17\n" +
 	"\awork_us\x18\x02 \x01(\x12R\x06workUs\x12\x1d\n" +
 	"\n" +
 	"waiting_us\x18\x03 \x01(\x03R\twaitingUs\x12!\n" +
-	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\xbb\x01\n" +
+	"\fwaiting_runs\x18\x04 \x01(\rR\vwaitingRuns\"\xd1\x01\n" +
 	"\rShardProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12'\n" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12#\n" +
 	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12!\n" +
-	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\"\xfc\x01\n" +
+	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\x12\x14\n" +
+	"\x05steps\x18\x06 \x01(\x04R\x05steps\"\xfc\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +

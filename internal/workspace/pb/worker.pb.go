@@ -38,6 +38,8 @@ type Execute struct {
 	// See Accept.
 	Digest  uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
 	Restart bool   `protobuf:"varint,51,opt,name=restart,proto3" json:"restart,omitempty"`
+	// The worker that a restart should not go back to.
+	LostWorker string `protobuf:"bytes,90,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
 	// The operator asked for this apply, so it lands even if its tenant may only make dry runs.
 	Reviewed bool `protobuf:"varint,60,opt,name=reviewed,proto3" json:"reviewed,omitempty"`
 	// The configuration that the gateway had. The worker's must be no older, or it could miss a secret.
@@ -118,6 +120,13 @@ func (x *Execute) GetRestart() bool {
 		return x.Restart
 	}
 	return false
+}
+
+func (x *Execute) GetLostWorker() string {
+	if x != nil {
+		return x.LostWorker
+	}
+	return ""
 }
 
 func (x *Execute) GetReviewed() bool {
@@ -1007,14 +1016,16 @@ var File_branchyard_cluster_worker_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xa2\x02\n" +
+	"\x1fbranchyard/cluster/worker.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\"branchyard/cluster/sequencer.proto\x1a\x17branchyard/v1/run.proto\x1a\x1bbranchyard/v1/service.proto\"\xc3\x02\n" +
 	"\aExecute\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12&\n" +
 	"\x0fabsent_at_index\x18\x02 \x01(\x04R\rabsentAtIndex\x12\x16\n" +
 	"\x06detach\x18\x03 \x01(\bR\x06detach\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\bR\boperator\x12\x16\n" +
 	"\x06digest\x182 \x01(\x06R\x06digest\x12\x18\n" +
-	"\arestart\x183 \x01(\bR\arestart\x12\x1a\n" +
+	"\arestart\x183 \x01(\bR\arestart\x12\x1f\n" +
+	"\vlost_worker\x18Z \x01(\tR\n" +
+	"lostWorker\x12\x1a\n" +
 	"\breviewed\x18< \x01(\bR\breviewed\x12!\n" +
 	"\fconfig_epoch\x18= \x01(\x04R\vconfigEpoch\x12\x1e\n" +
 	"\n" +

@@ -1,0 +1,176 @@
+// Package health decides which nodes are stalled, which get no new work, and which are replaced. The rules are the same
+// for every role. It has no clock: its caller says how much time has passed.
+//
+// A node is healthy while it makes progress. One that has work and makes none is stalled. It is at fault only while
+// another node of its role is sound, so a problem that all have alike excludes nobody.
+//
+// A node at fault is excluded from new work. That takes away the evidence of some problems, so an exclusion has a
+// least length, which doubles each time. A node that stays at fault has failed, and is replaced. Time at fault adds
+// up across short recoveries, so a node that works only now and then fails too.
+package health
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// FailAfter is how long a node is at fault before it has failed.
+	FailAfter = 30 * time.Second
+	// Time at fault is forgiven at 1/forgivenessRatio of the speed at which it builds up.
+	forgivenessRatio = 2
+	// A node with this much time at fault is not sound. A problem that is not its fault takes it no further.
+	unsoundAfter = 10 * time.Second
+
+	firstExclusion, longestExclusion = 15 * time.Second, 4 * time.Minute
+	// A node's crashes and exclusions are forgotten once it has had no trouble for this long.
+	forgetAfter = 5 * time.Minute
+	// crashLimit is the crash at which a node is first excluded.
+	crashLimit = 3
+
+	crashing = "it keeps crashing"
+)
+
+// An Observation is what is known of one node now.
+type Observation struct {
+	Name, Role string
+	// Problem says why the node makes no progress with work that it has. It is empty if it does, or has none.
+	Problem string
+	// Silent nodes have a problem too, which is not called a stall.
+	Silent bool
+	// Lasted is how long a new problem went on before it was noticed.
+	Lasted time.Duration
+	// Excused says that the cause is known to lie elsewhere.
+	Excused bool
+	// CanReplace says that the node could take over the work of another of its role.
+	CanReplace bool
+}
+
+func (o Observation) troubled() bool { return o.Problem != "" || o.Silent }
+
+// A Verdict is the zero value for a healthy node.
+type Verdict struct {
+	// Stall says what is wrong with a node that is stalled or excluded.
+	Stall    string
+	Excluded bool
+	Failed   bool
+	// Suspect nodes were at fault lately, and are the last choice for urgent work.
+	Suspect bool
+}
+
+// A Monitor remembers each node's recent troubles. The zero value is ready to use.
+type Monitor struct {
+	records map[string]*record
+}
+
+type record struct {
+	troubled    bool
+	timeAtFault time.Duration
+	untroubled  time.Duration // since the last problem, crash or exclusion
+	crashes     int
+
+	exclusion time.Duration // the least length of the last one
+	remaining time.Duration // of that
+	reason    string
+	stalled   bool // it was stalled and at fault when last judged
+}
+
+func (m *Monitor) record(name string) *record {
+	if m.records == nil {
+		m.records = map[string]*record{}
+	}
+	if m.records[name] == nil {
+		m.records[name] = &record{}
+	}
+	return m.records[name]
+}
+
+// Forget drops what is known of a node.
+func (m *Monitor) Forget(name string) { delete(m.records, name) }
+
+// Exclude carries on an exclusion that an earlier monitor began.
+func (m *Monitor) Exclude(name, reason string) { m.record(name).exclude(reason) }
+
+// Crashed notes that a node died with work in hand.
+func (m *Monitor) Crashed(name string) {
+	r := m.record(name)
+	r.crashes++
+	r.untroubled = 0
+	if r.crashes >= crashLimit {
+		r.exclude(crashing)
+	}
+}
+
+// Restarted notes that a node started again with no work to lose. That counts if it is excluded for crashing.
+func (m *Monitor) Restarted(name string) {
+	if r := m.record(name); r.remaining > 0 && r.reason == crashing {
+		m.Crashed(name)
+	}
+}
+
+func (r *record) exclude(reason string) {
+	r.exclusion = min(max(2*r.exclusion, firstExclusion), longestExclusion)
+	r.remaining, r.reason = r.exclusion, reason
+}
+
+// Judge takes an observation of every node, some time after the last, and returns their verdicts in the same order.
+func (m *Monitor) Judge(elapsed time.Duration, observations []Observation) []Verdict {
+	hasSoundNode := map[string]bool{}
+	for _, o := range observations {
+		r := m.record(o.Name)
+		r.remaining = max(0, r.remaining-elapsed)
+		if o.CanReplace && !o.troubled() && r.remaining == 0 && r.timeAtFault < unsoundAfter {
+			hasSoundNode[o.Role] = true
+		}
+	}
+	verdicts := make([]Verdict, len(observations))
+	for i, o := range observations {
+		verdicts[i] = m.records[o.Name].judge(elapsed, o, hasSoundNode[o.Role])
+	}
+	return verdicts
+}
+
+func (r *record) judge(elapsed time.Duration, o Observation, hasSoundPeer bool) Verdict {
+	atFault := o.troubled() && !o.Excused && hasSoundPeer
+	r.account(elapsed, o, atFault)
+	stalled := atFault && !o.Silent
+	if stalled && !r.stalled && r.remaining == 0 {
+		r.exclude(o.Problem)
+	}
+	r.stalled = stalled
+
+	verdict := Verdict{
+		Stall:    o.Problem,
+		Excluded: stalled || r.remaining > 0 && hasSoundPeer,
+		Failed:   atFault && r.timeAtFault >= FailAfter,
+		Suspect:  r.exclusion > 0 || r.timeAtFault >= unsoundAfter,
+	}
+	if verdict.Excluded {
+		verdict.Stall = cmp.Or(o.Problem, r.reason)
+	}
+	return verdict
+}
+
+// account charges or forgives the time that has passed.
+func (r *record) account(elapsed time.Duration, o Observation, atFault bool) {
+	charge := elapsed
+	if !r.troubled {
+		charge = o.Lasted
+	}
+	r.troubled = o.troubled()
+	switch {
+	case atFault:
+		r.timeAtFault = min(r.timeAtFault+charge, FailAfter)
+	case r.troubled:
+		r.timeAtFault = max(r.timeAtFault, min(r.timeAtFault+charge, unsoundAfter))
+	default:
+		r.timeAtFault = max(0, r.timeAtFault-elapsed/forgivenessRatio)
+	}
+	r.untroubled += elapsed
+	if r.troubled || r.remaining > 0 {
+		r.untroubled = 0
+	}
+	if r.untroubled >= forgetAfter {
+		r.crashes, r.exclusion = 0, 0
+	}
+}

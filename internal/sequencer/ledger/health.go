@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/sequencer/health"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Evidence of health
+//
+// Package health judges the nodes. Its evidence is their leases, their crashes, the problems that they report of
+// themselves, and the progress of each store's shards. A verdict is logged, so gateways and the next leader know it.
+
+// shardStallAfter is how long a shard with work left may make no progress on a store. Stores sync every 5 seconds.
+const shardStallAfter = 15 * time.Second
+
+type nodeHealth struct {
+	monitor  health.Monitor
+	verdicts map[string]health.Verdict // those that are not the zero value
+	shards   map[holding]health.Progress
+}
+
+// A holding is one store's copy of one shard.
+type holding struct {
+	store string
+	shard int
+}
+
+func newNodeHealth(config *pb.Config) nodeHealth {
+	var h nodeHealth
+	for _, node := range config.Nodes {
+		if node.Excluded {
+			h.monitor.Exclude(node.Name, node.Stall)
+		}
+	}
+	return h
+}
+
+func (l *Leader) judgeHealth(elapsed time.Duration) {
+	nodes, stalledStores := l.state.config.Nodes, l.watchShards(elapsed)
+	observations := make([]health.Observation, len(nodes))
+	for i, node := range nodes {
+		observations[i] = l.observe(node, stalledStores[node.Name])
+	}
+	l.health.verdicts = map[string]health.Verdict{}
+	for i, verdict := range l.health.monitor.Judge(elapsed, observations) {
+		node := nodes[i]
+		if verdict != (health.Verdict{}) {
+			l.health.verdicts[node.Name] = verdict
+		}
+		if node.Stall != verdict.Stall || node.Excluded != verdict.Excluded {
+			node = node.CloneVT()
+			node.Stall, node.Excluded = verdict.Stall, verdict.Excluded
+			l.reconfigure(&pb.Reconfigured{SetNode: node})
+		}
+	}
+}
+
+// observe completes what a node's shards show, if it has any, with its lease and its own report.
+func (l *Leader) observe(node *pb.Node, o health.Observation) health.Observation {
+	m := l.members[node.Name]
+	switch {
+	case node.Lost:
+		o = health.Observation{Silent: true, Lasted: l.clock - m.heard}
+	case m.heartbeat.GetProblem() != "":
+		o.Problem, o.Excused = m.heartbeat.Problem, false
+	case m.heartbeat.GetStuck(): // release 0.3 gives the reason only as a note
+		o.Problem = m.heartbeat.Note
+	}
+	o.Name, o.Role = node.Name, node.Role
+	switch node.Role {
+	case roleStore:
+		o.CanReplace = true
+	case roleWorker:
+		o.CanReplace = !node.Draining && m.heartbeat.GetReady() && !m.heartbeat.GetDiskLow()
+	}
+	return o
+}
+
+// watchShards returns an observation of each store on which a shard has stalled. It is excused unless another replica
+// of that shard makes progress: the cause may be the log, or a body that none of them has.
+func (l *Leader) watchShards(elapsed time.Duration) map[string]health.Observation {
+	watched, stalled := make(map[holding]health.Progress, len(l.health.shards)), map[string]health.Observation{}
+	for i, shard := range l.state.config.Shards {
+		holders := slices.Concat(shard.Replicas, shard.Joining)
+		holders = slices.DeleteFunc(holders, func(name string) bool { return l.state.nodes[name].Lost })
+		excused := true
+		for _, name := range holders {
+			progress := l.noteProgress(elapsed, holding{name, i})
+			watched[holding{name, i}] = progress
+			if progress.Waited() < shardStallAfter/2 && slices.Contains(shard.Replicas, name) {
+				excused = false
+			}
+		}
+		for _, name := range holders {
+			waited := watched[holding{name, i}].Waited()
+			if known, found := stalled[name]; waited < shardStallAfter || found && !known.Excused {
+				continue
+			}
+			o := health.Observation{Problem: "its copy of a shard does not advance", Excused: excused}
+			if slices.Contains(shard.Replicas, name) {
+				o.Problem, o.Lasted = "it does not apply and sync the log", waited
+			}
+			stalled[name] = o
+		}
+	}
+	l.health.shards = watched
+	return stalled
+}
+
+func (l *Leader) noteProgress(elapsed time.Duration, h holding) health.Progress {
+	progress, report := l.health.shards[h], l.progress(h.store, h.shard)
+	if report == nil {
+		progress.Wait(elapsed)
+		return progress
+	}
+	shard := l.state.config.Shards[h.shard]
+	moving := len(shard.Joining)+len(shard.Leaving) > 0
+	left := report.DurableIndex < l.state.dataIndex || moving && !l.caughtUp(h.shard, h.store)
+	progress.Note(elapsed, report.DurableIndex+report.Steps, left)
+	return progress
+}

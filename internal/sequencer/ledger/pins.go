@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"maps"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// pinGrace is how long a pin outlives the gateway or leader that knew of it, so that its reader can resume at another.
+const pinGrace = time.Minute
+
+// pins are the versions that exports, backups and verify are reading. Gateways report them in their heartbeats.
+type pins struct {
+	held map[uint64]pin // by the gateway's incarnation. Under zero is the oldest that the last leader logged.
+
+	// Pins hold nothing below floor, which is where the horizon could have been at least limits.MaxTimeout ago.
+	floor, nextFloor uint64
+	nextFloorAt      time.Duration
+}
+
+type pin struct {
+	version uint64
+	heard   time.Duration
+}
+
+func newPins(marks *pb.Marks) pins {
+	p := pins{held: map[uint64]pin{}}
+	p.hear(0, marks.OldestPin, 0)
+	return p
+}
+
+// hear takes the oldest version that a gateway has pinned, or zero.
+func (p *pins) hear(incarnation, version uint64, now time.Duration) {
+	if version == 0 {
+		delete(p.held, incarnation)
+		return
+	}
+	p.held[incarnation] = pin{version, now}
+}
+
+// oldest returns the oldest version to keep for readers, or zero. Unpinned is where the horizon could be without them.
+func (p *pins) oldest(unpinned uint64, now time.Duration) (version uint64) {
+	if now >= p.nextFloorAt {
+		p.floor, p.nextFloor, p.nextFloorAt = p.nextFloor, unpinned, now+limits.MaxTimeout
+	}
+	maps.DeleteFunc(p.held, func(_ uint64, held pin) bool { return now-held.heard > pinGrace })
+	for _, held := range p.held {
+		if kept := max(held.version, p.floor); version == 0 || kept < version {
+			version = kept
+		}
+	}
+	return version
+}
