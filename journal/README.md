@@ -37,6 +37,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [store-cpu](store-cpu.md) | What can a store leave undone for each commit, and what if it is too slow? |
 | [rewrites-as-deltas](rewrites-as-deltas.md) | Must a small change to a file stage all of it? |
 | [machines-and-zones](machines-and-zones.md) | Which stores hold a shard, so that losing a machine or a zone loses nothing? |
+| [health-is-progress](health-is-progress.md) | When does a node that still answers lose its work? |
 | [many-stores](many-stores.md) | Why does a run cost more with more stores? |
 | [freeing-space](freeing-space.md) | Which space was never given back, or taken twice? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |

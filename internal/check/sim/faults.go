@@ -38,7 +38,8 @@ type faults struct {
 	// forgetful are the machines that may lose what they synced, and images are old copies of their disks.
 	forgetful []*world.Machine
 	images    [][]world.Image
-	lost      []string // machines that never come back
+	lost      []string         // machines that never come back
+	keptDown  []*world.Machine // until healing
 	trap      Step
 	inStory   bool
 	regrouped bool // the sequencers' group has been told to change
@@ -71,6 +72,8 @@ var faultKinds = []fault{
 	{"full disk", func(s *simulation) { s.failDisk(world.ErrFull) }},
 	{"failed sync", func(s *simulation) { s.failDisk(world.ErrSync) }},
 	{"slow disk", (*simulation).slowDisk},
+	{"hung store", (*simulation).hangStore},
+	{"crash loop", (*simulation).crashRepeatedly},
 	{"partition", func(s *simulation) { s.partition(true) }},
 	{"one-way partition", func(s *simulation) { s.partition(false) }},
 	{"loss and delay", (*simulation).badNetwork},
@@ -149,7 +152,7 @@ func (s *simulation) retire(machine *world.Machine) {
 func (s *simulation) lostForGood(name string) bool { return slices.Contains(s.faults.lost, name) }
 
 func (s *simulation) restart(machine *world.Machine) {
-	if !s.lostForGood(machine.Name) {
+	if !s.lostForGood(machine.Name) && (s.faults.over || !slices.Contains(s.faults.keptDown, machine)) {
 		machine.Start()
 	}
 }

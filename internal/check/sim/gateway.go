@@ -82,7 +82,7 @@ func (*gatewayNode) Owns(string) bool { return true }
 // Send implements dispatch.Sender.
 func (n *gatewayNode) Send(_ context.Context, request *pb.Execute) (*pb.Executed, error) {
 	live := slices.DeleteFunc(slices.Clone(n.sim.workers), func(w *workerNode) bool {
-		return !slices.ContainsFunc(n.link.config.Nodes, func(node *pb.Node) bool { return node.Name == w.Name && !node.Lost })
+		return !slices.ContainsFunc(n.link.config.Nodes, func(node *pb.Node) bool { return node.Name == w.Name && !node.Lost && !node.Excluded })
 	})
 	if len(live) == 0 {
 		return nil, errors.New("no worker is up")

@@ -115,6 +115,9 @@ func (s *simulation) auditEntry(n *sequencerNode, index uint64, encoded []byte) 
 		s.auditShards(index, record.GetReconfigured().GetShards())
 		if node := record.GetReconfigured().GetSetNode(); node != nil {
 			s.auditNode(index, node)
+			if node.Excluded {
+				s.Events[NodeExcluded]++
+			}
 		}
 		if end := record.GetEnd(); end != nil {
 			if a.ended[end.Receipt.Id] {

@@ -12,6 +12,9 @@ type layout struct{ storesPerHost, zones int }
 
 // layoutOf gives the seeds that have no story a crowded layout in turn.
 func layoutOf(seed uint64) layout {
+	if storyOf(seed) == zoneIsLost {
+		return layout{storesPerHost: 1, zones: zoneCount}
+	}
 	if storyOf(seed) < storyCount {
 		return layout{storesPerHost: 1}
 	}

@@ -61,6 +61,8 @@ const (
 	LostInTurn    Event = "second store lost its disk once the first had healed"
 	ShardReturned Event = "shard moved away and back"
 	CopyOutlived  Event = "copy ended by a drop of its shard"
+	ZoneLost      Event = "zone lost"
+	NodeExcluded  Event = "stalled node excluded"
 	GroupShrank   Event = "leader lost its disk after a removal"
 
 	Queued           Event = "run waited for admission"
@@ -77,7 +79,7 @@ func Events() []Event {
 	events := []Event{
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
-		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank,
+		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank, ZoneLost, NodeExcluded,
 		Queued, Shed, Reweighed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 	}
 	for _, kind := range faultKinds {
@@ -181,6 +183,9 @@ func (s *simulation) build() {
 	s.shape.layout = layoutOf(s.Seed)
 	s.shape.stores += 2 * (s.shape.layout.storesPerHost - 1)
 	s.shapePipeline()
+	if storyOf(s.Seed) == zoneIsLost {
+		s.shape.stores = 2 * zoneCount
+	}
 	s.Note("%+v", s.shape)
 	for range s.shape.sequencers {
 		s.addSequencer(true)
@@ -260,6 +265,9 @@ func (s *simulation) heal() {
 	s.await("admission to have every place back", 5*time.Minute, func() bool {
 		return !slices.ContainsFunc(s.workers, func(n *workerNode) bool { return !n.idle() })
 	})
+	if s.Events[ZoneLost] > 0 {
+		s.await("the lost zone's shards to be copied", 3*time.Minute, s.shardsAreWhole)
+	}
 	s.history.Head = s.auditor.head
 	index := s.auditor.index
 	s.await("every node to catch up", 3*time.Minute, func() bool { return s.caughtUp(index) })

@@ -35,6 +35,7 @@ type storeNode struct {
 	// A copy that has kept something waits at some page, for as long as stallCopies is set.
 	stallCopies bool
 	stalled     []uint32 // the shards of those
+	hangsUntil  time.Duration
 	copying     map[uint32]bool
 	copied      time.Duration // when a peer last asked for rows
 }
@@ -69,7 +70,7 @@ func (n *storeNode) boot() error {
 	})
 	n.Spawn(n.assign)
 	n.Every(2*time.Second, func() {
-		if n.check(r.Sync()) {
+		if !n.hangs() && n.check(r.Sync()) {
 			n.syncs++
 		}
 	})
@@ -332,7 +333,7 @@ func (n *storeNode) tidy() {
 
 func (n *storeNode) stage(request *pb.StageRequest, reply func(*pb.StageReply, error)) {
 	n.sim.reached(Staging, n.Machine, request.SizeVT())
-	n.After(n.Disk.Latency(), func() {
+	n.After(max(n.Disk.Latency(), n.hangsUntil-n.sim.Elapsed()), func() {
 		incarnation := n.vouch()
 		err := n.replica.Stage(request.Pieces)
 		n.check(err)

@@ -32,6 +32,7 @@ const (
 	lostWorkerReturns
 	floodIsPaced
 	floodYields
+	zoneIsLost
 	storyCount
 	storyCycle = 24
 )
@@ -52,6 +53,7 @@ func (s *simulation) startStory() {
 		lostWorkerReturns: s.loseWorkerForAWhile,
 		floodIsPaced:      func() { s.flood(s.pacedRun, s.shelvingRun) },
 		floodYields:       func() { s.flood(s.hoardingRun, s.shelvingRun) },
+		zoneIsLost:        s.loseZone,
 	}[storyOf(s.Seed)]
 	s.faults.inStory = true
 	s.meddle(func() {

@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	t := &trial{progress: options.Progress}
-	if t.cluster, err = local.Create(options.Dir, options.Size, 0, identity.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
+	if t.cluster, err = local.Create(options.Dir, options.Size, zones, identity.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
 		return nil, err
 	}
 	t.cluster.Attached, t.cluster.Program = true, cmp.Or(options.Program, t.cluster.Program)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cli/chaos/inject"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/sequencer/health"
 )
 
 // The targets that are not simply a role.
@@ -21,9 +22,17 @@ const (
 	everyone = "all"
 	// minority is the leader and one node of each other role.
 	minority = "minority"
+	// zone is every node of one zone: the leader's, if the others have a majority.
+	zone = "zone"
 )
 
-const oldDisk = "old-disk"
+const oldDisk, outage = "old-disk", "outage"
+
+// zones is how many the cluster has.
+const zones = identity.SafeZones
+
+// outageHold is long enough for a store's shards to be copied elsewhere.
+const outageHold = health.FailAfter + 15*time.Second
 
 // longHold outlasts every lease, so that the cluster gives a node up for lost.
 const longHold = 13 * time.Second
@@ -43,9 +52,11 @@ type action struct {
 }
 
 var actions = []action{
-	{"kill", append([]string{everyone}, anyNode...), false, inject.Kill},
-	{"pause", anyNode, true, inject.Pause},
-	{"isolate", append([]string{minority}, anyNode...), true, inject.Isolate},
+	{"kill", append([]string{everyone, zone}, anyNode...), false, inject.Kill},
+	{outage, []string{zone}, true, inject.Kill},
+	{"crash-loop", []string{identity.Worker}, false, inject.CrashLoop},
+	{"pause", append([]string{zone}, anyNode...), true, inject.Pause},
+	{"isolate", append([]string{minority, zone}, anyNode...), true, inject.Isolate},
 	{"mute", anyNode, false, inject.Mute},
 	{"deafen", anyNode, false, inject.Deafen},
 	{"delay", anyNode, false, inject.Action{Slows: true, Spares: true, Inject: delay}},
@@ -134,7 +145,7 @@ func together(faults []*Fault, overlap bool) (groups [][]*Fault) {
 // role returns the one role that a fault touches, or "" if it needs the whole cluster to itself.
 func (f *Fault) role() string {
 	switch {
-	case f.target == everyone || f.target == minority || f.action.name == oldDisk:
+	case f.target == everyone || f.target == minority || f.target == zone || f.action.name == oldDisk:
 		return ""
 	case f.target == leader || f.target == follower:
 		return identity.Sequencer
@@ -144,6 +155,9 @@ func (f *Fault) role() string {
 
 // hold is how long the fault lasts, at least.
 func (f *Fault) hold() time.Duration {
+	if f.action.name == outage {
+		return outageHold
+	}
 	if f.action.long || f.target == identity.Worker {
 		return longHold
 	}
@@ -152,7 +166,7 @@ func (f *Fault) hold() time.Duration {
 
 // mayLoseRuns reports whether a worker may die or lose its lease.
 func (f *Fault) mayLoseRuns() bool {
-	return f.target == identity.Worker || f.target == minority || f.target == everyone
+	return f.target == identity.Worker || f.target == minority || f.target == zone || f.target == everyone
 }
 
 // choose names the nodes that a fault strikes.
@@ -168,10 +182,28 @@ func (t *trial) choose(f *Fault, leading string) []string {
 		return []string{one(identity.Sequencer)}
 	case minority:
 		return []string{leading, one(identity.Store), one(identity.Gateway), one(identity.Worker)}
+	case zone:
+		return t.zoneToLose(leading)
 	case everyone:
 		return t.injector.Nodes()
 	}
 	return []string{one(f.target)}
+}
+
+func (t *trial) zoneToLose(leading string) (nodes []string) {
+	sequencers, lost := t.cluster.WithRole(identity.Sequencer), t.cluster.Zones()[zones-1]
+	for _, m := range sequencers {
+		outside := slices.DeleteFunc(slices.Clone(sequencers), func(other identity.Member) bool { return other.Zone == m.Zone })
+		if m.Name == leading && len(outside) > len(sequencers)/2 {
+			lost = m.Zone
+		}
+	}
+	for _, m := range t.cluster.Members {
+		if m.Zone == lost {
+			nodes = append(nodes, m.Name)
+		}
+	}
+	return nodes
 }
 
 func delay(in *inject.Injector, blow *inject.Blow) (func() error, error) {

@@ -22,7 +22,7 @@ func TestOverlappingFaultsLeaveEveryRoleAMajority(t *testing.T) {
 		for _, f := range group {
 			targets[f.target]++
 		}
-		if len(targets) < len(group) || targets[leader]+targets[follower] > 1 || targets[everyone]+targets[minority] > 0 && len(group) > 1 {
+		if len(targets) < len(group) || targets[leader]+targets[follower] > 1 || targets[everyone]+targets[minority]+targets[zone] > 0 && len(group) > 1 {
 			t.Errorf("one group strikes %v", targets)
 		}
 	}

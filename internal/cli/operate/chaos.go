@@ -28,8 +28,12 @@ It never touches the cluster in BRANCHYARD_DIR. One of every fault takes about t
 
 A fault is ACTION:TARGET.
   actions  kill, pause, isolate, mute (nothing out), deafen (nothing in), delay,
-           empty-disk, old-disk, damage, truncate
-  targets  leader, follower, store, gateway, worker, minority (isolate only), all (kill only)`,
+           empty-disk, old-disk, damage, truncate, crash-loop (worker only),
+           outage (zone only; it lasts until the shards are copied)
+  targets  leader, follower, store, gateway, worker, zone (kill, pause, isolate, outage),
+           minority (isolate only), all (kill only)
+
+The cluster has three zones. With --stores 6, a lost zone's shards have somewhere to go.`,
 		Example: "  branchyard chaos --seed 7\n  branchyard chaos --only kill:leader --faults 10\n  branchyard chaos --only store,pause",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

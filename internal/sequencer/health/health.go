@@ -4,13 +4,15 @@
 // A node is healthy while it makes progress. One that has work and makes none is stalled. It is at fault only while
 // another node of its role is sound, so a problem that all have alike excludes nobody.
 //
-// A node at fault is excluded from new work. That takes away the evidence of some problems, so an exclusion has a
-// least length, which doubles each time. A node that stays at fault has failed, and is replaced. Time at fault adds
-// up across short recoveries, so a node that works only now and then fails too.
+// A node at fault is excluded from new work. If it stays at fault it has failed, and is replaced. Time at fault adds up
+// across short recoveries, so a node that works only now and then fails too.
+//
+// Some problems show only while the node has work: a copy that stalls, or crashes. Their exclusions last a set time.
 package health
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -22,13 +24,15 @@ const (
 	// A node with this much time at fault is not sound. A problem that is not its fault takes it no further.
 	unsoundAfter = 10 * time.Second
 
+	// The exclusion for a hidden problem doubles each time, until the node has had no trouble for forgetAfter.
 	firstExclusion, longestExclusion = 15 * time.Second, 4 * time.Minute
-	// A node's crashes and exclusions are forgotten once it has had no trouble for this long.
-	forgetAfter = 5 * time.Minute
-	// crashLimit is the crash at which a node is first excluded.
-	crashLimit = 3
+	forgetAfter                      = 5 * time.Minute
 
-	crashing = "it keeps crashing"
+	// A node with crashLimit crashes within crashWindow is excluded until it has stayed up for crashExclusion.
+	crashLimit     = 3
+	crashWindow    = 2 * time.Minute
+	crashExclusion = 30 * time.Second
+	crashing       = "it keeps crashing or losing its lease"
 )
 
 // An Observation is what is known of one node now.
@@ -40,6 +44,8 @@ type Observation struct {
 	Silent bool
 	// Lasted is how long a new problem went on before it was noticed.
 	Lasted time.Duration
+	// Hidden says that the problem will not show while the node is excluded.
+	Hidden bool
 	// Excused says that the cause is known to lie elsewhere.
 	Excused bool
 	// CanReplace says that the node could take over the work of another of its role.
@@ -61,18 +67,18 @@ type Verdict struct {
 // A Monitor remembers each node's recent troubles. The zero value is ready to use.
 type Monitor struct {
 	records map[string]*record
+	clock   time.Duration
 }
 
 type record struct {
 	troubled    bool
 	timeAtFault time.Duration
-	untroubled  time.Duration // since the last problem, crash or exclusion
-	crashes     int
+	untroubled  time.Duration   // since the last problem or exclusion
+	crashes     []time.Duration // when the recent ones were
 
-	exclusion time.Duration // the least length of the last one
-	remaining time.Duration // of that
+	backoff   time.Duration // the length of the last exclusion for a hidden problem
+	remaining time.Duration // of an exclusion that lasts a set time
 	reason    string
-	stalled   bool // it was stalled and at fault when last judged
 }
 
 func (m *Monitor) record(name string) *record {
@@ -88,33 +94,31 @@ func (m *Monitor) record(name string) *record {
 // Forget drops what is known of a node.
 func (m *Monitor) Forget(name string) { delete(m.records, name) }
 
-// Exclude carries on an exclusion that an earlier monitor began.
-func (m *Monitor) Exclude(name, reason string) { m.record(name).exclude(reason) }
+// Exclude carries on an exclusion that an earlier monitor began, until this one has its own evidence.
+func (m *Monitor) Exclude(name, reason string) { m.record(name).exclude(reason, firstExclusion) }
 
 // Crashed notes that a node died with work in hand.
 func (m *Monitor) Crashed(name string) {
 	r := m.record(name)
-	r.crashes++
-	r.untroubled = 0
-	if r.crashes >= crashLimit {
-		r.exclude(crashing)
+	r.crashes = slices.DeleteFunc(r.crashes, func(at time.Duration) bool { return m.clock-at > crashWindow })
+	r.crashes = append(r.crashes, m.clock)
+	if len(r.crashes) >= crashLimit {
+		r.exclude(crashing, crashExclusion)
 	}
 }
 
 // Restarted notes that a node started again with no work to lose. That counts if it is excluded for crashing.
 func (m *Monitor) Restarted(name string) {
 	if r := m.record(name); r.remaining > 0 && r.reason == crashing {
-		m.Crashed(name)
+		r.exclude(crashing, crashExclusion)
 	}
 }
 
-func (r *record) exclude(reason string) {
-	r.exclusion = min(max(2*r.exclusion, firstExclusion), longestExclusion)
-	r.remaining, r.reason = r.exclusion, reason
-}
+func (r *record) exclude(reason string, length time.Duration) { r.reason, r.remaining = reason, length }
 
 // Judge takes an observation of every node, some time after the last, and returns their verdicts in the same order.
 func (m *Monitor) Judge(elapsed time.Duration, observations []Observation) []Verdict {
+	m.clock += elapsed
 	hasSoundNode := map[string]bool{}
 	for _, o := range observations {
 		r := m.record(o.Name)
@@ -134,16 +138,15 @@ func (r *record) judge(elapsed time.Duration, o Observation, hasSoundPeer bool) 
 	atFault := o.troubled() && !o.Excused && hasSoundPeer
 	r.account(elapsed, o, atFault)
 	stalled := atFault && !o.Silent
-	if stalled && !r.stalled && r.remaining == 0 {
-		r.exclude(o.Problem)
+	if stalled && o.Hidden && r.remaining == 0 {
+		r.backoff = min(max(2*r.backoff, firstExclusion), longestExclusion)
+		r.exclude(o.Problem, r.backoff)
 	}
-	r.stalled = stalled
-
 	verdict := Verdict{
 		Stall:    o.Problem,
 		Excluded: stalled || r.remaining > 0 && hasSoundPeer,
 		Failed:   atFault && r.timeAtFault >= FailAfter,
-		Suspect:  r.exclusion > 0 || r.timeAtFault >= unsoundAfter,
+		Suspect:  r.backoff > 0 || r.timeAtFault >= unsoundAfter,
 	}
 	if verdict.Excluded {
 		verdict.Stall = cmp.Or(o.Problem, r.reason)
@@ -171,6 +174,6 @@ func (r *record) account(elapsed time.Duration, o Observation, atFault bool) {
 		r.untroubled = 0
 	}
 	if r.untroubled >= forgetAfter {
-		r.crashes, r.exclusion = 0, 0
+		r.backoff = 0
 	}
 }

@@ -25,6 +25,7 @@ func TestVerdictsFollowTheRulesThroughAnyTroubles(t *testing.T) {
 			switch o := &observations[random.IntN(len(observations))]; random.IntN(4 * period) {
 			case 0:
 				o.Problem, o.Silent, o.Excused = "stalled", false, random.IntN(4) == 0
+				o.Hidden = random.IntN(2) == 0
 			case 1:
 				o.Problem, o.Silent = "", true
 			case 2:
@@ -56,12 +57,12 @@ func TestVerdictsFollowTheRulesThroughAnyTroubles(t *testing.T) {
 	}
 }
 
-func TestEachExclusionLastsTwiceAsLong(t *testing.T) {
+func TestEachExclusionForAHiddenProblemLastsTwiceAsLong(t *testing.T) {
 	var m Monitor
 	var lengths []int
 	for range 6 {
 		observations := nodes(2)
-		observations[0].Problem = "stalled"
+		observations[0].Problem, observations[0].Hidden = "stalled", true
 		seconds := 0
 		for m.Judge(time.Second, observations)[0].Excluded {
 			observations[0].Problem = ""
@@ -71,6 +72,19 @@ func TestEachExclusionLastsTwiceAsLong(t *testing.T) {
 	}
 	if !slices.Equal(lengths, []int{15, 30, 60, 120, 240, 240}) {
 		t.Fatal(lengths)
+	}
+}
+
+func TestOnlyCrashesCloseTogetherExcludeANode(t *testing.T) {
+	for gap, want := range map[time.Duration]bool{10 * time.Second: true, 70 * time.Second: false} {
+		var m Monitor
+		for range 10 {
+			m.Judge(gap, nodes(2))
+			m.Crashed("0")
+		}
+		if got := m.Judge(time.Second, nodes(2))[0].Excluded; got != want {
+			t.Errorf("with a crash every %v, excluded is %t", gap, got)
+		}
 	}
 }
 

@@ -65,7 +65,7 @@ func (l *Leader) observe(node *pb.Node, o health.Observation) health.Observation
 	case node.Lost:
 		o = health.Observation{Silent: true, Lasted: l.clock - m.heard}
 	case m.heartbeat.GetProblem() != "":
-		o.Problem, o.Excused = m.heartbeat.Problem, false
+		o = health.Observation{Problem: m.heartbeat.Problem}
 	case m.heartbeat.GetStuck(): // release 0.3 gives the reason only as a note
 		o.Problem = m.heartbeat.Note
 	}
@@ -99,9 +99,9 @@ func (l *Leader) watchShards(elapsed time.Duration) map[string]health.Observatio
 			if known, found := stalled[name]; waited < shardStallAfter || found && !known.Excused {
 				continue
 			}
-			o := health.Observation{Problem: "its copy of a shard does not advance", Excused: excused}
+			o := health.Observation{Problem: "its copy of a shard does not advance", Hidden: true, Excused: excused}
 			if slices.Contains(shard.Replicas, name) {
-				o.Problem, o.Lasted = "it does not apply and sync the log", waited
+				o = health.Observation{Problem: "it does not apply and sync the log", Lasted: waited, Excused: excused}
 			}
 			stalled[name] = o
 		}

@@ -133,6 +133,6 @@ func TestAWorkerThatKeepsCrashingIsExcludedUntilItStops(t *testing.T) {
 		c.pass(8 * time.Second)
 		same(t, c.stalled() == "w*", crash >= 2)
 	}
-	c.pass(4 * time.Minute)
+	c.pass(30 * time.Second)
 	same(t, c.stalled(), "")
 }

@@ -121,7 +121,9 @@ func (p planner) startJoin(shard *pb.Shard, g group) *pb.Shard {
 	return &pb.Shard{Replicas: shard.Replicas, Joining: []string{m.in.Name}, Leaving: leaving}
 }
 
-func (s *store) takesShards() bool { return s.Health != Failed && !s.Draining && !s.DiskLow && !s.Excluded }
+func (s *store) takesShards() bool {
+	return s.Health != Failed && !s.Draining && !s.DiskLow && !s.Excluded
+}
 
 func (s *store) canStartCopy() bool { return s.Health == Healthy && s.joins < joinsPerStore }
 
@@ -132,7 +134,9 @@ func (p planner) bestMove(g group) (best move, found bool) {
 	for _, s := range g {
 		heaviest = max(heaviest, s.load)
 	}
-	delay := func(m move) int { return count(m.after != before) * (2*count(m.in.Suspect) + count(!m.in.canStartCopy())) }
+	delay := func(m move) int {
+		return count(m.after != before) * (2*count(m.in.Suspect) + count(!m.in.canStartCopy()))
+	}
 	for _, in := range p.stores {
 		mayEven := in.Health == Healthy && in.load+1 < heaviest
 		if before == (risk{}) && !mayEven || !in.takesShards() || slices.Contains(g, in) {

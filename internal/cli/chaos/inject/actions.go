@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"syscall"
+	"time"
 )
 
 // The actions that every bed can take.
@@ -14,6 +15,16 @@ var (
 			return atOnce(blow.Nodes, func(node string) error { return in.Signal(node, signal) })
 		}
 		return func() error { return signal(syscall.SIGCONT) }, signal(syscall.SIGSTOP)
+	}}
+
+	// CrashLoop kills the nodes several times, and each time but the last lets them run for a moment.
+	CrashLoop = Action{Inject: func(in *Injector, blow *Blow) (func() error, error) {
+		var err error
+		for range 3 {
+			err = errors.Join(err, in.KillAll(blow.Nodes), in.StartAll(blow.Nodes))
+			time.Sleep(3 * time.Second)
+		}
+		return func() error { return in.StartAll(blow.Nodes) }, errors.Join(err, in.KillAll(blow.Nodes))
 	}}
 
 	// Isolate stops all traffic between the nodes and the others, Mute what they send, and Deafen what they are sent.
