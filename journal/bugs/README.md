@@ -83,7 +83,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A revert in a stack of imports stayed out](revert-in-a-stack-stays-out.md) | git | fixed |
 | [An export skipped files for good](export-skips-for-good.md) | git | fixed |
 | [`git mv` and `git rm` accepted what git refuses](mv-and-rm-accept-too-much.md) | git | fixed |
-| [A squashed export rewrote imported blobs](squash-rewrites-imported-blob.md) | git | partly fixed |
+| [A squashed export rewrote imported blobs](squash-rewrites-imported-blob.md) | git | fixed |
 | [An export wiped a submodule's folder](export-wipes-submodule.md) | git | fixed |
 | [An import took what a submodule ignores](subfolder-takes-submodule-ignored.md) | git | fixed |
 | [Exporting a collected version exited 0](export-at-collected-exits-0.md) | git | fixed |

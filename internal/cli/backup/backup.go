@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -19,6 +21,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 )
 
 const (
@@ -50,8 +53,11 @@ type Summary struct {
 	Values int `json:"values"`
 }
 
+// GitNotes returns the context entries under access.GitRestored for a backup of a version.
+type GitNotes func(ctx context.Context, cluster *client.Client, at uint64) ([]*api.ContextEntry, error)
+
 // Write saves the head. Tokens and secrets are left out, since a new cluster has its own.
-func Write(ctx context.Context, cluster *client.Client, to io.Writer, progress func(Summary)) (Summary, error) {
+func Write(ctx context.Context, cluster *client.Client, to io.Writer, notes GitNotes, progress func(Summary)) (Summary, error) {
 	described, err := describe(ctx, cluster)
 	if err != nil {
 		return Summary{}, err
@@ -73,7 +79,7 @@ func Write(ctx context.Context, cluster *client.Client, to io.Writer, progress f
 	}); err != nil {
 		return Summary{}, err
 	}
-	if err := w.putValues(ctx, cluster); err != nil {
+	if err := w.putValues(ctx, cluster, notes); err != nil {
 		return Summary{}, err
 	}
 	return w.Summary, errors.Join(w.err, w.archive.Close(), compressed.Close())
@@ -143,12 +149,17 @@ func (w *writer) putValue(kind, key string, value []byte) {
 	w.Values++
 }
 
-func (w *writer) putValues(ctx context.Context, cluster *client.Client) error {
+func (w *writer) putValues(ctx context.Context, cluster *client.Client, notes GitNotes) error {
 	entries, err := cluster.ListContext(ctx, "", &w.Version)
 	if err != nil {
 		return err
 	}
-	for _, entry := range entries {
+	restored, err := notes(ctx, cluster, w.Version)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, func(e *api.ContextEntry) bool { return strings.HasPrefix(e.Key, access.GitRestored) })
+	for _, entry := range append(restored, entries...) {
 		w.putValue(contextName, entry.Key, entry.Value)
 	}
 	counters, err := cluster.Counters(ctx, "", &w.Version)

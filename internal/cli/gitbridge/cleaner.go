@@ -16,12 +16,10 @@ type cleaner struct {
 	hadCRLF map[string]bool
 	// sources are trees that files may have come from, where no note says so.
 	sources []tree
-	// verbatim are blobs that came from git before a restore.
-	verbatim map[fingerprint]bool
 }
 
 func newCleaner(objects *objects, before tree) (cleaner, error) {
-	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}, map[fingerprint]bool{}}
+	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}}
 	for path, e := range before {
 		if e.isFile() && isAttributes(path) {
 			content, err := objects.read(e.id)
@@ -35,7 +33,7 @@ func newCleaner(objects *objects, before tree) (cleaner, error) {
 }
 
 // blobOf returns a regular file's blob. What came from git goes back as it was, even if git would now store it otherwise.
-func (c *cleaner) blobOf(path string, content []byte, cameFromGit bool) ([]byte, error) {
+func (c *cleaner) blobOf(path string, content []byte, cameFromGit func(cleaned []byte) (bool, error)) ([]byte, error) {
 	how, err := c.attributes.treatment(path)
 	if err != nil {
 		return nil, err
@@ -49,7 +47,11 @@ func (c *cleaner) blobOf(path string, content []byte, cameFromGit bool) ([]byte,
 	})
 	if err == nil && !bytes.Equal(blob, content) {
 		id := c.objects.repo.blobID(content)
-		if cameFromGit || c.verbatim[fingerprintOf(path, id)] || slices.ContainsFunc(c.sources, func(t tree) bool { return t[path].id == id }) {
+		verbatim := slices.ContainsFunc(c.sources, func(t tree) bool { return t[path].id == id })
+		if !verbatim {
+			verbatim, err = cameFromGit(blob)
+		}
+		if verbatim || err != nil {
 			blob = content
 		} else if how == asLFS {
 			err = c.store(content)

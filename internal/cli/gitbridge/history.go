@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cli/backup"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -20,11 +19,6 @@ import (
 func (s *stream) writeHistory(after, last uint64, progress func(version, last uint64)) error {
 	if err := s.recallUnnoted(after); err != nil {
 		return err
-	}
-	if after == 0 {
-		if err := s.recallRestored(); err != nil {
-			return err
-		}
 	}
 	return s.ReplayWith(s.ctx, &api.ReplayRequest{After: after, Last: last, ForGit: true}, func(change *api.FileChange) error {
 		if err := s.apply(change); err != nil || change.Commit == nil {
@@ -61,7 +55,7 @@ func (s *stream) apply(change *api.FileChange) error {
 		if err != nil {
 			return err
 		}
-		return s.putSpliced(path, file)
+		return s.putSpliced(path, file, source{change.Version, s.imported})
 	case api.FileChange_KIND_OMITTED:
 		if change.Mode, change.Data, err = s.read(path, change.Version); err != nil {
 			return err
@@ -71,7 +65,7 @@ func (s *stream) apply(change *api.FileChange) error {
 		if isAttributes(path) && !s.submodules.inTheWayOf(path) {
 			s.attributes.set(path, gitMode(change.Mode), change.Data)
 		}
-		return s.putWhole(path, change.Mode, change.Data, s.imported.tookFromGit(path))
+		return s.putWhole(path, change.Mode, change.Data, source{change.Version, s.imported})
 	}
 	if !s.submodules.inTheWayOf(path) {
 		s.attributes.set(path, 0, nil)
@@ -165,9 +159,6 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	}
 	s.attributes.close()
 	s.attributes = attributes
-	if err := s.recallRestored(); err != nil {
-		return err
-	}
 	imported, err := readNotes(s.ctx, s.Client, commit.Version, "")
 	if err == nil {
 		err = s.applyAllNotes(commit.Version, imported)
@@ -182,43 +173,11 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 		}
 	}
 	if _, err := s.Walk(s.ctx, &api.ExportRequest{At: &commit.Version}, func(path string, file *api.File) error {
-		return s.putWhole(path, file.Entry.Mode, file.Data, imports[file.Entry.Version].tookFromGit(path))
+		return s.putWhole(path, file.Entry.Mode, file.Data, source{file.Entry.Version, imports[file.Entry.Version]})
 	}); err != nil {
 		return err
 	}
 	return s.writeCommit(commit, message, true)
-}
-
-// recallRestored adds the imported revisions to the sources, if the workspace began with a backup. That gave all
-// files one version, so only the repository and the notes' fingerprints can tell which of them came from git.
-func (s *stream) recallRestored() error {
-	if s.recalled {
-		return nil
-	}
-	s.recalled = true
-	if origins, err := backup.Origins(s.ctx, s.Client); err != nil || len(origins) == 0 {
-		return err
-	}
-	imported, err := readNotes(s.ctx, s.Client, s.head, "")
-	for dir, all := range imported {
-		s.addVerbatim(all)
-		revisions, err := s.newestOf(slices.Sorted(maps.Keys(all)))
-		if err != nil {
-			return err
-		}
-		for _, revision := range revisions {
-			files, err := s.repo.readTree(revision)
-			if err != nil {
-				return err
-			}
-			source := tree{}
-			for path, e := range files {
-				source[within(dir, path)] = e
-			}
-			s.sources = append(s.sources, source)
-		}
-	}
-	return err
 }
 
 // newestOf returns those of some revisions that the repository has, and that no other of them descends from.
@@ -253,8 +212,8 @@ func (s *stream) applyAllNotes(version uint64, imported map[string]notes) error 
 	return err
 }
 
-func (s *stream) putWhole(path string, mode uint32, data []byte, cameFromGit bool) (err error) {
-	if refused, err := s.skipIfRefused(path, cameFromGit, func() []byte { return data }); refused || err != nil {
+func (s *stream) putWhole(path string, mode uint32, data []byte, from source) (err error) {
+	if refused, err := s.skipIfRefused(path, from, func() []byte { return data }); refused || err != nil {
 		return err
 	}
 	mark := s.put(path, mode)
@@ -262,18 +221,23 @@ func (s *stream) putWhole(path string, mode uint32, data []byte, cameFromGit boo
 		return nil
 	}
 	if gitMode(mode) != linkMode {
-		data, err = s.blobOf(path, data, cameFromGit)
+		data, err = s.blobFrom(path, data, from)
 	}
 	s.writeBlob(mark, int64(len(data)), bytes.NewReader(data))
 	return err
 }
 
 // skipIfRefused leaves out a file of an agent's that would keep the branch from being pushed, and reports whether it did.
-func (s *stream) skipIfRefused(path string, cameFromGit bool, content func() []byte) (bool, error) {
-	if cameFromGit || !isInspected(path) || s.submodules.inTheWayOf(path) {
+func (s *stream) skipIfRefused(path string, from source, content func() []byte) (bool, error) {
+	if from.imported.tookFromGit(path) || !isInspected(path) || s.submodules.inTheWayOf(path) {
 		return false, nil
 	}
 	refused, err := s.repo.refuses(path, content())
+	if refused && err == nil {
+		var came origin
+		came, err = s.originOf(path, content(), from)
+		refused = came != fromGit
+	}
 	if refused {
 		s.report.Skipped, s.changes = append(s.report.Skipped, api.QuotePath(path)), append(s.changes, treeChange{path: path})
 	}

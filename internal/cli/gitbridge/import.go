@@ -195,9 +195,6 @@ func (i *importer) header(bases []string, theirs tree, p *plan) (*api.ImportHead
 		space = i.privateSpace()
 	}
 	n, err := i.newNote(bases)
-	if err == nil {
-		n.Verbatim, err = i.findVerbatim(theirs, p)
-	}
 	if err != nil {
 		return nil, err
 	}

@@ -62,8 +62,8 @@ func (s *stream) splice(path string, change *api.FileChange) (file *mergedFile, 
 }
 
 // putSpliced adds a merged file to the commit under way.
-func (s *stream) putSpliced(path string, file *mergedFile) error {
-	if refused, err := s.skipIfRefused(path, s.imported.tookFromGit(path), file.content.Bytes); refused || err != nil {
+func (s *stream) putSpliced(path string, file *mergedFile, from source) error {
+	if refused, err := s.skipIfRefused(path, from, file.content.Bytes); refused || err != nil {
 		return err
 	}
 	mark := s.put(path, file.mode)
@@ -77,7 +77,7 @@ func (s *stream) putSpliced(path string, file *mergedFile) error {
 	how, err := s.attributes.treatment(path)
 	if err == nil && how != asItIs {
 		var blob []byte
-		if blob, err = s.blobOf(path, content.Bytes(), s.imported.tookFromGit(path)); int64(len(blob)) != content.Len() || how == asLFS {
+		if blob, err = s.blobFrom(path, content.Bytes(), from); int64(len(blob)) != content.Len() || how == asLFS {
 			content, s.merged.bytes = rope.New(blob), s.merged.bytes+len(blob)
 		}
 	}

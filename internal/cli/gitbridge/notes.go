@@ -30,8 +30,6 @@ type note struct {
 	Export string `json:"export,omitempty"`
 	// Local are the paths that the import wrote with the workspace's own content, where git stores another.
 	Local []string `json:"local,omitempty"`
-	// Verbatim has the fingerprints of the blobs that "git add" would store otherwise. Unlike versions, they outlast a restore.
-	Verbatim []byte `json:"verbatim,omitempty"`
 	// Tenant is set if some of Needs are known only to that tenant.
 	Tenant string `json:"tenant,omitempty"`
 

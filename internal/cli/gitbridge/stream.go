@@ -36,7 +36,7 @@ type stream struct {
 	commits bytes.Buffer // that wait for the merged files' blobs
 	cleaner
 	submodules submodules
-	recalled   bool // see recallRestored
+	sourcing
 
 	pending
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cli/backup"
+	"github.com/branchyard/branchyard/internal/cli/gitbridge"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
@@ -32,7 +33,8 @@ while the cluster serves. History, receipts, tokens and secrets are not saved. F
 			}
 			defer file.Cleanup() //nolint:errcheck // only a temporary file is at stake
 			meter := cli.NewProgress()
-			summary, err := backup.Write(c.Context(), c.Cluster, file, func(s backup.Summary) { meter.Show("saving: %d files", s.Files) })
+			progress := func(s backup.Summary) { meter.Show("saving: %d files", s.Files) }
+			summary, err := backup.Write(c.Context(), c.Cluster, file, gitbridge.RestoredNotes, progress)
 			meter.End()
 			if err != nil {
 				return err

@@ -8,6 +8,8 @@ const (
 	GitImports = "git-import/"
 	// GitSubmodules is followed by a submodule's path.
 	GitSubmodules = "git-submodule/"
+	// GitRestored is followed by a number. These keys come with a backup, and are about the whole workspace.
+	GitRestored = "git-restored/"
 )
 
 // GitTrailer comes before the revision in the message of a commit that imported one.
@@ -18,6 +20,9 @@ func GitNotePath(key string) (path string, isNote bool) {
 	if rest, isImport := strings.CutPrefix(key, GitImports); isImport {
 		_, path, _ = strings.Cut(rest, "/")
 		return path, true
+	}
+	if strings.HasPrefix(key, GitRestored) {
+		return "", true
 	}
 	return strings.CutPrefix(key, GitSubmodules)
 }
