@@ -18,6 +18,8 @@ type History interface {
 	Sides(version uint64, path string) (before, after Side, err error)
 	// SetMessage gives the run its commit message, unless its caller gave one.
 	SetMessage(message string) error
+	// SetAuthor gives the run its author, as "Name <address>", or with "" takes that back.
+	SetAuthor(author string) error
 }
 
 // Uncommitted stands for the branch's own changes, which come after every version.
@@ -31,6 +33,8 @@ type Commit struct {
 	Version              uint64
 	UnixNs               int64
 	Run, Tenant, Message string
+	// Author is "Name <address>", if the agent named one.
+	Author string
 }
 
 // Side is a file or link on one side of a change.
@@ -63,14 +67,14 @@ func (c *Client) Log(newest uint64, limit int, paths []string) ([]Commit, uint64
 	for _, path := range paths {
 		arguments = append(arguments, []byte(path))
 	}
-	f, err := c.call(1, "log", arguments...)
+	f, err := c.call(1, "log_authors", arguments...)
 	if len(f) == 0 {
 		return nil, 0, err
 	}
 	next := uint64(number(f[0]))
 	var commits []Commit
-	for f = f[1:]; len(f) >= 5; f = f[5:] {
-		commits = append(commits, Commit{uint64(number(f[0])), number(f[1]), string(f[2]), string(f[3]), string(f[4])})
+	for f = f[1:]; len(f) >= 6; f = f[6:] {
+		commits = append(commits, Commit{uint64(number(f[0])), number(f[1]), string(f[2]), string(f[3]), string(f[4]), string(f[5])})
 	}
 	return commits, next, nil
 }
@@ -91,3 +95,6 @@ func (c *Client) Sides(version uint64, path string) (before, after Side, err err
 
 // SetMessage implements History.
 func (c *Client) SetMessage(message string) error { return c.do("describe", []byte(message)) }
+
+// SetAuthor implements History.
+func (c *Client) SetAuthor(author string) error { return c.do("author", []byte(author)) }

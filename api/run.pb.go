@@ -542,6 +542,8 @@ type Receipt struct {
 	Operators bool `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
 	// It looked at the history, as git does in a run. Only the files that it named there were validated.
 	ReadHistory bool `protobuf:"varint,61,opt,name=read_history,json=readHistory,proto3" json:"read_history,omitempty"`
+	// "Name <address>", as the agent's git commit gave it. Only the tenant vouches for it.
+	Author string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
 	// The durable queue saved its own state. Lists of runs and of commits leave such a run out.
 	Bookkeeping   bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -800,6 +802,13 @@ func (x *Receipt) GetReadHistory() bool {
 		return x.ReadHistory
 	}
 	return false
+}
+
+func (x *Receipt) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 func (x *Receipt) GetBookkeeping() bool {
@@ -1187,7 +1196,7 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\x10KIND_CONTEXT_PUT\x10\x03\x12\x17\n" +
 	"\x13KIND_CONTEXT_DELETE\x10\x04\x12\x15\n" +
 	"\x11KIND_MESSAGE_SEND\x10\x05\x12\x18\n" +
-	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xd5\a\n" +
+	"\x14KIND_MESSAGE_RECEIVE\x10\x06\"\xed\a\n" +
 	"\aReceipt\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1223,7 +1232,8 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12!\n" +
-	"\fread_history\x18= \x01(\bR\vreadHistory\x12 \n" +
+	"\fread_history\x18= \x01(\bR\vreadHistory\x12\x16\n" +
+	"\x06author\x18n \x01(\tR\x06author\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"\x9b\x01\n" +
 	"\bConflict\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +

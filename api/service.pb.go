@@ -2538,8 +2538,10 @@ type Commit struct {
 	// There are more than 5,000. Diff lists them all.
 	ChangesOmitted bool   `protobuf:"varint,7,opt,name=changes_omitted,json=changesOmitted,proto3" json:"changes_omitted,omitempty"`
 	Hash           []byte `protobuf:"bytes,8,opt,name=hash,proto3" json:"hash,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in the receipt.
+	Author        string `protobuf:"bytes,110,opt,name=author,proto3" json:"author,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -2626,6 +2628,13 @@ func (x *Commit) GetHash() []byte {
 		return x.Hash
 	}
 	return nil
+}
+
+func (x *Commit) GetAuthor() string {
+	if x != nil {
+		return x.Author
+	}
+	return ""
 }
 
 type Change struct {
@@ -2938,7 +2947,9 @@ type DiffRequest struct {
 	// Only this file, or those under this directory.
 	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// Of kept changes, first give those to context keys, counters and mailboxes.
-	Values        bool `protobuf:"varint,4,opt,name=values,proto3" json:"values,omitempty"`
+	Values bool `protobuf:"varint,4,opt,name=values,proto3" json:"values,omitempty"`
+	// Follow each file that has data_omitted with its data, in parts.
+	Whole         bool `protobuf:"varint,5,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3001,6 +3012,13 @@ func (x *DiffRequest) GetValues() bool {
 	return false
 }
 
+func (x *DiffRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
 // FileDiff is one changed file. A side on which it does not exist is unset.
 type FileDiff struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3010,7 +3028,9 @@ type FileDiff struct {
 	// A side is over 8 MiB, so neither has data.
 	DataOmitted bool `protobuf:"varint,4,opt,name=data_omitted,json=dataOmitted,proto3" json:"data_omitted,omitempty"`
 	// Set, in place of all the rest, for a kept change that is not a file's.
-	Value         *Change `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	Value *Change `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
+	// Set, in place of all the rest, for the next bytes of the last file: all of before, and then all of after.
+	Part          []byte `protobuf:"bytes,6,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3076,6 +3096,13 @@ func (x *FileDiff) GetDataOmitted() bool {
 func (x *FileDiff) GetValue() *Change {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *FileDiff) GetPart() []byte {
+	if x != nil {
+		return x.Part
 	}
 	return nil
 }
@@ -5097,7 +5124,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\awritten\x18\x02 \x01(\x04R\awritten\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\x04R\tunchanged\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\xed\x01\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\x85\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -5106,7 +5133,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\aunix_ns\x18\x05 \x01(\x03R\x06unixNs\x12/\n" +
 	"\achanges\x18\x06 \x03(\v2\x15.branchyard.v1.ChangeR\achanges\x12'\n" +
 	"\x0fchanges_omitted\x18\a \x01(\bR\x0echangesOmitted\x12\x12\n" +
-	"\x04hash\x18\b \x01(\fR\x04hash\"\x8f\x01\n" +
+	"\x04hash\x18\b \x01(\fR\x04hash\x12\x16\n" +
+	"\x06author\x18n \x01(\tR\x06author\"\x8f\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -5135,18 +5163,20 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\fWatchRequest\x12\x19\n" +
 	"\x05after\x18\x01 \x01(\x04H\x00R\x05after\x88\x01\x01\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04pathB\b\n" +
-	"\x06_after\"c\n" +
+	"\x06_after\"y\n" +
 	"\vDiffRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x16\n" +
-	"\x06values\x18\x04 \x01(\bR\x06values\"\xc6\x01\n" +
+	"\x06values\x18\x04 \x01(\bR\x06values\x12\x14\n" +
+	"\x05whole\x18\x05 \x01(\bR\x05whole\"\xda\x01\n" +
 	"\bFileDiff\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12+\n" +
 	"\x06before\x18\x02 \x01(\v2\x13.branchyard.v1.FileR\x06before\x12)\n" +
 	"\x05after\x18\x03 \x01(\v2\x13.branchyard.v1.FileR\x05after\x12!\n" +
 	"\fdata_omitted\x18\x04 \x01(\bR\vdataOmitted\x12+\n" +
-	"\x05value\x18\x05 \x01(\v2\x15.branchyard.v1.ChangeR\x05value\"R\n" +
+	"\x05value\x18\x05 \x01(\v2\x15.branchyard.v1.ChangeR\x05value\x12\x12\n" +
+	"\x04part\x18\x06 \x01(\fR\x04part\"R\n" +
 	"\rReplayRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x12\x17\n" +

@@ -135,21 +135,6 @@ func (c *Client) Watch(ctx context.Context, path string, after *uint64, visit fu
 	})
 }
 
-// Diff hands visit each file that a run or a version changed, sorted by path.
-func (c *Client) Diff(ctx context.Context, request *api.DiffRequest, visit func(*api.FileDiff) error) error {
-	r, visited := &retrier{client: c}, 0
-	return r.do(ctx, func(s service) error {
-		received := 0
-		return receive(ctx, r, s, service.Diff, request, func(diff *api.FileDiff) error {
-			if received++; received <= visited {
-				return nil
-			}
-			visited++
-			return visit(diff)
-		})
-	})
-}
-
 // Replay hands visit, once each and in order, what the versions above after and up to last did to files.
 func (c *Client) Replay(ctx context.Context, after, last uint64, visit func(*api.FileChange) error) error {
 	return c.ReplayWith(ctx, &api.ReplayRequest{After: after, Last: last}, visit)

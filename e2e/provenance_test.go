@@ -58,16 +58,20 @@ func TestARestoreKeepsWhichFilesCameFromGit(t *testing.T) {
 }
 
 func TestARestoreKeepsTheBlobsThatEachReleaseImported(t *testing.T) {
-	onEachRelease(t, func(t *testing.T, c, old *cluster) {
-		repo := old.importUnclean()
-		// Its own backup does not say which files are an agent's. Only the imported revisions can.
-		fromOld := c.restoredFrom(old)
-		fromOld.exportsVerbatim(repo, "git.bat git.png")
-		fromOld.exportsVerbatim(t.TempDir(), "git.bat git.png run.bat run.png")
-		fromOld.ok("down")
+	t.Parallel()
+	for release := range releases {
+		t.Run(release, func(t *testing.T) {
+			c, old := upRelease(t, release, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
+			repo := old.importUnclean()
+			// Its own backup does not say which files are an agent's. Only the imported revisions can.
+			fromOld := c.restoredFrom(old)
+			fromOld.exportsVerbatim(repo, "git.bat git.png")
+			fromOld.exportsVerbatim(t.TempDir(), "git.bat git.png run.bat run.png")
+			fromOld.ok("down")
 
-		c.ok("up")
-		c.exportsVerbatim(t.TempDir(), "git.bat git.png")
-		c.restoredFrom(c).exportsVerbatim(t.TempDir(), "git.bat git.png")
-	}, "--sequencers", "1", "--stores", "1", "--gateways", "1", "--workers", "1")
+			c.ok("up")
+			c.exportsVerbatim(t.TempDir(), "git.bat git.png")
+			c.restoredFrom(c).exportsVerbatim(t.TempDir(), "git.bat git.png")
+		})
+	}
 }

@@ -76,6 +76,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [starting-the-command-line](starting-the-command-line.md) | Why do client commands run before `main`? |
 | [git-in-a-run](git-in-a-run.md) | How does `git status` work without reading every file? |
 | [a-check-starts-as-ci](a-check-starts-as-ci.md) | What does git show a check, and what does a revision mean? |
+| [changes-for-a-git-host](changes-for-a-git-host.md) | How do authors, binary files and kept changes reach a review? |
 | [git-patterns](git-patterns.md) | How do ignore files and policies match exactly as in git? |
 | **Merging** | |
 | [edits-are-splices](edits-are-splices.md) | How is an edit logged and rebased? |

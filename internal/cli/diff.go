@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/patch"
@@ -13,15 +15,24 @@ import (
 
 func newDiff() *cobra.Command {
 	request := &api.DiffRequest{Values: true}
-	var namesOnly bool
+	var namesOnly, binary bool
 	command := &cobra.Command{
-		Use:     "diff (ID | --version V)",
-		Short:   "Show what a run committed, or the changes that it kept",
-		Example: "  branchyard diff fix-parser\n  branchyard diff --version 12 --names",
+		Use:   "diff (ID | --version V)",
+		Short: "Show what a run committed, or the changes that it kept",
+		Long: `Show what a run committed, or the changes that it kept. In a file or a pipe the result is a patch that
+git apply takes, binary and large files included.`,
+		Example: "  branchyard diff fix-parser\n  branchyard diff fix-parser | git apply\n  branchyard diff --version 12 --names",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
 			if request.Id = c.arg(0); (request.Id == "") == (request.Version == 0) {
 				return UsageError("name one run, or give --version")
+			}
+			if !c.Flags().Changed("binary") {
+				binary = !WantsJSON(c.Command) && !term.IsTerminal(int(os.Stdout.Fd()))
+			}
+			write := patch.Write
+			if request.Whole = binary && !namesOnly; request.Whole {
+				write = patch.WriteWhole
 			}
 			out := bufio.NewWriter(c.OutOrStdout())
 			files, values := []map[string]any{}, []map[string]any{}
@@ -35,14 +46,14 @@ func newDiff() *cobra.Command {
 					file := map[string]any{"path": diff.Path, "kind": patch.Kind(diff)}
 					if !namesOnly {
 						var text bytes.Buffer
-						patch.Write(&text, diff)
+						write(&text, diff)
 						withContent(file, "patch", text.Bytes())
 					}
 					files = append(files, file)
 				case namesOnly:
 					fmt.Fprintf(out, "%-6s %s\n", patch.Kind(diff), Inert(diff.Path))
 				default:
-					patch.Write(out, diff)
+					write(out, diff)
 				}
 				return nil
 			})
@@ -57,5 +68,6 @@ func newDiff() *cobra.Command {
 	}
 	command.Flags().Uint64Var(&request.Version, "version", 0, "show this commit")
 	command.Flags().BoolVar(&namesOnly, "names", false, "list only the changed paths")
+	command.Flags().BoolVar(&binary, "binary", false, "include binary and large files (the default, but for a terminal or --json)")
 	return command
 }

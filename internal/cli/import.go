@@ -36,8 +36,8 @@ From a folder inside a repository it leaves out what git ignores.`,
 				return UsageError("--delete is for folders: a revision's deletions are always imported")
 			case fromGit:
 				result, err = gitbridge.Import(c.Context(), c.Cluster, c.Operands[0], options)
-			case options.Revision != "" || options.Base != "":
-				return UsageError("--rev and --base need the top of a git repository")
+			case options.Revision != "" || options.Base != "" || options.MergeLines:
+				return UsageError("--rev, --base and --merge-lines need the top of a git repository")
 			default:
 				result, err = importFolder(c, options.ImportOptions, asFolder)
 			}
@@ -56,6 +56,7 @@ From a folder inside a repository it leaves out what git ignores.`,
 	flags.StringVarP(&options.Message, "message", "m", "", "the commit message")
 	flags.StringVar(&options.Revision, "rev", "", "the git revision to import (default HEAD)")
 	flags.StringVar(&options.Base, "base", "", "merge from this git revision, in place of the merge base")
+	flags.BoolVar(&options.MergeLines, "merge-lines", false, "merge files that have no rule line by line, as git would")
 	flags.BoolVar(&asFolder, "no-git", false, "import a git repository's working files, tracked, untracked or ignored")
 	return command
 }

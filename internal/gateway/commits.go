@@ -76,7 +76,7 @@ func publicCommit(who *caller, end *pb.End, changes []*api.Change) *api.Commit {
 		Changes: changes[:shown], ChangesOmitted: shown < len(changes),
 	}
 	if who.owns(receipt.Tenant) || len(changes) > 0 {
-		commit.Message = receipt.Message
+		commit.Message, commit.Author = receipt.Message, receipt.Author
 	}
 	return commit
 }

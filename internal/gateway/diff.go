@@ -17,8 +17,8 @@ const (
 	diffGroup   = 256 // paths looked up at once
 )
 
-func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *connect.ServerStream[api.FileDiff]) error {
-	who := callerOf(ctx)
+func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, to *connect.ServerStream[api.FileDiff]) error {
+	who, stream := callerOf(ctx), diffStream{to, request.Whole}
 	transfers := &g.quotas.of(who.tenant).transfers
 	if err := transfers.enter(); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (g *gateway) Diff(ctx context.Context, request *api.DiffRequest, stream *co
 	return nil
 }
 
-func diffFiles(ctx context.Context, before, after storeclient.Snapshot, files []changedFile, stream *connect.ServerStream[api.FileDiff]) error {
+func diffFiles(ctx context.Context, before, after storeclient.Snapshot, files []changedFile, stream diffStream) error {
 	paths := make([]string, len(files))
 	for i, file := range files {
 		paths[i] = file.path
@@ -86,6 +86,14 @@ func diffFiles(ctx context.Context, before, after storeclient.Snapshot, files []
 			return err
 		}
 		if err := stream.Send(diff); err != nil {
+			return err
+		} else if !stream.whole || !diff.DataOmitted {
+			continue
+		}
+		if err := stream.sendStored(ctx, before, path, old[i]); err != nil {
+			return err
+		}
+		if err := stream.sendStored(ctx, after, path, current[i]); err != nil {
 			return err
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/rope"
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
@@ -30,7 +28,7 @@ func (g *gateway) tenantOf(who *caller, spec *api.RunSpec) (string, error) {
 }
 
 // diffKept compares the changes that a run kept with the snapshot that it made them on.
-func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, values bool, stream *connect.ServerStream[api.FileDiff]) error {
+func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within string, values bool, stream diffStream) error {
 	if end.Collected && end.Receipt.ChangesKept {
 		return storeclient.ErrCollected
 	} else if end.KeptChanges == nil {
@@ -66,6 +64,9 @@ func (g *gateway) diffKept(ctx context.Context, who *caller, end *pb.End, within
 			var diff *api.FileDiff
 			if diff, err = diffMutation(ctx, fork, old[i], group[i]); err == nil {
 				err = stream.Send(diff)
+			}
+			if err == nil && stream.whole && diff.DataOmitted {
+				err = stream.sendKept(ctx, fork, old[i], group[i])
 			}
 		}
 		if err != nil {

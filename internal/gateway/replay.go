@@ -69,7 +69,8 @@ func (g *gateway) startSteps(ctx context.Context, who *caller, end *pb.End, forG
 		next := &step{at: g.stores.At(who.tenant, end.Commit.Version), files: left[:count], ready: make(chan struct{})}
 		if left = left[count:]; len(left) == 0 {
 			next.commit = publicCommit(who, end, nil)
-			next.commit.Message = end.Receipt.Message // which is for whoever may see a change
+			// These are for whoever may see a change.
+			next.commit.Message, next.commit.Author = end.Receipt.Message, end.Receipt.Author
 		}
 		select {
 		case steps <- next:

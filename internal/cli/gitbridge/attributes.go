@@ -37,12 +37,14 @@ type attributes struct {
 	scratch string
 	git     *dialogue
 	known   map[string]treatment
+	// ownMerge has those of the known paths that git does not merge as text.
+	ownMerge map[string]bool
 	// lastAsked is the path that git was last asked about.
 	lastAsked string
 }
 
 func newAttributes(ctx context.Context) *attributes {
-	return &attributes{ctx: ctx, files: map[string][]byte{}, unwritten: map[string]bool{}}
+	return &attributes{ctx: ctx, files: map[string][]byte{}, unwritten: map[string]bool{}, ownMerge: map[string]bool{}}
 }
 
 func isAttributes(name string) bool {
@@ -101,7 +103,7 @@ func (a *attributes) start() (err error) {
 	if clear(a.unwritten); a.git != nil {
 		return nil
 	}
-	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false", "check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol")
+	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false", "check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol", "merge")
 	if err == nil {
 		a.git, a.known = git, map[string]treatment{}
 	}
@@ -115,6 +117,12 @@ func (a *attributes) treatment(name string) (treatment, error) {
 		}
 	}
 	return a.known[name], nil
+}
+
+// mergesAsText is false for a file that is marked as binary, or that has a merge driver.
+func (a *attributes) mergesAsText(name string) (bool, error) {
+	_, err := a.treatment(name)
+	return !a.ownMerge[name], err
 }
 
 // learn asks git for the treatments of some paths, without waiting for each.
@@ -131,7 +139,7 @@ func (a *attributes) learn(names ...string) error {
 	git := a.git
 	go func() { _, _ = io.WriteString(git.in, strings.Join(names, "\x00")+"\x00") }() // if git has gone, the read fails too
 	for _, name := range names {
-		var answer [12]string // for each attribute: the path, its name and its value
+		var answer [15]string // for each attribute: the path, its name and its value
 		for n := range answer {
 			word, err := git.out.ReadString(0)
 			if err != nil {
@@ -140,6 +148,10 @@ func (a *attributes) learn(names ...string) error {
 			answer[n] = strings.TrimSuffix(word, "\x00")
 		}
 		a.known[name] = treatmentOf(answer[2], answer[5], answer[8], answer[11])
+		delete(a.ownMerge, name)
+		if driver := answer[14]; driver != "unspecified" && driver != "set" && driver != "text" {
+			a.ownMerge[name] = true
+		}
 	}
 	return nil
 }

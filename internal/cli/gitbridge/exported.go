@@ -189,7 +189,17 @@ func (v *verifier) sameTree(e *export) (bool, error) {
 	for n, path := range paths {
 		ids[n] = entries[path].id
 	}
-	err := v.objects.readAll(ids, func(n int, blob []byte, err error) error {
+	err := repo.prefetch([]string{e.id}, func() map[string]bool {
+		wanted := map[string]bool{}
+		for _, id := range ids {
+			wanted[id] = true
+		}
+		return wanted
+	})
+	if err != nil {
+		return false, err
+	}
+	err = v.objects.readAll(ids, func(n int, blob []byte, err error) error {
 		if err == nil {
 			err = v.compare(e, paths[n], files[paths[n]], blob)
 		}

@@ -28,7 +28,7 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 			progress(change.Version, last)
 		}
 		commit := change.Commit
-		message := fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run), commit.Tenant, commit.Run)
+		message := messageOf(commit)
 		if s.stale {
 			return s.writeSnapshot(commit, message)
 		}
@@ -39,6 +39,11 @@ func (s *stream) writeHistory(after, last uint64, progress func(version, last ui
 		}
 		return s.writeCommit(commit, message, false)
 	})
+}
+
+func messageOf(commit *api.Commit) string {
+	text := cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
+	return fmt.Sprintf("%s\n\nBranchyard-Tenant: %s\nBranchyard-Run: %s\n", text, commit.Tenant, commit.Run)
 }
 
 // apply adds a change to the commit under way.
@@ -159,6 +164,9 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	}
 	s.attributes.close()
 	s.attributes = attributes
+	if err := attributes.learn(slices.DeleteFunc(slices.Sorted(maps.Keys(files)), isForbiddenFile)...); err != nil {
+		return err
+	}
 	imported, err := readNotes(s.ctx, s.Client, commit.Version, "")
 	if err == nil {
 		err = s.applyAllNotes(commit.Version, imported)
@@ -179,6 +187,8 @@ func (s *stream) writeSnapshot(commit *api.Commit, message string) error {
 	}
 	return s.writeCommit(commit, message, true)
 }
+
+func isForbiddenFile(path string) bool { return forbidden(path, false) }
 
 // newestOf returns those of some revisions that the repository has, and that no other of them descends from.
 func (s *stream) newestOf(revisions []string) ([]string, error) {

@@ -31,6 +31,8 @@ type ImportOptions struct {
 	Revision string
 	// Base is the revision that the workspace already has. It defaults to the merge base.
 	Base string
+	// MergeLines merges the files that have no rule line by line, as git would.
+	MergeLines bool
 }
 
 // An importer merges one revision into one version of the workspace. Its paths start at the prefix.
@@ -105,11 +107,14 @@ func (i *importer) run(cluster *client.Client) (report *client.ImportReport, rac
 	if err := errors.Join(baseErr, err); err != nil {
 		return nil, false, err
 	}
+	if err := i.prefetchMerge(bases, base, theirs); err != nil {
+		return nil, false, err
+	}
 	p, err := i.mergeTrees(bases, base, theirs)
 	if err != nil {
 		return nil, false, err
 	}
-	header, err := i.header(bases, theirs, p)
+	header, err := i.header(bases, p)
 	if err != nil {
 		return nil, false, err
 	}
@@ -175,7 +180,7 @@ func (i *importer) checkReadable(path string) error {
 }
 
 // header has the conflicts of a plan, or else the context keys that land with its files.
-func (i *importer) header(bases []string, theirs tree, p *plan) (*api.ImportHeader, error) {
+func (i *importer) header(bases []string, p *plan) (*api.ImportHeader, error) {
 	dir := i.options.Prefix
 	header := &api.ImportHeader{
 		Id: i.options.ID, Tenant: i.options.Tenant, Base: &i.head,

@@ -53,7 +53,7 @@ func open(ctx context.Context, dir string) (repository, error) {
 	}
 	r := repository{ctx: ctx, dir: dir}
 	probe := exec.CommandContext(ctx, "git", "-C", dir, "rev-parse", "--show-object-format")
-	probe.Env = r.environment("GIT_CONFIG_GLOBAL", "GIT_CONFIG_SYSTEM", "GIT_CONFIG_NOSYSTEM")
+	probe.Env = r.environment("GIT_CONFIG_")
 	format, err := r.output(probe, "rev-parse")
 	r.sha256 = format == "sha256"
 	return r, err
@@ -76,11 +76,12 @@ func realPath(dir string) (string, error) {
 	return filepath.EvalSymlinks(dir)
 }
 
-// environment returns the caller's, without the GIT_* variables that are not kept. Git may not look for a repository above r.dir.
+// environment returns the caller's, without the GIT_* variables but those that start with a kept prefix.
+// Git may not look for a repository above r.dir.
 func (r repository) environment(kept ...string) []string {
 	return append(slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		name, _, _ := strings.Cut(variable, "=")
-		return strings.HasPrefix(name, "GIT_") && !slices.Contains(kept, name)
+		isKept := slices.ContainsFunc(kept, func(prefix string) bool { return strings.HasPrefix(variable, prefix) })
+		return strings.HasPrefix(variable, "GIT_") && !isKept
 	}), "GIT_CEILING_DIRECTORIES="+filepath.Dir(r.dir))
 }
 

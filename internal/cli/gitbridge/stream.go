@@ -13,6 +13,7 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
 )
 
 // A stream feeds git fast-import.
@@ -120,22 +121,34 @@ func (s *stream) previous() string {
 	return s.parent
 }
 
-// writeCommit ends the commit under way. With fresh set, it has no files but those that were put.
+// writeCommit ends the commit under way as the export of a version.
 func (s *stream) writeCommit(commit *api.Commit, message string, fresh bool) error {
-	changes, err := s.buildWideDirs(s.changes, fresh)
-	parents := s.joined
-	if s.pending = (pending{changes: s.changes[:0]}); err != nil || len(changes)+len(parents) == 0 && !fresh {
-		return err
-	}
 	if view := viewOf(s.rules); view != "" {
 		message += viewTrailer + view + "\n"
 	} else { // an agent's message could otherwise supply one
 		message = strings.ReplaceAll(message, viewTrailer, strings.TrimSuffix(viewTrailer, ": ")+" ")
 	}
-	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", strings.ReplaceAll(message, "\x00", ""),
+	message = fmt.Sprintf("%s%s%s\n%s%d\n%s%x\n", message,
 		clusterTrailer, s.caller.Cluster, versionTrailer, commit.Version, hashTrailer, commit.Hash)
-	fmt.Fprintf(&s.commits, "commit %s\ncommitter %s <%[2]s%s> %d +0000\ndata %d\n%s\n",
-		s.scratchRef, commit.Tenant, committerDomain, time.Unix(0, commit.UnixNs).Unix(), len(message), message)
+	return s.endCommit(commit, message, fresh)
+}
+
+// endCommit ends the commit under way. With fresh set, it has no files but those that were put.
+// The tenant is the committer, and also the author unless the agent named one.
+func (s *stream) endCommit(commit *api.Commit, message string, fresh bool) error {
+	changes, err := s.buildWideDirs(s.changes, fresh)
+	parents := s.joined
+	if s.pending = (pending{changes: s.changes[:0]}); err != nil || len(changes)+len(parents) == 0 && !fresh {
+		return err
+	}
+	message = strings.ReplaceAll(message, "\x00", "")
+	when := time.Unix(0, commit.UnixNs).Unix()
+	fmt.Fprintf(&s.commits, "commit %s\n", s.scratchRef)
+	if limits.CheckAuthor(commit.Author) == nil {
+		fmt.Fprintf(&s.commits, "author %s %d +0000\n", commit.Author, when)
+	}
+	fmt.Fprintf(&s.commits, "committer %s <%[1]s%s> %d +0000\n", commit.Tenant, committerDomain, when)
+	fmt.Fprintf(&s.commits, "data %d\n%s\n", len(message), message)
 	if s.report.Commits++; s.report.Commits == 1 && s.parent != "" {
 		fmt.Fprintf(&s.commits, "from %s\n", s.parent)
 	}

@@ -54,6 +54,13 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 		return entry{mode, id}, nil
 	}
 	rule := i.rule(path)
+	if i.options.MergeLines && i.match(path).Rule.Kind == merge.None {
+		if asText, err := i.attributes.mergesAsText(path); err != nil {
+			return disputed, err
+		} else if asText {
+			rule.Kind = merge.Lines
+		}
+	}
 	if rule.Kind == merge.None {
 		return disputed, nil
 	}

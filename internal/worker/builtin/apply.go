@@ -40,7 +40,7 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	if err != nil {
 		return err
 	}
-	j.Message = end.Receipt.Message
+	j.Message, j.Author = end.Receipt.Message, end.Receipt.Author
 	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
 	then := j.Fork(kept.Fork)
 	defer then.Close()

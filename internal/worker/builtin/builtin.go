@@ -45,8 +45,8 @@ type Job struct {
 	Stdout io.Writer
 	// Borrow takes from the worker's memory until the attempt's agent is done.
 	Borrow func(bytes int64) error
-	// Message is set to the commit message that the changes came with.
-	Message string
+	// Message and Author are set to those that the changes came with.
+	Message, Author string
 }
 
 // Diverged is the error for changes that no longer fit the workspace.

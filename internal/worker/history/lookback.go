@@ -70,7 +70,9 @@ func (p Past) page(ctx context.Context, last uint64, limit int, paths []string) 
 			return commits, 0, err
 		}
 		if r := end.Receipt; touches {
-			commits = append(commits, agent.Commit{Version: end.Commit.Version, UnixNs: r.EndedUnixNs, Run: r.Id, Tenant: r.Tenant, Message: r.Message})
+			commits = append(commits, agent.Commit{
+				Version: end.Commit.Version, UnixNs: r.EndedUnixNs, Run: r.Id, Tenant: r.Tenant, Message: r.Message, Author: r.Author,
+			})
 		}
 	}
 	return commits, next, nil

@@ -16,6 +16,7 @@ import (
 // runAgent returns nil if the agent wants its changes to land, or has landed them.
 func (s *session) runAgent() error {
 	s.ownMessage.Store("")
+	s.author.Store("")
 	switch {
 	case s.script != nil:
 		s.stopAgent = func() {} // a script returns by itself once it has submitted

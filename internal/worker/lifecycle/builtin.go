@@ -19,7 +19,10 @@ func (s *session) runBuiltin() error {
 	}
 	switch {
 	case s.spec.Apply != nil:
-		defer func() { s.inheritedMessage = job.Message }()
+		defer func() {
+			s.inheritedMessage = job.Message
+			s.author.Store(job.Author)
+		}()
 		return job.Apply(s.ctx, s.spec.Apply)
 	case s.spec.Revert != nil:
 		job.Stdout = &masking{secrets: s.Output.secrets, to: &s.result} // it writes whole lines

@@ -20,9 +20,10 @@ var _ agent.History = checkoutSocket{}
 // newCheckoutSocket must be called before the check has changed anything.
 func (s *session) newCheckoutSocket() (Socket, error) {
 	checkout, err := branch.NewCheckout(s.branch)
+	receipt := s.newReceipt()
 	commit := agent.Commit{
 		Version: s.branch.Origin() + 1, UnixNs: s.host.Clock.Now().UnixNano(),
-		Run: s.spec.Id, Tenant: s.spec.Tenant, Message: s.newReceipt().Message,
+		Run: s.spec.Id, Tenant: s.spec.Tenant, Message: receipt.Message, Author: receipt.Author,
 	}
 	return checkoutSocket{checkSocket{openSocket{socket{s.branch, s}}}, checkout, commit}, err
 }
@@ -72,3 +73,6 @@ func (k checkoutSocket) Sides(version uint64, path string) (before, after agent.
 
 // SetMessage does nothing: a commit that a check makes for its own use does not describe the run.
 func (checkoutSocket) SetMessage(string) error { return nil }
+
+// SetAuthor does nothing, for the same reason.
+func (checkoutSocket) SetAuthor(string) error { return nil }

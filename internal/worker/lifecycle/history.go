@@ -51,3 +51,11 @@ func (k socket) SetMessage(message string) error {
 	k.session.ownMessage.Store(strings.ToValidUTF8(message, "\uFFFD"))
 	return nil
 }
+
+func (k socket) SetAuthor(author string) error {
+	if err := limits.CheckAuthor(author); err != nil && author != "" {
+		return err
+	}
+	k.session.author.Store(author)
+	return nil
+}

@@ -65,6 +65,7 @@ type Run struct {
 	borrowed int64 // from the worker's memory
 	// The message of the run whose changes this one applies.
 	inheritedMessage string
+	author           atomic.Value // the string that the agent gave, or that applied changes came with
 	ownMessage       atomic.Value // the string that the agent gave
 	readHistory      atomic.Bool
 }

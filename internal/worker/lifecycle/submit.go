@@ -156,7 +156,9 @@ func (r *Run) runBody(uploads []storeclient.Upload, data []byte) (*pb.Body, []st
 // newReceipt returns the part of a receipt that only the worker knows, whatever the outcome.
 func (r *Run) newReceipt() *api.Receipt {
 	own, _ := r.ownMessage.Load().(string)
+	author, _ := r.author.Load().(string)
 	return &api.Receipt{
+		Author:  r.Output.secrets.Mask(author),
 		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
 		Refreshes: r.refreshed,
 		WaitedUs:  uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),

@@ -23,9 +23,17 @@ func Kind(diff *api.FileDiff) string {
 	return "modify"
 }
 
-// Write writes one file's change in the form that `git apply` reads.
+// maxText is the size above which a file is not compared line by line.
+const maxText = 8 << 20
+
+// Write writes one file's change for a person to read. Of a binary or large file it says only that it differs.
 // A change to a value is a comment, which git passes over.
-func Write(out io.Writer, diff *api.FileDiff) {
+func Write(out io.Writer, diff *api.FileDiff) { write(out, diff, false) }
+
+// WriteWhole writes a change that has all its data in the form that `git apply` reads, whatever the file holds.
+func WriteWhole(out io.Writer, diff *api.FileDiff) { write(out, diff, true) }
+
+func write(out io.Writer, diff *api.FileDiff, whole bool) {
 	if value := diff.Value; value != nil {
 		if value.Kind == "counter_add" || value.Kind == "receive" {
 			fmt.Fprintf(out, "# %s %q %+d\n", value.Kind, value.Key, value.Amount)
@@ -36,8 +44,8 @@ func Write(out io.Writer, diff *api.FileDiff) {
 	}
 	if diff.Before != nil && diff.After != nil && (gitMode(diff.Before) == syscall.S_IFLNK) != (gitMode(diff.After) == syscall.S_IFLNK) {
 		// To git, a link and a file are never versions of one thing.
-		Write(out, &api.FileDiff{Path: diff.Path, Before: diff.Before, DataOmitted: diff.DataOmitted})
-		Write(out, &api.FileDiff{Path: diff.Path, After: diff.After, DataOmitted: diff.DataOmitted})
+		write(out, &api.FileDiff{Path: diff.Path, Before: diff.Before, DataOmitted: diff.DataOmitted}, whole)
+		write(out, &api.FileDiff{Path: diff.Path, After: diff.After, DataOmitted: diff.DataOmitted}, whole)
 		return
 	}
 	path, _ := api.UnquotePath(diff.Path) // the gateway quoted it
@@ -57,12 +65,16 @@ func Write(out io.Writer, diff *api.FileDiff) {
 	case diff.DataOmitted:
 		fmt.Fprintf(out, "Files %s and %s are too large to compare\n", before, after)
 	case bytes.Equal(oldData, newData):
-	case bytes.IndexByte(oldData, 0) >= 0 || bytes.IndexByte(newData, 0) >= 0:
-		fmt.Fprintf(out, "Binary files %s and %s differ\n", before, after)
-	default:
+	case isText(oldData) && isText(newData):
 		fmt.Fprint(out, merge.Unified(before, after, oldData, newData))
+	case whole:
+		writeBinary(out, diff)
+	default:
+		fmt.Fprintf(out, "Binary files %s and %s differ\n", before, after)
 	}
 }
+
+func isText(data []byte) bool { return len(data) <= maxText && bytes.IndexByte(data, 0) < 0 }
 
 func gitMode(file *api.File) uint32 {
 	mode := file.GetEntry().GetMode()

@@ -10,23 +10,9 @@ import (
 
 // The verbs of agent.History, for a Branch that implements it.
 func init() {
-	addVersionVerb("log", anyNumber, func(h agent.History, newest uint64, f fields) (fields, error) {
-		if len(f) == 0 {
-			return nil, invalid(errors.New("log takes a version, a limit and any paths"))
-		}
-		limit, err := natural(f[0])
-		if err != nil {
-			return nil, err
-		}
-		paths := make([]string, len(f)-1)
-		for i := range paths {
-			paths[i] = string(f[i+1])
-		}
-		commits, next, err := h.Log(newest, int(limit), paths)
-		return append(fields{decimal(int64(next))}, each(commits, func(c agent.Commit) fields {
-			return fields{decimal(int64(c.Version)), decimal(c.UnixNs), []byte(c.Run), []byte(c.Tenant), []byte(c.Message)}
-		})...), err
-	})
+	addLogVerb("log", 5)
+	addLogVerb("log_authors", 6)
+	addHistoryVerb("author", 1, func(h agent.History, f fields) (fields, error) { return nil, h.SetAuthor(string(f[0])) })
 	addVersionVerb("changed", 1, func(h agent.History, version uint64, _ fields) (fields, error) {
 		paths, err := h.Changed(version)
 		return each(paths, func(path string) fields { return fields{[]byte(path)} }), err
@@ -47,6 +33,29 @@ func init() {
 		return each([]agent.Side{before, after}, func(side agent.Side) fields {
 			return fields{decimal(int64(side.Mode)), decimal(side.Size), side.Data}
 		}), err
+	})
+}
+
+// addLogVerb adds a verb that gives so many fields of each commit.
+func addLogVerb(name string, width int) {
+	addVersionVerb(name, anyNumber, func(h agent.History, newest uint64, f fields) (fields, error) {
+		if len(f) == 0 {
+			return nil, invalid(errors.New("log takes a version, a limit and any paths"))
+		}
+		limit, err := natural(f[0])
+		if err != nil {
+			return nil, err
+		}
+		paths := make([]string, len(f)-1)
+		for i := range paths {
+			paths[i] = string(f[i+1])
+		}
+		commits, next, err := h.Log(newest, int(limit), paths)
+		return append(fields{decimal(int64(next))}, each(commits, func(c agent.Commit) fields {
+			return fields{
+				decimal(int64(c.Version)), decimal(c.UnixNs), []byte(c.Run), []byte(c.Tenant), []byte(c.Message), []byte(c.Author),
+			}[:width]
+		})...), err
 	})
 }
 

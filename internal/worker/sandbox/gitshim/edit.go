@@ -100,11 +100,11 @@ func (e *edit) build(named []string, cleans bool) (dir string, err error) {
 		return "", err
 	}
 	for count := range len(l.Commits) + 1 {
-		message := messageOf(base)
+		message, author := messageOf(base), base.Author
 		if count > 0 {
-			message = string(l.Commits[count-1].Message)
+			message, author = string(l.Commits[count-1].Message), l.Commits[count-1].Author
 		}
-		if err := e.commit(e.filesAfter(count, nil), message); err != nil {
+		if err := e.commit(e.filesAfter(count, nil), message, author); err != nil {
 			return "", err
 		}
 	}
@@ -193,7 +193,7 @@ func (e *edit) differences(files tree, commits int) tree {
 
 // takeOver does what git did in the throwaway repository.
 func (e *edit) takeOver(dir string) error {
-	l, message := e.local, e.local.message()
+	l, message, author := e.local, e.local.message(), e.local.author()
 	if head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD"); head != "refs/heads/"+l.branch() { // it fails if there is no branch
 		return unsupported("Leaving the branch " + l.branch())
 	}
@@ -208,6 +208,11 @@ func (e *edit) takeOver(dir string) error {
 	if err := e.writeBack(dir); err != nil {
 		return err
 	}
+	if l.author() != author {
+		if err := l.history.SetAuthor(l.author()); err != nil {
+			return err
+		}
+	}
 	if l.message() != message {
 		if err := l.SetMessage(l.message()); err != nil {
 			return err
@@ -217,12 +222,16 @@ func (e *edit) takeOver(dir string) error {
 }
 
 func (e *edit) readCommits() (commits []localCommit, err error) {
-	log, err := e.prepare(e.root, "log", "--reverse", "-z", "--format=%H %B")
+	log, err := e.prepare(e.root, "log", "--reverse", "-z", "--format=%H %an <%ae>%n%B")
 	if err != nil {
 		return nil, err
 	}
 	for i, record := range strings.Split(strings.TrimSuffix(log, "\x00"), "\x00") {
-		hash, message, _ := strings.Cut(record, " ")
+		header, message, _ := strings.Cut(record, "\n")
+		hash, author, _ := strings.Cut(header, " ")
+		if author == defaultAuthor {
+			author = ""
+		}
 		if i == 0 && hash != e.base {
 			return nil, errors.New("a commit that has landed cannot be amended: make a new one")
 		} else if i == 0 {
@@ -235,12 +244,12 @@ func (e *edit) readCommits() (commits []localCommit, err error) {
 		if err != nil {
 			return nil, err
 		}
-		commit := localCommit{newID(), []byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
+		commit := localCommit{newID(), author, []byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
 		if i <= len(e.local.Commits) {
 			old := e.local.Commits[i-1]
 			commit.UnixNs = old.UnixNs
 			sameParent := i == 1 || commits[i-2].ID == e.local.Commits[i-2].ID
-			if sameParent && bytes.Equal(commit.Message, old.Message) && len(e.differences(files, i)) == 0 {
+			if sameParent && author == old.Author && bytes.Equal(commit.Message, old.Message) && len(e.differences(files, i)) == 0 {
 				commit.ID = old.ID
 			}
 		}

@@ -1,6 +1,7 @@
 package gitshim
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ type saved struct {
 type localCommit struct {
 	// ID is never used again, unlike the version, which an amended commit or one that has landed since may take.
 	ID      string
+	Author  string // "" if the agent named none
 	Message []byte
 	UnixNs  int64
 	Files   tree // those that are not original
@@ -175,11 +177,27 @@ func (l *local) save() error {
 	return renameio.WriteFile(localFile, data, 0o600)
 }
 
-// message is the run's: those of all its commits, oldest first.
+// authors returns those that the commits name, in order of their first.
+func (l *local) authors() (authors []string) {
+	for _, commit := range l.Commits {
+		if commit.Author != "" && !slices.Contains(authors, commit.Author) {
+			authors = append(authors, commit.Author)
+		}
+	}
+	return authors
+}
+
+// author is the run's.
+func (l *local) author() string { return cmp.Or(l.authors()...) }
+
+// message is the run's: those of all its commits, oldest first, and then any further authors.
 func (l *local) message() string {
 	var messages []string
 	for _, commit := range l.Commits {
 		messages = append(messages, string(commit.Message))
+	}
+	if authors := l.authors(); len(authors) > 1 {
+		messages = append(messages, "Co-authored-by: "+strings.Join(authors[1:], "\nCo-authored-by: "))
 	}
 	return strings.Join(messages, "\n\n")
 }
@@ -212,7 +230,8 @@ func (l *local) Log(newest uint64, limit int, paths []string) (commits []agent.C
 		if len(paths) == 0 || slices.ContainsFunc(l.changedBy(number), arguments{paths: paths}.mayMatch) {
 			commit := l.Commits[number-1]
 			commits = append(commits, agent.Commit{
-				Version: version, UnixNs: commit.UnixNs, Message: string(commit.Message), Run: os.Getenv(agent.RunVariable), Tenant: os.Getenv(agent.TenantVariable),
+				Version: version, UnixNs: commit.UnixNs, Message: string(commit.Message), Author: commit.Author,
+				Run: os.Getenv(agent.RunVariable), Tenant: os.Getenv(agent.TenantVariable),
 			})
 		}
 	}

@@ -22,10 +22,18 @@ compression = 0
 logAllRefUpdates = false
 [maintenance]
 auto = false
-[user]
+`
+
+// defaultAuthor is that of a commit for which the agent names nobody. It has the lowest rank among git's settings.
+const (
+	defaultAuthor = "agent <agent@branchyard.invalid>"
+	systemConfig  = `[user]
 name = agent
 email = agent@branchyard.invalid
+[include]
+path = /etc/gitconfig
 `
+)
 
 // A scratch is a throwaway repository.
 type scratch struct {
@@ -44,7 +52,8 @@ func (s *shim) withScratch(use func(scratch) error) error {
 		makeRepository(root+"/repository", s.local.branch()),
 		// A workspace keeps bytes as they are.
 		writeFile(root+"/repository/info/attributes", []byte("* -text -filter -ident -working-tree-encoding\n"), 0o666),
-		writeFile(root+"/repository/config", []byte(scratchConfig), 0o666))
+		writeFile(root+"/repository/config", []byte(scratchConfig), 0o666),
+		writeFile(root+"/system", []byte(systemConfig), 0o666))
 	if err != nil {
 		return err
 	}
@@ -59,7 +68,8 @@ func makeRepository(dir, branch string) error {
 func (r scratch) command(dir string, args ...string) *exec.Cmd {
 	command := exec.Command(r.git, args...)
 	command.Dir = dir
-	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+dir, "GIT_INDEX_FILE="+r.root+"/index")
+	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+dir, "GIT_INDEX_FILE="+r.root+"/index",
+		"GIT_CONFIG_SYSTEM="+r.root+"/system", "GIT_CONFIG_NOSYSTEM=0")
 	return command
 }
 
@@ -67,7 +77,8 @@ func (r scratch) command(dir string, args ...string) *exec.Cmd {
 func (r scratch) prepare(dir string, args ...string) (string, error) {
 	var complaint strings.Builder
 	command := r.command(dir, args...)
-	command.Env, command.Stderr = append(command.Env, "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1"), &complaint
+	command.Env, command.Stderr = append(command.Env, "GIT_CONFIG_GLOBAL=/dev/null", "GIT_CONFIG_NOSYSTEM=1",
+		"GIT_COMMITTER_NAME=agent", "GIT_COMMITTER_EMAIL=agent@branchyard.invalid"), &complaint
 	output, err := command.Output()
 	if err != nil {
 		return "", fmt.Errorf("git %s: %w: %s", args[0], err, strings.TrimSpace(complaint.String()))
@@ -124,7 +135,7 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		}
 	}
 	return s.withScratch(func(r scratch) error {
-		err := r.commit(before, "before")
+		err := r.commit(before, "before", "")
 		if err == nil && staging {
 			err = r.stage(index)
 		}

@@ -54,6 +54,14 @@ func messageOf(commit agent.Commit) string {
 	return cmp.Or(strings.TrimSpace(commit.Message), "Run "+commit.Run)
 }
 
+// personOf returns the author for the role 'a', and otherwise the committer, who is the tenant.
+func personOf(commit agent.Commit, role byte) string {
+	if role == 'a' && commit.Author != "" {
+		return commit.Author
+	}
+	return commit.Tenant + " <" + commit.Tenant + "@branchyard.invalid>"
+}
+
 // A shownCommit is a commit with its ids.
 type shownCommit struct {
 	agent.Commit
@@ -94,9 +102,11 @@ func (s style) expand(format string, commit shownCommit, message string) string 
 		case name[0] != 'a' && name[0] != 'c':
 			return values[name]
 		case name[1] == 'n':
-			return commit.Tenant
+			person, _, _ := strings.Cut(personOf(commit.Commit, name[0]), " <")
+			return person
 		case name[1] == 'e':
-			return commit.Tenant + "@branchyard.invalid"
+			_, address, _ := strings.Cut(personOf(commit.Commit, name[0]), " <")
+			return strings.TrimSuffix(address, ">")
 		case name[1] == 'd':
 			return formatDate(commit.UnixNs, cmp.Or(s.date, 'd'))
 		default:

@@ -2,6 +2,7 @@ package gitshim
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -107,10 +108,11 @@ func (r scratch) stage(files tree) error {
 }
 
 // commit stages files, and commits them.
-func (r scratch) commit(files tree, message string) error {
+func (r scratch) commit(files tree, message, author string) error {
 	err := r.stage(files)
 	if err == nil {
-		_, err = r.prepare(r.root, "commit", "--quiet", "--allow-empty", "--allow-empty-message", "--cleanup=verbatim", "--message="+message)
+		_, err = r.prepare(r.root, "commit", "--quiet", "--allow-empty", "--allow-empty-message", "--cleanup=verbatim", "--message="+message,
+			"--author="+cmp.Or(author, defaultAuthor))
 	}
 	return err
 }
