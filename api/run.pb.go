@@ -290,7 +290,9 @@ type Apply struct {
 	// Patterns of paths that must be unchanged since that run's fork.
 	Depends []string `protobuf:"bytes,2,rep,name=depends,proto3" json:"depends,omitempty"`
 	// Must exit 0 in the branch.
-	Check         []string `protobuf:"bytes,3,rep,name=check,proto3" json:"check,omitempty"`
+	Check []string `protobuf:"bytes,3,rep,name=check,proto3" json:"check,omitempty"`
+	// Only a gateway sets this, in place of run: the changes of an import that has to pass a merge rule's check.
+	Imported      []byte `protobuf:"bytes,20,opt,name=imported,proto3" json:"imported,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *Apply) GetDepends() []string {
 func (x *Apply) GetCheck() []string {
 	if x != nil {
 		return x.Check
+	}
+	return nil
+}
+
+func (x *Apply) GetImported() []byte {
+	if x != nil {
+		return x.Imported
 	}
 	return nil
 }
@@ -1174,11 +1183,12 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"socketOnly\x12\x1f\n" +
 	"\vplain_retry\x18\x11 \x01(\bR\n" +
 	"plainRetryB\b\n" +
-	"\x06_stdin\"I\n" +
+	"\x06_stdin\"e\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
 	"\adepends\x18\x02 \x03(\tR\adepends\x12\x14\n" +
-	"\x05check\x18\x03 \x03(\tR\x05check\"H\n" +
+	"\x05check\x18\x03 \x03(\tR\x05check\x12\x1a\n" +
+	"\bimported\x18\x14 \x01(\fR\bimported\"H\n" +
 	"\x06Revert\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +

@@ -59,8 +59,8 @@ func TestOnlyACheckThatRunsLetsAProjectMerge(t *testing.T) {
 	c.sh(update + describe)
 	c.aborts(api.ReasonConflict, "apply", "remove", "--check", "true") // a removal starts no rule's check
 	c.aborts(api.ReasonCheckFailed, "apply", "narrow", "--check", "true")
-	c.aborts(api.ReasonConflict, "apply", "raise")
-	c.ok("apply", "raise", "--check", "true")
+	c.aborts(api.ReasonCheckFailed, "apply", "narrow")
+	c.ok("apply", "raise")
 }
 
 func TestRunsThatChangeAProjectTolerateNothingInIt(t *testing.T) {

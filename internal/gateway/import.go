@@ -101,7 +101,17 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	}
 	defer transfers.leave()
 
-	result, repeated := &api.ImportResult{}, true
+	source := &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{}}
+	early, err := g.readAhead(ctx, who, header, source)
+	defer early.discard()
+	if err != nil {
+		return nil, err
+	}
+	if early.needsCheck {
+		return g.importOnWorker(ctx, who, id, header, values, early)
+	}
+
+	result, repeated := &api.ImportResult{Unchanged: early.unchanged}, true
 	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, header.Restore, func(run *ownRun) error {
 		if repeated = false; !rules.Operator {
 			run.permit = &pb.Permit{WritePrefixes: tenant.WritePrefixes}
@@ -110,8 +120,8 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 			ownRun: run, rules: rules, hasBase: header.Base != nil, base: g.stores.At(tenant.Name, run.fork), result: result, policy: sync.OnceValues(run.policy),
 			dirs: map[string]pb.Entry_Kind{"": pb.Entry_DIRECTORY}, deleted: map[keys.Key]bool{}, needed: map[string]string{},
 		}
-		if header.Base != nil && *header.Base < run.fork {
-			i.seen = new(g.stores.At(tenant.Name, *header.Base))
+		if early.base != nil && *early.base < run.fork {
+			i.seen = new(g.stores.At(tenant.Name, *early.base))
 		}
 		if len(header.Conflicts) > 0 {
 			return i.nameGivenConflicts(ctx, header.Conflicts, rules)
@@ -119,11 +129,13 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		if err := i.holdContext(ctx, values, header.ContextReads, rules); err != nil {
 			return err
 		}
-		if err := i.holdFiles(ctx, header.FileReads, rules); err != nil {
+		if err := i.holdFiles(ctx, early.fileReads, rules); err != nil {
 			return err
 		}
-		return i.run(ctx, &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{},
-			hold: func(quoted []string) error { return i.holdFiles(ctx, quoted, rules) }})
+		source.hold = func(quoted []string) error { return i.holdFiles(ctx, quoted, rules) }
+		source.ahead, early.parts = early.parts, nil
+		defer func() { discard(slices.Concat(source.ahead...)) }()
+		return i.run(ctx, source)
 	})
 	switch {
 	case err != nil || result.Receipt.GetOutcome() != api.Committed:

@@ -54,6 +54,10 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 	if err != nil {
 		return err
 	}
+	rules, err := i.policy()
+	if err != nil {
+		return err
+	}
 	var unexpected []string
 	now := time.Now().UnixNano()
 	for n, file := range p.files {
@@ -85,6 +89,8 @@ func (i *importer) prepare(ctx context.Context, p *part) error {
 			continue
 		case moved || file.expect != nil && !bytes.Equal(file.expect, oldHash):
 			unexpected = append(unexpected, file.path)
+		case rewritesChecked(rules, m):
+			return uncheckable(file.path)
 		case old.GetKind() == pb.Entry_DIRECTORY:
 			p.late = append(p.late, m)
 		default:
@@ -144,7 +150,7 @@ func (i *importer) read(path string) {
 
 // holdFiles makes the commit depend on files that the client has read.
 func (i *importer) holdFiles(ctx context.Context, quoted []string, rules access.Rules) error {
-	paths, err := i.readablePaths(quoted, rules)
+	paths, err := readablePaths(quoted, rules)
 	for _, path := range paths {
 		i.read(path)
 	}
@@ -166,21 +172,21 @@ func (i *importer) holdFiles(ctx context.Context, quoted []string, rules access.
 
 // nameGivenConflicts ends an import whose client could not merge some paths.
 func (i *importer) nameGivenConflicts(ctx context.Context, quoted []string, rules access.Rules) error {
-	paths, err := i.readablePaths(quoted[:min(len(quoted), namedConflicts)], rules)
+	paths, err := readablePaths(quoted[:min(len(quoted), namedConflicts)], rules)
 	if err != nil {
 		return err
 	}
 	return i.nameLastWriters(ctx, paths)
 }
 
-func (i *importer) readablePaths(quoted []string, rules access.Rules) (paths []string, err error) {
+func readablePaths(quoted []string, rules access.Rules) (paths []string, err error) {
 	for _, text := range quoted {
 		path, err := parsePath(text)
 		if err != nil {
 			return nil, err
 		}
 		if path == "" || !rules.CanRead(path) {
-			return nil, denied("the tenant %q may not read %q", i.tenant, path)
+			return nil, denied("the tenant %q may not read %q", rules.Tenant.Name, path)
 		}
 		paths = append(paths, path)
 	}

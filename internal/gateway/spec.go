@@ -58,6 +58,9 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 	case slices.ContainsFunc(spec.Env, func(pair string) bool { return strings.IndexByte(pair, '=') < 1 }):
 		return invalid("each environment variable must be NAME=VALUE")
 	}
+	if len(spec.Apply.GetImported()) > 0 {
+		return invalid("only a gateway may set apply.imported: use the call Import")
+	}
 	for _, named := range []string{spec.Apply.GetRun(), spec.Revert.GetRun(), spec.Revert.GetTenant()} {
 		if err := checkRunID(named); named != "" && err != nil {
 			return err

@@ -49,10 +49,17 @@ type upload struct {
 	hold func(quoted []string) error
 	// given has every path so far. The ledger would not see a repeat that changes nothing.
 	given map[keys.Key]bool
+	// ahead has parts that were read early, and are still to be returned. allAhead says that no others follow.
+	ahead    [][]*uploaded
+	allAhead bool
 }
 
 // part returns the next files, and whether they are the last. The caller must discard them, also after an error.
 func (u *upload) part() (files []*uploaded, last bool, err error) {
+	if len(u.ahead) > 0 {
+		files, u.ahead = u.ahead[0], u.ahead[1:]
+		return files, u.allAhead && len(u.ahead) == 0, nil
+	}
 	for size := uint64(0); len(files) < partFiles && size < partBytes; {
 		piece, err := u.piece()
 		if piece == nil {

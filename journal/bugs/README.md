@@ -198,7 +198,6 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`diff` of kept changes ignored read prefixes](kept-diff-ignores-read-prefix.md) | other | fixed |
 | [Three sequencers stall with two up](majority-stalls.md) | other | open |
 | [A `revert` of eb55a06 takes effect twice](old-revert-twice.md) | other | fixed |
-| [An import replaces a file without its rule's check](import-skips-rule-check.md) | other | open |
 | [`apply` glued appends to a replaced log](apply-merges-replaced-log.md) | rules | fixed |
 | [An edit that another run had also made was lost](shared-edit-lost.md) | rules | fixed |
 | [A typed set was forgotten after a write in the mount](typed-set-forgotten.md) | rules | fixed |
@@ -219,6 +218,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A release's own item jumped the queue](release-item-out-of-order.md) | rules | fixed |
 | [A policy with many unknown keys took quadratic memory](policy-with-many-unknown-keys.md) | rules | fixed |
 | [Mistakes in a policy passed in silence, or were misnamed](policy-mistakes-pass-in-silence.md) | rules | fixed |
+| [An import replaced a file without its rule's check](import-skips-rule-check.md) | rules | fixed |
 | [A search of the run's own files missed a changed ignore file](own-hit-ignores-ignore-files.md) | search | fixed |
 | [Another search paid for a stale one](repair-other-search-same-name.md) | search | fixed |
 | [`git grep` from a subfolder missed the rest](git-grep-from-a-subfolder.md) | search | fixed |

@@ -86,7 +86,7 @@ func (i *importer) merge(path string, base, ours, theirs entry) (entry, error) {
 }
 
 func (i *importer) rule(path string) merge.Rule {
-	return i.match(path).RuleWithoutChecks()
+	return i.match(path).RuleWithChecks()
 }
 
 // hasLinesOf reports whether a text has all of another's lines in order, and both end with a whole line.

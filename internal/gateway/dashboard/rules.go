@@ -14,7 +14,7 @@ const remedy = " Have runs write separate files, or reserve this one."
 
 // adviceFor tries each rule on a file's races. Settled says that they all came before the current policy.
 func adviceFor(file string, races []race, has policy.Match, settled bool) advice {
-	has.Rule.Checked = has.Check != ""
+	has.Rule = has.RuleWithChecks()
 	var best merge.Rule
 	var spared []race
 	for _, rule := range candidates(file, has) {

@@ -29,8 +29,19 @@ func (b *Branch) RuleChecks() ([]string, error) {
 	return slices.Compact(checks), nil
 }
 
+// LacksRuleChecks reports whether the branch rewrote a file whose rule has a check, though it was told that none would run.
+func (b *Branch) LacksRuleChecks() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !b.options.RunsChecks && slices.ContainsFunc(b.entries, func(e *entry) bool {
+		return e.rewritten() && b.guess(e.path).Check != ""
+	})
+}
+
+func (e *entry) rewritten() bool { return e.changed && e.file != nil && e.wasFile() }
+
 func (b *Branch) hasRuleCheck(e *entry) bool {
-	return e.changed && e.file != nil && e.wasFile() && b.guess(e.path).Rule.Checked
+	return e.rewritten() && b.guess(e.path).Rule.Checked
 }
 
 // RuleOf returns what the policy says about a file. Nothing may be merged on its word.

@@ -19,6 +19,9 @@ const KeptFormat = 1
 // Apply makes the changes that an ended run kept. Each file must be as that run found it, or merge under
 // its rule, and whatever matches the patterns in Depends must not have changed since that run's fork.
 func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
+	if len(apply.Imported) > 0 {
+		return j.applyImport(ctx, apply.Imported)
+	}
 	if !j.Tenant.AllowApply && !j.Operator {
 		return fmt.Errorf("%w: apply lands changes whose reads were not validated, and tenant %s may not; "+
 			"the operator can allow it with `branchyard tenant set %[2]s --allow-apply`", branch.ErrForbidden, j.Tenant.Name)
@@ -53,6 +56,11 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		}
 		diverged.Names = append(diverged.Names, changed...)
 	}
+	return j.redo(ctx, kept, diverged)
+}
+
+// redo makes kept changes on the branch. It fails if any does not fit, or if something has diverged already.
+func (j *Job) redo(ctx context.Context, kept *pb.Kept, diverged Diverged) error {
 	fork := j.History.At(j.Tenant.Name, kept.Fork)
 	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
 	// They are written in the order of their times, on which build tools rely. Removals have none, and stay first.

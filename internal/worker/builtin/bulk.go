@@ -29,7 +29,7 @@ func (l *load) full() bool { return branch.HalfFull(l.changes, l.logged, l.writt
 // makes each chunk on a short-lived branch.
 //
 // Nothing in a chunk can merge, or be seen from the revert's own branch. So it takes only files that one reverted
-// commit alone has changed, and that trade places with no directory.
+// commit alone has changed, that trade places with no directory, and whose rule has no check.
 type bulk struct {
 	*undoer
 	// start is the workspace before the oldest of the commits.
@@ -160,7 +160,7 @@ func (b *bulk) findPlain(paths []string, old, committed []*pb.Entry) ([]bool, er
 	}
 	plain := make([]bool, len(paths))
 	for i, path := range paths {
-		plain[i] = sameFile(now[i], committed[i]) && sameFile(first[i], old[i])
+		plain[i] = sameFile(now[i], committed[i]) && sameFile(first[i], old[i]) && b.Branch.RuleOf(path).Check == ""
 		for ; path != "" && plain[i]; path = keys.Parent(path) {
 			plain[i] = !blocked[keys.Parent(path)]
 		}

@@ -44,6 +44,10 @@ func (s *session) agentFailed(err error) error {
 		return err
 	}
 	if diverged, ok := errors.AsType[*builtin.Diverged](err); ok {
+		hasCheck := func(name string) bool { return s.branch.RuleOf(name).Check != "" }
+		if !s.spec.DryRun && !s.NeedsSandbox() && slices.ContainsFunc(diverged.Names, hasCheck) {
+			return s.againWithRuleChecks() // the file may merge then
+		}
 		return s.diverged(diverged)
 	}
 	return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonExit, exitCode: 1, detail: sentence(err)})

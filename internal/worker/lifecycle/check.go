@@ -49,6 +49,9 @@ func (s *session) land(staged func()) error {
 		if err := s.sealWork(); err != nil {
 			return err
 		}
+		if !s.spec.DryRun && s.branch.LacksRuleChecks() {
+			return s.againWithRuleChecks()
+		}
 		checks, err := s.checksToRun()
 		if err != nil {
 			return err
@@ -63,6 +66,13 @@ func (s *session) land(staged func()) error {
 			return err
 		}
 	}
+}
+
+// againWithRuleChecks is for a built-in agent that has come upon a file whose rule has a check. Few do, so each begins
+// with no sandbox and with its caller's rights. It now works again, in the same attempt, as a run that starts programs.
+func (s *session) againWithRuleChecks() error {
+	s.metRuleCheck.Store(true)
+	return s.again()
 }
 
 // errCheckAgain means that a conflict over a check's reads has been counted, and that the next attempt has begun.
@@ -114,14 +124,10 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 }
 
 // blameMerge has the agent work again when a rule's check fails on files that were merged. That is a conflict,
-// unless one has been counted since the agent began. An apply or a revert would only make the same merge again,
-// and keeps nothing, since applying that would land the merged files unchecked.
+// unless one has been counted since the agent began. An apply or a revert would only make the same merge again.
 func (s *session) blameMerge(merged []*pb.Stale, failed *ending) error {
 	switch attempt := s.attempt.Load(); {
-	case len(merged) == 0:
-		return failed
-	case s.spec.Apply != nil || s.spec.Revert != nil:
-		failed.discard = true
+	case len(merged) == 0 || s.spec.Apply != nil || s.spec.Revert != nil:
 		return failed
 	case attempt.Attempt == s.began && !attempt.Token:
 		return &branch.Conflict{Stale: merged}

@@ -30,7 +30,6 @@ type ending struct {
 	conflicts               []*api.Conflict
 	kept                    []byte
 	ignored                 branch.Ignored
-	discard                 bool // the changes must not be kept
 }
 
 func (e *ending) Error() string { return e.detail }
@@ -93,7 +92,7 @@ func (r *Run) applyHint() string {
 // salvage keeps the work of a run whose program exited non-zero, that failed a check, or that was closed. It returns err.
 func (s *session) salvage(err error) error {
 	e, ended := errors.AsType[*ending](err)
-	if !ended || e.discard || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
+	if !ended || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
 		return err
 	}
 	s.branch.KeepGoing()

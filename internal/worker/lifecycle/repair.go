@@ -24,6 +24,11 @@ const (
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
 func (s *session) rerun(why string) error {
 	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
+	return s.again()
+}
+
+// again ends the session, and has the next begin in the same attempt.
+func (s *session) again() error {
 	same := *s.attempt.Load()
 	same.head, same.handed = max(same.head, s.branch.Version()), nil
 	s.attempt.Store(&same)

@@ -68,6 +68,8 @@ type Run struct {
 	author           atomic.Value // the string that the agent gave, or that applied changes came with
 	ownMessage       atomic.Value // the string that the agent gave
 	readHistory      atomic.Bool
+	// A built-in agent has changed a file whose rule has a check.
+	metRuleCheck atomic.Bool
 }
 
 // tally adds up over all attempts.

@@ -227,5 +227,5 @@ func (r *Run) checks() (own, required []string) {
 	return own, r.requiredCheck
 }
 
-// NeedsSandbox reports whether the run starts any program. It is known once the run is accepted.
-func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) }
+// NeedsSandbox reports whether the run starts any program. A built-in agent may find that out only as it works.
+func (r *Run) NeedsSandbox() bool { return r.rules().NeedsSandbox(r.spec) || r.metRuleCheck.Load() }

@@ -16,7 +16,8 @@ func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 // NeedsSandbox reports whether a run starts any program.
 func (r Rules) NeedsSandbox(spec *api.RunSpec) bool {
 	own, required := r.Checks(spec)
-	return spec.GetOpen() || len(spec.GetCommand())+len(spec.GetRepairCommand())+len(own)+len(required) > 0
+	return spec.GetOpen() || len(spec.GetApply().GetImported()) > 0 ||
+		len(spec.GetCommand())+len(spec.GetRepairCommand())+len(own)+len(required) > 0
 }
 
 // MustDryRun reports whether the tenant is barred from landing its own work.

@@ -560,7 +560,10 @@ type Kept struct {
 	// Every body is inline.
 	Mutations []*Mutation `protobuf:"bytes,3,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// As in Submit.
-	OwnMailboxes  []string `protobuf:"bytes,4,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	OwnMailboxes []string `protobuf:"bytes,4,rep,name=own_mailboxes,json=ownMailboxes,proto3" json:"own_mailboxes,omitempty"`
+	// An import's: the files, and the prefixes of context keys, that must be as they were at the fork.
+	FileReads     []string `protobuf:"bytes,20,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
+	ContextReads  []string `protobuf:"bytes,21,rep,name=context_reads,json=contextReads,proto3" json:"context_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,6 +622,20 @@ func (x *Kept) GetMutations() []*Mutation {
 func (x *Kept) GetOwnMailboxes() []string {
 	if x != nil {
 		return x.OwnMailboxes
+	}
+	return nil
+}
+
+func (x *Kept) GetFileReads() []string {
+	if x != nil {
+		return x.FileReads
+	}
+	return nil
+}
+
+func (x *Kept) GetContextReads() []string {
+	if x != nil {
+		return x.ContextReads
 	}
 	return nil
 }
@@ -1062,12 +1079,15 @@ const file_branchyard_cluster_worker_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
 	"\x04kill\x18\x04 \x01(\bR\x04kill\x12/\n" +
 	"\x05fence\x18\x1e \x01(\v2\x19.branchyard.cluster.FenceR\x05fence\x12\x1a\n" +
-	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\x93\x01\n" +
+	"\bwithdraw\x18P \x01(\bR\bwithdraw\"\xd7\x01\n" +
 	"\x04Kept\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04fork\x18\x02 \x01(\x04R\x04fork\x12:\n" +
 	"\tmutations\x18\x03 \x03(\v2\x1c.branchyard.cluster.MutationR\tmutations\x12#\n" +
-	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxes\"\x91\x02\n" +
+	"\rown_mailboxes\x18\x04 \x03(\tR\fownMailboxes\x12\x1d\n" +
+	"\n" +
+	"file_reads\x18\x14 \x03(\tR\tfileReads\x12#\n" +
+	"\rcontext_reads\x18\x15 \x03(\tR\fcontextReads\"\x91\x02\n" +
 	"\x05Drive\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x120\n" +

@@ -28,6 +28,8 @@ func Of(spec *api.RunSpec, tenant *api.Tenant) string {
 			argv[i] = hidden.Mask(spec.Command[i])
 		}
 		text = ShellWords(argv)
+	case len(spec.Apply.GetImported()) > 0:
+		text = "import"
 	case spec.Apply != nil:
 		text = "apply " + spec.Apply.Run
 	case spec.Revert.GetRun() != "":

@@ -51,6 +51,12 @@ func (m Match) RuleWithoutChecks() merge.Rule {
 	return m.Rule
 }
 
+// RuleWithChecks returns the rule for a caller whose change will have to pass the check.
+func (m Match) RuleWithChecks() merge.Rule {
+	m.Rule.Checked = m.Check != ""
+	return m.Rule
+}
+
 // A Policy is immutable and safe for concurrent use. The nil Policy declares nothing.
 type Policy struct {
 	// matches[0] is the zero Match, and matches[n] belongs to the nth declaration. The rest hold such numbers.
@@ -147,6 +153,11 @@ func (p *Policy) Lookup(file string) Match {
 		match.Rule.Format = merge.FormatOf(path.Base(file))
 	}
 	return match
+}
+
+// HasChecks reports whether any rule has a check.
+func (p *Policy) HasChecks() bool {
+	return p != nil && slices.ContainsFunc(p.matches, func(m Match) bool { return m.Check != "" })
 }
 
 // Render returns the TOML that makes these declarations.

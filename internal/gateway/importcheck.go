@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/storeclient"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Imports that need a check
+//
+// A file whose rule has a check may be rewritten only if the check passes on what lands, and a gateway has no sandbox.
+// So under a policy with checks, it reads an import before it has the run accepted. One that rewrites such a file goes
+// to a worker, as an apply that carries its changes. Any other goes on at the gateway, which never rewrites one itself.
+
+// An import that needs a check has at most this many bytes of changed files, and a commit's number of them.
+const checkedImportBytes = 128 << 20
+
+// A readAhead is the part of an import that was read before its acceptance.
+type readAhead struct {
+	rules access.Rules
+	// base is the version that the import was compared with, by its client or here.
+	base *uint64
+	// parts has the files that differ from the base, and mutations their changes, with no content.
+	parts     [][]*uploaded
+	mutations []*pb.Mutation
+	bytes     uint64
+	unchanged uint64
+	fileReads []string // quoted
+	// unexpected says that a file is not as the client expects, which the gateway's own run reports as a conflict.
+	unexpected bool
+	needsCheck bool
+}
+
+func (r *readAhead) discard() { discard(slices.Concat(r.parts...)) }
+
+func rewritesChecked(rules *policy.Policy, m *pb.Mutation) bool {
+	return m.Op == pb.Mutation_PUT_FILE && !m.Creates && rules.Lookup(m.Key).Check != ""
+}
+
+func uncheckable(path string) error {
+	return fmt.Errorf("%w: the import rewrites %q, whose rule has a check, and so may change at most %d files of %d MiB in all; "+
+		"import the rest first, or try again if the policy has just changed", limits.ErrExceeded, path, limits.CommitPaths, checkedImportBytes>>20)
+}
+
+// readAhead reads as much of an import as could go to a worker, if the policy has any check. The caller discards the result.
+func (g *gateway) readAhead(ctx context.Context, who *caller, header *api.ImportHeader, source *upload) (*readAhead, error) {
+	early := &readAhead{rules: source.rules, base: header.Base, fileReads: header.FileReads}
+	rules, err := policy.Parse(who.roster.config.Policy)
+	if err != nil || !rules.HasChecks() || len(header.Conflicts) > 0 {
+		return early, err
+	}
+	base, err := g.viewAt(ctx, header.Base)
+	if err != nil {
+		return early, err
+	}
+	early.base = new(base.Version)
+	source.hold = func(quoted []string) error {
+		early.fileReads = append(early.fileReads, quoted...)
+		return nil
+	}
+	for last := false; !last; {
+		var files []*uploaded
+		if files, last, err = source.part(); err == nil {
+			err = early.compare(ctx, g.stores.At(source.rules.Tenant.Name, *early.base), files, header.Base == nil)
+		}
+		if err != nil {
+			discard(files)
+			return early, err
+		}
+		source.allAhead = last
+		if early.unexpected || early.bytes > checkedImportBytes || len(early.mutations) > limits.CommitPaths {
+			return early, nil
+		}
+	}
+	early.needsCheck = slices.ContainsFunc(early.mutations, func(m *pb.Mutation) bool { return rewritesChecked(rules, m) })
+	return early, nil
+}
+
+// compare keeps those of some files that differ from the base. If the import says what each path holds, it depends on the rest.
+func (r *readAhead) compare(ctx context.Context, base storeclient.Snapshot, files []*uploaded, absolute bool) error {
+	paths := make([]string, len(files))
+	for n, file := range files {
+		paths[n] = file.path
+	}
+	found, err := lookup(ctx, base, paths, false)
+	if err != nil {
+		return err
+	}
+	var changed []*uploaded
+	for n, file := range files {
+		var oldHash []byte
+		if found[n].GetKind() == pb.Entry_FILE {
+			if oldHash, err = hashOf(ctx, base, file.path, found[n]); err != nil {
+				return err
+			}
+		}
+		if m := mutationOf(file, found[n], oldHash, 0); m != nil {
+			changed, r.mutations = append(changed, file), append(r.mutations, m)
+			r.bytes += file.size + uint64(len(file.path))
+			r.unexpected = r.unexpected || file.expect != nil && !bytes.Equal(file.expect, oldHash)
+			continue
+		}
+		discard(files[n : n+1])
+		r.unchanged++
+		if absolute {
+			r.fileReads = append(r.fileReads, api.QuotePath(file.path))
+		}
+	}
+	r.parts = append(r.parts, changed)
+	return nil
+}
+
+// encode returns the import as a pb.Kept.
+func (r *readAhead) encode(header *api.ImportHeader, values []*pb.Mutation) (_ []byte, err error) {
+	for n, file := range slices.Concat(r.parts...) {
+		if file.spool != nil {
+			file.data = make([]byte, file.size)
+			if _, err := file.spool.ReadAt(file.data, 0); err != nil {
+				return nil, err
+			}
+		}
+		if !file.delete {
+			r.mutations[n].Body.Inline = file.data
+		}
+	}
+	kept := &pb.Kept{Fork: *r.base, Mutations: slices.Concat(r.mutations, values)}
+	if kept.FileReads, err = readablePaths(r.fileReads, r.rules); err != nil {
+		return nil, err
+	}
+	for _, quoted := range header.ContextReads {
+		prefix, err := api.UnquotePath(quoted)
+		if err != nil {
+			return nil, invalid("%v", err)
+		}
+		kept.ContextReads = append(kept.ContextReads, prefix)
+	}
+	return kept.MarshalVT()
+}
+
+// importOnWorker executes an import that needs a check, and has been read whole.
+func (g *gateway) importOnWorker(
+	ctx context.Context, who *caller, id string, header *api.ImportHeader, values []*pb.Mutation, early *readAhead,
+) (*api.ImportResult, error) {
+	encoded, err := early.encode(header, values)
+	if err != nil {
+		return nil, err
+	}
+	spec := &api.RunSpec{Id: id, Tenant: early.rules.Tenant.Name, Message: header.Message, Apply: &api.Apply{Run: id}}
+	e, err := g.admit(who, &api.RunRequest{Spec: spec})
+	if err != nil {
+		return nil, err
+	}
+	spec.Apply = &api.Apply{Imported: encoded} // which no client may send
+	ended, err := e.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := &api.ImportResult{Receipt: ended.Receipt, Unchanged: early.unchanged}
+	if ended.Receipt.GetOutcome() != api.Committed {
+		return result, nil
+	}
+	return result, afterAcceptance(g.recount(ctx, result))
+}

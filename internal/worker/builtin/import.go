@@ -1,0 +1,67 @@
+package builtin
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// applyImport makes the changes of an import that a gateway could not land itself, for want of a sandbox to check them in.
+// All that the import depends on comes with it, so it needs no permission to apply.
+func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
+	if err := j.Borrow(int64(len(encoded))); err != nil {
+		return err
+	}
+	kept := &pb.Kept{}
+	if err := kept.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	then := j.Fork(kept.Fork)
+	defer then.Close()
+
+	var diverged Diverged
+	for group := range slices.Chunk(kept.FileReads, lookupGroup) {
+		branch.FS{Branch: then}.Prefetch(slices.Clone(group))
+		branch.FS{Branch: j.Branch}.Prefetch(slices.Clone(group))
+		for _, path := range group {
+			if err := diverged.note(path, sameVersion(then, j.Branch, path)); err != nil {
+				return err
+			}
+		}
+	}
+	for _, prefix := range kept.ContextReads {
+		if err := diverged.note("context:"+prefix+"*", sameContext(then, j.Branch, prefix)); err != nil {
+			return err
+		}
+	}
+	return j.redo(ctx, kept, diverged)
+}
+
+func sameVersion(then, now *branch.Branch, path string) error {
+	before, err := then.StoredVersion(path)
+	if err != nil {
+		return err
+	}
+	after, err := now.StoredVersion(path)
+	if err == nil && before != after {
+		return branch.ErrDiverged
+	}
+	return err
+}
+
+func sameContext(then, now *branch.Branch, prefix string) error {
+	before, err := then.ContextList(prefix)
+	if err != nil {
+		return err
+	}
+	after, err := now.ContextList(prefix)
+	same := func(a, b agent.Pair) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }
+	if err == nil && !slices.EqualFunc(before, after, same) {
+		return branch.ErrDiverged
+	}
+	return err
+}
