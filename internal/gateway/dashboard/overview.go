@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -31,6 +32,7 @@ type overview struct {
 	Figures      part[*figures]
 	Recent       part[*recent]
 	Reservations part[[]*api.Reservation]
+	Links        runLinks
 }
 
 type part[T any] struct {
@@ -44,8 +46,9 @@ type recent struct {
 	Span        time.Duration
 	Median, P99 time.Duration
 	Contended   []contention
-	// MorePaths have conflicts too.
-	MorePaths int
+	// MorePaths have conflicts too, and come after these. Earlier and Later link to other pages of them.
+	MorePaths      int
+	Earlier, Later string
 	// Queued counts up to recentRuns.
 	Queued int
 	Live   []*api.LiveRun
@@ -96,26 +99,40 @@ func overviewOf(r *http.Request, v *viewer, caller *api.Caller) (any, error) {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
+	skipped, _ := strconv.ParseUint(r.FormValue("skip"), 10, 20) // anything else is the first page
 	var parts sync.WaitGroup
 	parts.Go(func() { page.Figures.set(figuresOf(v.cluster.Activity(ctx))) })
-	parts.Go(func() { page.Recent.set(recentOf(ctx, v)) })
+	parts.Go(func() { page.Recent.set(recentOf(ctx, v, int(skipped))) })
 	parts.Go(func() {
 		reservations, err := v.cluster.Reservations(ctx)
 		reservations = slices.DeleteFunc(reservations, func(r *api.Reservation) bool { return !caller.Operator && r.Tenant != caller.Tenant })
 		page.Reservations.set(first(reservations), err)
+		var awaited []string
+		for _, reservation := range page.Reservations.Value {
+			awaited = append(awaited, reservation.WaitsFor...)
+		}
+		page.Links = findRuns(ctx, v.cluster, awaited)
 	})
 	parts.Wait()
 	return page, nil
 }
 
-func recentOf(ctx context.Context, v *viewer) (*recent, error) {
+func recentOf(ctx context.Context, v *viewer, skipped int) (*recent, error) {
 	runs, err := v.cluster.Runs(ctx, &api.ListRunsRequest{Limit: recentRuns, SinceUnixNs: time.Now().Add(-recentSpan).UnixNano()})
 	if err != nil {
 		return nil, err
 	}
 	paths := contended(runs)
+	skipped = min(skipped, max(len(paths)-1, 0)/rowsShown*rowsShown)
+	paths = paths[skipped:]
 	r := &recent{Span: recentSpan, Contended: first(paths), Queued: len(runs.Queued), Live: runs.Live[:min(len(runs.Live), rowsShown/2)]}
 	r.MorePaths = len(paths) - len(r.Contended)
+	if skipped > 0 {
+		r.Earlier = fmt.Sprintf("/?skip=%d#contended", max(skipped-rowsShown, 0))
+	}
+	if r.MorePaths > 0 {
+		r.Later = fmt.Sprintf("/?skip=%d#contended", skipped+rowsShown)
+	}
 	r.Ended = runs.Ended[:min(len(runs.Ended), rowsShown-len(r.Live))]
 	if runs.Next != "" {
 		r.Span = max(0, time.Since(time.Unix(0, runs.ReachedUnixNs)))

@@ -21,6 +21,7 @@ type runPage struct {
 	Receipt  *api.Receipt
 	Live     *api.LiveRun
 	Attempts []attempt
+	Links    runLinks
 	// Effects are the commit's changes to counters, context and mailboxes.
 	Effects []*api.Change
 	Files   []fileDiff
@@ -62,6 +63,11 @@ func runOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 	}
 	page := &runPage{ID: id, Receipt: state.Receipt, Live: state.Live}
 	page.note("Output", page.addAttempts(ctx, v.cluster))
+	named := []string{state.Receipt.GetAppliedFrom()}
+	for _, conflict := range slices.Concat(state.Receipt.GetConflicts(), state.Live.GetConflicts()) {
+		named = append(named, conflict.Run)
+	}
+	page.Links = findRuns(ctx, v.cluster, named)
 	if state.Receipt.GetVersion() > 0 {
 		page.note("Counters, context and messages", page.addEffects(ctx, v.cluster))
 	}

@@ -72,6 +72,11 @@ async function refresh() {
   document.title = page.title;
 }
 
+// After Back, a browser would show the filters as they were last typed, over the rows of the earlier ones.
+window.addEventListener("pageshow", () => {
+  for (const form of document.forms) if (form.classList.contains("filters")) form.reset();
+});
+
 for (;;) {
   await new Promise((resolve) => setTimeout(resolve, intervalMs));
   if (document.hidden || !document.querySelector("#live:checked")) continue;
