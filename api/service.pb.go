@@ -197,9 +197,7 @@ type RunRequest struct {
 	// RunMany: names the request in its result.
 	Tag uint64 `protobuf:"varint,3,opt,name=tag,proto3" json:"tag,omitempty"`
 	// An earlier try may have been accepted. The gateway then looks for the run before it makes it wait for a worker.
-	Resent bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
-	// If the workers have no room, store the run in the durable queue instead of refusing it.
-	QueueIfBusy   bool `protobuf:"varint,80,opt,name=queue_if_busy,json=queueIfBusy,proto3" json:"queue_if_busy,omitempty"`
+	Resent        bool `protobuf:"varint,10,opt,name=resent,proto3" json:"resent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -258,13 +256,6 @@ func (x *RunRequest) GetTag() uint64 {
 func (x *RunRequest) GetResent() bool {
 	if x != nil {
 		return x.Resent
-	}
-	return false
-}
-
-func (x *RunRequest) GetQueueIfBusy() bool {
-	if x != nil {
-		return x.QueueIfBusy
 	}
 	return false
 }
@@ -4939,21 +4930,20 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\a\n" +
 	"\x05Empty\"p\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\bR\boperator\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"\x9e\x01\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"z\n" +
 	"\n" +
 	"RunRequest\x12*\n" +
 	"\x04spec\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\x04spec\x12\x16\n" +
 	"\x06detach\x18\x02 \x01(\bR\x06detach\x12\x10\n" +
 	"\x03tag\x18\x03 \x01(\x04R\x03tag\x12\x16\n" +
 	"\x06resent\x18\n" +
-	" \x01(\bR\x06resent\x12\"\n" +
-	"\rqueue_if_busy\x18P \x01(\bR\vqueueIfBusy\"\xb8\x02\n" +
+	" \x01(\bR\x06resent\"\xb8\x02\n" +
 	"\tRunResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\areceipt\x18\x02 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x1b\n" +
@@ -5324,7 +5314,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xc4\x13\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xcd\x16\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5335,7 +5325,12 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\bListRuns\x12\x1e.branchyard.v1.ListRunsRequest\x1a\x16.branchyard.v1.RunList\x12=\n" +
 	"\x04Logs\x12\x1a.branchyard.v1.LogsRequest\x1a\x17.branchyard.v1.RunEvent0\x01\x12;\n" +
 	"\x04Kill\x12\x1a.branchyard.v1.KillRequest\x1a\x17.branchyard.v1.RunState\x12H\n" +
-	"\x10ListReservations\x12\x14.branchyard.v1.Empty\x1a\x1e.branchyard.v1.ReservationList\x12>\n" +
+	"\x10ListReservations\x12\x14.branchyard.v1.Empty\x1a\x1e.branchyard.v1.ReservationList\x12<\n" +
+	"\bQueueRun\x12\x16.branchyard.v1.RunSpec\x1a\x18.branchyard.v1.RunResult\x12X\n" +
+	"\rStartCampaign\x12#.branchyard.v1.StartCampaignRequest\x1a\".branchyard.v1.StartCampaignResult\x12I\n" +
+	"\vGetCampaign\x12!.branchyard.v1.GetCampaignRequest\x1a\x17.branchyard.v1.Campaign\x12Q\n" +
+	"\rListCampaigns\x12#.branchyard.v1.ListCampaignsRequest\x1a\x1b.branchyard.v1.CampaignList\x12Q\n" +
+	"\x0fControlCampaign\x12%.branchyard.v1.ControlCampaignRequest\x1a\x17.branchyard.v1.Campaign\x12>\n" +
 	"\x04Exec\x12\x1a.branchyard.v1.ExecRequest\x1a\x1a.branchyard.v1.BranchReply\x12H\n" +
 	"\tExecInput\x12\x1f.branchyard.v1.ExecInputRequest\x1a\x1a.branchyard.v1.BranchReply\x12B\n" +
 	"\x06Commit\x12\x1c.branchyard.v1.CommitRequest\x1a\x1a.branchyard.v1.BranchReply\x12@\n" +
@@ -5383,82 +5378,89 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_branchyard_v1_service_proto_goTypes = []any{
-	(FileChange_Kind)(0),      // 0: branchyard.v1.FileChange.Kind
-	(*Empty)(nil),             // 1: branchyard.v1.Empty
-	(*Caller)(nil),            // 2: branchyard.v1.Caller
-	(*RunRequest)(nil),        // 3: branchyard.v1.RunRequest
-	(*RunResult)(nil),         // 4: branchyard.v1.RunResult
-	(*Refusal)(nil),           // 5: branchyard.v1.Refusal
-	(*RunRequests)(nil),       // 6: branchyard.v1.RunRequests
-	(*RunResults)(nil),        // 7: branchyard.v1.RunResults
-	(*OutputFrame)(nil),       // 8: branchyard.v1.OutputFrame
-	(*RunEvent)(nil),          // 9: branchyard.v1.RunEvent
-	(*GetRunRequest)(nil),     // 10: branchyard.v1.GetRunRequest
-	(*RunState)(nil),          // 11: branchyard.v1.RunState
-	(*ListRunsRequest)(nil),   // 12: branchyard.v1.ListRunsRequest
-	(*RunList)(nil),           // 13: branchyard.v1.RunList
-	(*LogsRequest)(nil),       // 14: branchyard.v1.LogsRequest
-	(*Fence)(nil),             // 15: branchyard.v1.Fence
-	(*KillRequest)(nil),       // 16: branchyard.v1.KillRequest
-	(*ExecRequest)(nil),       // 17: branchyard.v1.ExecRequest
-	(*ExecInputRequest)(nil),  // 18: branchyard.v1.ExecInputRequest
-	(*CommitRequest)(nil),     // 19: branchyard.v1.CommitRequest
-	(*CloseRequest)(nil),      // 20: branchyard.v1.CloseRequest
-	(*BranchReply)(nil),       // 21: branchyard.v1.BranchReply
-	(*BranchConflict)(nil),    // 22: branchyard.v1.BranchConflict
-	(*StalePath)(nil),         // 23: branchyard.v1.StalePath
-	(*Refreshed)(nil),         // 24: branchyard.v1.Refreshed
-	(*ReservationList)(nil),   // 25: branchyard.v1.ReservationList
-	(*Head)(nil),              // 26: branchyard.v1.Head
-	(*PathRequest)(nil),       // 27: branchyard.v1.PathRequest
-	(*Entry)(nil),             // 28: branchyard.v1.Entry
-	(*Listing)(nil),           // 29: branchyard.v1.Listing
-	(*File)(nil),              // 30: branchyard.v1.File
-	(*ExportRequest)(nil),     // 31: branchyard.v1.ExportRequest
-	(*FileBatch)(nil),         // 32: branchyard.v1.FileBatch
-	(*ImportRequest)(nil),     // 33: branchyard.v1.ImportRequest
-	(*ImportHeader)(nil),      // 34: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),        // 35: branchyard.v1.ImportFile
-	(*ImportResult)(nil),      // 36: branchyard.v1.ImportResult
-	(*Commit)(nil),            // 37: branchyard.v1.Commit
-	(*Change)(nil),            // 38: branchyard.v1.Change
-	(*LogRequest)(nil),        // 39: branchyard.v1.LogRequest
-	(*CommitList)(nil),        // 40: branchyard.v1.CommitList
-	(*WatchRequest)(nil),      // 41: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),       // 42: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),          // 43: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),     // 44: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),       // 45: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),        // 46: branchyard.v1.FileChange
-	(*KeyRequest)(nil),        // 47: branchyard.v1.KeyRequest
-	(*Counter)(nil),           // 48: branchyard.v1.Counter
-	(*CounterList)(nil),       // 49: branchyard.v1.CounterList
-	(*ContextEntry)(nil),      // 50: branchyard.v1.ContextEntry
-	(*ContextList)(nil),       // 51: branchyard.v1.ContextList
-	(*MessageList)(nil),       // 52: branchyard.v1.MessageList
-	(*MailboxList)(nil),       // 53: branchyard.v1.MailboxList
-	(*Policy)(nil),            // 54: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),  // 55: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),        // 56: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),  // 57: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),      // 58: branchyard.v1.TokenRequest
-	(*Token)(nil),             // 59: branchyard.v1.Token
-	(*ConfigureRequest)(nil),  // 60: branchyard.v1.ConfigureRequest
-	(*Status)(nil),            // 61: branchyard.v1.Status
-	(*NodeStatus)(nil),        // 62: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),       // 63: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),     // 64: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),      // 65: branchyard.v1.TenantStatus
-	(*Activity)(nil),          // 66: branchyard.v1.Activity
-	(*ActivityStep)(nil),      // 67: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),    // 68: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),      // 69: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil), // 70: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),           // 71: branchyard.v1.RunSpec
-	(*Receipt)(nil),           // 72: branchyard.v1.Receipt
-	(*LiveRun)(nil),           // 73: branchyard.v1.LiveRun
-	(*Reservation)(nil),       // 74: branchyard.v1.Reservation
-	(*Tenant)(nil),            // 75: branchyard.v1.Tenant
+	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
+	(*Empty)(nil),                  // 1: branchyard.v1.Empty
+	(*Caller)(nil),                 // 2: branchyard.v1.Caller
+	(*RunRequest)(nil),             // 3: branchyard.v1.RunRequest
+	(*RunResult)(nil),              // 4: branchyard.v1.RunResult
+	(*Refusal)(nil),                // 5: branchyard.v1.Refusal
+	(*RunRequests)(nil),            // 6: branchyard.v1.RunRequests
+	(*RunResults)(nil),             // 7: branchyard.v1.RunResults
+	(*OutputFrame)(nil),            // 8: branchyard.v1.OutputFrame
+	(*RunEvent)(nil),               // 9: branchyard.v1.RunEvent
+	(*GetRunRequest)(nil),          // 10: branchyard.v1.GetRunRequest
+	(*RunState)(nil),               // 11: branchyard.v1.RunState
+	(*ListRunsRequest)(nil),        // 12: branchyard.v1.ListRunsRequest
+	(*RunList)(nil),                // 13: branchyard.v1.RunList
+	(*LogsRequest)(nil),            // 14: branchyard.v1.LogsRequest
+	(*Fence)(nil),                  // 15: branchyard.v1.Fence
+	(*KillRequest)(nil),            // 16: branchyard.v1.KillRequest
+	(*ExecRequest)(nil),            // 17: branchyard.v1.ExecRequest
+	(*ExecInputRequest)(nil),       // 18: branchyard.v1.ExecInputRequest
+	(*CommitRequest)(nil),          // 19: branchyard.v1.CommitRequest
+	(*CloseRequest)(nil),           // 20: branchyard.v1.CloseRequest
+	(*BranchReply)(nil),            // 21: branchyard.v1.BranchReply
+	(*BranchConflict)(nil),         // 22: branchyard.v1.BranchConflict
+	(*StalePath)(nil),              // 23: branchyard.v1.StalePath
+	(*Refreshed)(nil),              // 24: branchyard.v1.Refreshed
+	(*ReservationList)(nil),        // 25: branchyard.v1.ReservationList
+	(*Head)(nil),                   // 26: branchyard.v1.Head
+	(*PathRequest)(nil),            // 27: branchyard.v1.PathRequest
+	(*Entry)(nil),                  // 28: branchyard.v1.Entry
+	(*Listing)(nil),                // 29: branchyard.v1.Listing
+	(*File)(nil),                   // 30: branchyard.v1.File
+	(*ExportRequest)(nil),          // 31: branchyard.v1.ExportRequest
+	(*FileBatch)(nil),              // 32: branchyard.v1.FileBatch
+	(*ImportRequest)(nil),          // 33: branchyard.v1.ImportRequest
+	(*ImportHeader)(nil),           // 34: branchyard.v1.ImportHeader
+	(*ImportFile)(nil),             // 35: branchyard.v1.ImportFile
+	(*ImportResult)(nil),           // 36: branchyard.v1.ImportResult
+	(*Commit)(nil),                 // 37: branchyard.v1.Commit
+	(*Change)(nil),                 // 38: branchyard.v1.Change
+	(*LogRequest)(nil),             // 39: branchyard.v1.LogRequest
+	(*CommitList)(nil),             // 40: branchyard.v1.CommitList
+	(*WatchRequest)(nil),           // 41: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),            // 42: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),               // 43: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),          // 44: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),            // 45: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),             // 46: branchyard.v1.FileChange
+	(*KeyRequest)(nil),             // 47: branchyard.v1.KeyRequest
+	(*Counter)(nil),                // 48: branchyard.v1.Counter
+	(*CounterList)(nil),            // 49: branchyard.v1.CounterList
+	(*ContextEntry)(nil),           // 50: branchyard.v1.ContextEntry
+	(*ContextList)(nil),            // 51: branchyard.v1.ContextList
+	(*MessageList)(nil),            // 52: branchyard.v1.MessageList
+	(*MailboxList)(nil),            // 53: branchyard.v1.MailboxList
+	(*Policy)(nil),                 // 54: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 55: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),             // 56: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),       // 57: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 58: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 59: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 60: branchyard.v1.ConfigureRequest
+	(*Status)(nil),                 // 61: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 62: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 63: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 64: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 65: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 66: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 67: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 68: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 69: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 70: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),                // 71: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 72: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 73: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 74: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 75: branchyard.v1.Tenant
+	(*StartCampaignRequest)(nil),   // 76: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 77: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 78: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 79: branchyard.v1.ControlCampaignRequest
+	(*StartCampaignResult)(nil),    // 80: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 81: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 82: branchyard.v1.CampaignList
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
 	71, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
@@ -5519,75 +5521,85 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	14, // 55: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
 	16, // 56: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
 	1,  // 57: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	17, // 58: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 59: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 60: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 61: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 62: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	27, // 63: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	27, // 64: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	31, // 65: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	33, // 66: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	39, // 67: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	41, // 68: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	42, // 69: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	44, // 70: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	47, // 71: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	47, // 72: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	47, // 73: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	47, // 74: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	47, // 75: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	47, // 76: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 77: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 78: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 79: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 80: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	55, // 81: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	57, // 82: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	58, // 83: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	58, // 84: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	60, // 85: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 86: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 87: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 88: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 89: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 90: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 91: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 92: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 93: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 94: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	25, // 95: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	21, // 96: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 97: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 98: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 99: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	26, // 100: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29, // 101: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	30, // 102: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	32, // 103: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	36, // 104: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	40, // 105: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	40, // 106: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	43, // 107: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	45, // 108: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	48, // 109: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	49, // 110: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	50, // 111: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	51, // 112: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	52, // 113: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	53, // 114: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	54, // 115: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	56, // 116: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	61, // 117: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	66, // 118: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	72, // 119: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	75, // 120: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	59, // 121: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 122: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 123: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	69, // 124: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	87, // [87:125] is the sub-list for method output_type
-	49, // [49:87] is the sub-list for method input_type
+	71, // 58: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	76, // 59: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	77, // 60: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	78, // 61: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	79, // 62: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17, // 63: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 64: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 65: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 66: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 67: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	27, // 68: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	27, // 69: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	31, // 70: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	33, // 71: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	39, // 72: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	41, // 73: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	42, // 74: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	44, // 75: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	47, // 76: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	47, // 77: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	47, // 78: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	47, // 79: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	47, // 80: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	47, // 81: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 82: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 83: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 84: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 85: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	55, // 86: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	57, // 87: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	58, // 88: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	58, // 89: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	60, // 90: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	1,  // 91: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 92: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 93: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 94: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 95: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 96: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 97: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 98: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 99: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	25, // 100: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,  // 101: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	80, // 102: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	81, // 103: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	82, // 104: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	81, // 105: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21, // 106: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 107: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 108: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 109: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	26, // 110: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29, // 111: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	30, // 112: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	32, // 113: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	36, // 114: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	40, // 115: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	40, // 116: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	43, // 117: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	45, // 118: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	48, // 119: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	49, // 120: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	50, // 121: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	51, // 122: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	52, // 123: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	53, // 124: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	54, // 125: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	56, // 126: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	61, // 127: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	66, // 128: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	72, // 129: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	75, // 130: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	59, // 131: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 132: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 133: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	69, // 134: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	92, // [92:135] is the sub-list for method output_type
+	49, // [49:92] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
 	49, // [49:49] is the sub-list for extension extendee
 	0,  // [0:49] is the sub-list for field type_name
@@ -5598,6 +5610,7 @@ func file_branchyard_v1_service_proto_init() {
 	if File_branchyard_v1_service_proto != nil {
 		return
 	}
+	file_branchyard_v1_campaign_proto_init()
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}

@@ -67,7 +67,6 @@ func (m *RunRequest) CloneVT() *RunRequest {
 	r.Detach = m.Detach
 	r.Tag = m.Tag
 	r.Resent = m.Resent
-	r.QueueIfBusy = m.QueueIfBusy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1766,9 +1765,6 @@ func (this *RunRequest) EqualVT(that *RunRequest) bool {
 		return false
 	}
 	if this.Resent != that.Resent {
-		return false
-	}
-	if this.QueueIfBusy != that.QueueIfBusy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4214,18 +4210,6 @@ func (m *RunRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.QueueIfBusy {
-		i--
-		if m.QueueIfBusy {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x5
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.Resent {
 		i--
@@ -8501,9 +8485,6 @@ func (m *RunRequest) SizeVT() (n int) {
 	if m.Resent {
 		n += 2
 	}
-	if m.QueueIfBusy {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10530,26 +10511,6 @@ func (m *RunRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resent = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueIfBusy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QueueIfBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21425,26 +21386,6 @@ func (m *RunRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Resent = bool(v != 0)
-		case 80:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QueueIfBusy", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QueueIfBusy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,9 @@ type Options struct {
 	Patience time.Duration
 	// NoRetryOnRefusal returns a RefusedError at once, instead of waiting as the refusal asks.
 	NoRetryOnRefusal bool
+	// QueueIfBusy has a run that the workers have no room for stored in the durable queue, instead of being refused.
+	// Nil means yes, unless NoRetryOnRefusal is set.
+	QueueIfBusy *bool
 }
 
 // A Client is safe for concurrent use.
@@ -50,6 +53,7 @@ func New(options Options) (*Client, error) {
 		return nil, errors.New("no gateway address was given")
 	}
 	options.Patience = cmp.Or(options.Patience, 30*time.Second)
+	options.QueueIfBusy = cmp.Or(options.QueueIfBusy, new(!options.NoRetryOnRefusal))
 	if options.TLS == nil {
 		var err error
 		if options.TLS, err = pinnedTLS(options.Token); err != nil {
@@ -109,9 +113,13 @@ func baseURL(address string) string {
 type bearer struct {
 	transport     *http.Transport
 	authorization string
+	queuesIfBusy  bool
 }
 
 func (b bearer) Do(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", b.authorization)
+	if b.queuesIfBusy {
+		request.Header.Set(api.IfBusyHeader, api.IfBusyQueue)
+	}
 	return b.transport.RoundTrip(request)
 }

@@ -87,7 +87,8 @@ func (c *Client) connect(address string, dial func(context.Context, string, stri
 		HTTP2: &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReadFrameSize: 16 << 10},
 	}
 	c.transports = append(c.transports, transport)
-	return apiconnect.NewBranchyardClient(bearer{transport, "Bearer " + c.options.Token}, baseURL(address),
+	signer := bearer{transport, "Bearer " + c.options.Token, *c.options.QueueIfBusy}
+	return apiconnect.NewBranchyardClient(signer, baseURL(address),
 		connect.WithCodec(codec.Binary{}), connect.WithAcceptCompression("gzip", nil, nil), connect.WithReadMaxBytes(codec.MaxMessage))
 }
 

@@ -54,6 +54,19 @@ const (
 	// BranchyardListReservationsProcedure is the fully-qualified name of the Branchyard's
 	// ListReservations RPC.
 	BranchyardListReservationsProcedure = "/branchyard.v1.Branchyard/ListReservations"
+	// BranchyardQueueRunProcedure is the fully-qualified name of the Branchyard's QueueRun RPC.
+	BranchyardQueueRunProcedure = "/branchyard.v1.Branchyard/QueueRun"
+	// BranchyardStartCampaignProcedure is the fully-qualified name of the Branchyard's StartCampaign
+	// RPC.
+	BranchyardStartCampaignProcedure = "/branchyard.v1.Branchyard/StartCampaign"
+	// BranchyardGetCampaignProcedure is the fully-qualified name of the Branchyard's GetCampaign RPC.
+	BranchyardGetCampaignProcedure = "/branchyard.v1.Branchyard/GetCampaign"
+	// BranchyardListCampaignsProcedure is the fully-qualified name of the Branchyard's ListCampaigns
+	// RPC.
+	BranchyardListCampaignsProcedure = "/branchyard.v1.Branchyard/ListCampaigns"
+	// BranchyardControlCampaignProcedure is the fully-qualified name of the Branchyard's
+	// ControlCampaign RPC.
+	BranchyardControlCampaignProcedure = "/branchyard.v1.Branchyard/ControlCampaign"
 	// BranchyardExecProcedure is the fully-qualified name of the Branchyard's Exec RPC.
 	BranchyardExecProcedure = "/branchyard.v1.Branchyard/Exec"
 	// BranchyardExecInputProcedure is the fully-qualified name of the Branchyard's ExecInput RPC.
@@ -130,6 +143,12 @@ type BranchyardClient interface {
 	Logs(context.Context, *api.LogsRequest) (*connect.ServerStreamForClient[api.RunEvent], error)
 	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
 	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	// QueueRun stores a run and answers with its id. It starts when its turn comes.
+	QueueRun(context.Context, *api.RunSpec) (*api.RunResult, error)
+	StartCampaign(context.Context, *api.StartCampaignRequest) (*api.StartCampaignResult, error)
+	GetCampaign(context.Context, *api.GetCampaignRequest) (*api.Campaign, error)
+	ListCampaigns(context.Context, *api.ListCampaignsRequest) (*api.CampaignList, error)
+	ControlCampaign(context.Context, *api.ControlCampaignRequest) (*api.Campaign, error)
 	// These drive a run that was started with "open". Each is safe to repeat at any gateway, and waits for 5 s at most.
 	// Exec starts a command unless it has been started, and waits for its next output or its exit.
 	Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error)
@@ -233,6 +252,36 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			httpClient,
 			baseURL+BranchyardListReservationsProcedure,
 			connect.WithSchema(branchyardMethods.ByName("ListReservations")),
+			connect.WithClientOptions(opts...),
+		),
+		queueRun: connect.NewClient[api.RunSpec, api.RunResult](
+			httpClient,
+			baseURL+BranchyardQueueRunProcedure,
+			connect.WithSchema(branchyardMethods.ByName("QueueRun")),
+			connect.WithClientOptions(opts...),
+		),
+		startCampaign: connect.NewClient[api.StartCampaignRequest, api.StartCampaignResult](
+			httpClient,
+			baseURL+BranchyardStartCampaignProcedure,
+			connect.WithSchema(branchyardMethods.ByName("StartCampaign")),
+			connect.WithClientOptions(opts...),
+		),
+		getCampaign: connect.NewClient[api.GetCampaignRequest, api.Campaign](
+			httpClient,
+			baseURL+BranchyardGetCampaignProcedure,
+			connect.WithSchema(branchyardMethods.ByName("GetCampaign")),
+			connect.WithClientOptions(opts...),
+		),
+		listCampaigns: connect.NewClient[api.ListCampaignsRequest, api.CampaignList](
+			httpClient,
+			baseURL+BranchyardListCampaignsProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ListCampaigns")),
+			connect.WithClientOptions(opts...),
+		),
+		controlCampaign: connect.NewClient[api.ControlCampaignRequest, api.Campaign](
+			httpClient,
+			baseURL+BranchyardControlCampaignProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ControlCampaign")),
 			connect.WithClientOptions(opts...),
 		),
 		exec: connect.NewClient[api.ExecRequest, api.BranchReply](
@@ -423,6 +472,11 @@ type branchyardClient struct {
 	logs             *connect.Client[api.LogsRequest, api.RunEvent]
 	kill             *connect.Client[api.KillRequest, api.RunState]
 	listReservations *connect.Client[api.Empty, api.ReservationList]
+	queueRun         *connect.Client[api.RunSpec, api.RunResult]
+	startCampaign    *connect.Client[api.StartCampaignRequest, api.StartCampaignResult]
+	getCampaign      *connect.Client[api.GetCampaignRequest, api.Campaign]
+	listCampaigns    *connect.Client[api.ListCampaignsRequest, api.CampaignList]
+	controlCampaign  *connect.Client[api.ControlCampaignRequest, api.Campaign]
 	exec             *connect.Client[api.ExecRequest, api.BranchReply]
 	execInput        *connect.Client[api.ExecInputRequest, api.BranchReply]
 	commit           *connect.Client[api.CommitRequest, api.BranchReply]
@@ -517,6 +571,51 @@ func (c *branchyardClient) Kill(ctx context.Context, req *api.KillRequest) (*api
 // ListReservations calls branchyard.v1.Branchyard.ListReservations.
 func (c *branchyardClient) ListReservations(ctx context.Context, req *api.Empty) (*api.ReservationList, error) {
 	response, err := c.listReservations.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// QueueRun calls branchyard.v1.Branchyard.QueueRun.
+func (c *branchyardClient) QueueRun(ctx context.Context, req *api.RunSpec) (*api.RunResult, error) {
+	response, err := c.queueRun.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StartCampaign calls branchyard.v1.Branchyard.StartCampaign.
+func (c *branchyardClient) StartCampaign(ctx context.Context, req *api.StartCampaignRequest) (*api.StartCampaignResult, error) {
+	response, err := c.startCampaign.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCampaign calls branchyard.v1.Branchyard.GetCampaign.
+func (c *branchyardClient) GetCampaign(ctx context.Context, req *api.GetCampaignRequest) (*api.Campaign, error) {
+	response, err := c.getCampaign.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListCampaigns calls branchyard.v1.Branchyard.ListCampaigns.
+func (c *branchyardClient) ListCampaigns(ctx context.Context, req *api.ListCampaignsRequest) (*api.CampaignList, error) {
+	response, err := c.listCampaigns.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ControlCampaign calls branchyard.v1.Branchyard.ControlCampaign.
+func (c *branchyardClient) ControlCampaign(ctx context.Context, req *api.ControlCampaignRequest) (*api.Campaign, error) {
+	response, err := c.controlCampaign.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -779,6 +878,12 @@ type BranchyardHandler interface {
 	Logs(context.Context, *api.LogsRequest, *connect.ServerStream[api.RunEvent]) error
 	Kill(context.Context, *api.KillRequest) (*api.RunState, error)
 	ListReservations(context.Context, *api.Empty) (*api.ReservationList, error)
+	// QueueRun stores a run and answers with its id. It starts when its turn comes.
+	QueueRun(context.Context, *api.RunSpec) (*api.RunResult, error)
+	StartCampaign(context.Context, *api.StartCampaignRequest) (*api.StartCampaignResult, error)
+	GetCampaign(context.Context, *api.GetCampaignRequest) (*api.Campaign, error)
+	ListCampaigns(context.Context, *api.ListCampaignsRequest) (*api.CampaignList, error)
+	ControlCampaign(context.Context, *api.ControlCampaignRequest) (*api.Campaign, error)
 	// These drive a run that was started with "open". Each is safe to repeat at any gateway, and waits for 5 s at most.
 	// Exec starts a command unless it has been started, and waits for its next output or its exit.
 	Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error)
@@ -878,6 +983,36 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		BranchyardListReservationsProcedure,
 		svc.ListReservations,
 		connect.WithSchema(branchyardMethods.ByName("ListReservations")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardQueueRunHandler := connect.NewUnaryHandlerSimple(
+		BranchyardQueueRunProcedure,
+		svc.QueueRun,
+		connect.WithSchema(branchyardMethods.ByName("QueueRun")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardStartCampaignHandler := connect.NewUnaryHandlerSimple(
+		BranchyardStartCampaignProcedure,
+		svc.StartCampaign,
+		connect.WithSchema(branchyardMethods.ByName("StartCampaign")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardGetCampaignHandler := connect.NewUnaryHandlerSimple(
+		BranchyardGetCampaignProcedure,
+		svc.GetCampaign,
+		connect.WithSchema(branchyardMethods.ByName("GetCampaign")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardListCampaignsHandler := connect.NewUnaryHandlerSimple(
+		BranchyardListCampaignsProcedure,
+		svc.ListCampaigns,
+		connect.WithSchema(branchyardMethods.ByName("ListCampaigns")),
+		connect.WithHandlerOptions(opts...),
+	)
+	branchyardControlCampaignHandler := connect.NewUnaryHandlerSimple(
+		BranchyardControlCampaignProcedure,
+		svc.ControlCampaign,
+		connect.WithSchema(branchyardMethods.ByName("ControlCampaign")),
 		connect.WithHandlerOptions(opts...),
 	)
 	branchyardExecHandler := connect.NewUnaryHandlerSimple(
@@ -1074,6 +1209,16 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardKillHandler.ServeHTTP(w, r)
 		case BranchyardListReservationsProcedure:
 			branchyardListReservationsHandler.ServeHTTP(w, r)
+		case BranchyardQueueRunProcedure:
+			branchyardQueueRunHandler.ServeHTTP(w, r)
+		case BranchyardStartCampaignProcedure:
+			branchyardStartCampaignHandler.ServeHTTP(w, r)
+		case BranchyardGetCampaignProcedure:
+			branchyardGetCampaignHandler.ServeHTTP(w, r)
+		case BranchyardListCampaignsProcedure:
+			branchyardListCampaignsHandler.ServeHTTP(w, r)
+		case BranchyardControlCampaignProcedure:
+			branchyardControlCampaignHandler.ServeHTTP(w, r)
 		case BranchyardExecProcedure:
 			branchyardExecHandler.ServeHTTP(w, r)
 		case BranchyardExecInputProcedure:
@@ -1175,6 +1320,26 @@ func (UnimplementedBranchyardHandler) Kill(context.Context, *api.KillRequest) (*
 
 func (UnimplementedBranchyardHandler) ListReservations(context.Context, *api.Empty) (*api.ReservationList, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListReservations is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) QueueRun(context.Context, *api.RunSpec) (*api.RunResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.QueueRun is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) StartCampaign(context.Context, *api.StartCampaignRequest) (*api.StartCampaignResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.StartCampaign is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) GetCampaign(context.Context, *api.GetCampaignRequest) (*api.Campaign, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.GetCampaign is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ListCampaigns(context.Context, *api.ListCampaignsRequest) (*api.CampaignList, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ListCampaigns is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ControlCampaign(context.Context, *api.ControlCampaignRequest) (*api.Campaign, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ControlCampaign is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Exec(context.Context, *api.ExecRequest) (*api.BranchReply, error) {

@@ -21,7 +21,8 @@ type Call struct {
 // Connected turns run into a command's RunE.
 func Connected(run func(Call) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
-		cluster, err := connect()
+		noQueue, absent := command.Flags().GetBool(noQueueFlag)
+		cluster, err := connect(absent == nil && !noQueue)
 		if err != nil {
 			return err
 		}
@@ -35,12 +36,12 @@ func Connected(run func(Call) error) func(*cobra.Command, []string) error {
 }
 
 // connect returns a client of the cluster that the environment names. A refusal is the user's to retry.
-func connect() (*client.Client, error) {
+func connect(queueIfBusy bool) (*client.Client, error) {
 	options, err := client.FromEnvironment()
 	if err != nil {
 		return nil, err
 	}
-	options.NoRetryOnRefusal = true
+	options.NoRetryOnRefusal, options.QueueIfBusy = true, &queueIfBusy
 	return client.New(options)
 }
 

@@ -27,7 +27,9 @@ func newReceipt() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if live := state.Live; live != nil {
+			if live := state.Live; live.GetState() == api.StateQueued {
+				return exitError{exitUnknown, fmt.Errorf("run %s has no receipt yet: it is queued (--wait waits for it)", Inert(live.Id))}
+			} else if live != nil {
 				return exitError{exitUnknown, fmt.Errorf("run %s has no receipt yet: it is %s, in attempt %d on %s (--wait waits for it)",
 					Inert(live.Id), live.State, live.Attempt, live.Worker)}
 			}

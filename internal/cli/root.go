@@ -63,7 +63,7 @@ BRANCHYARD_TOKEN name a remote cluster.`,
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().Bool("json", false, "print JSON")
-	AddGroup(root, "Runs", newRun(), newBranch(), newApply(), newRevert(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
+	AddGroup(root, "Runs", newRun(), newBranch(), newApply(), newRevert(), newCampaign(), newRuns(), newReceipt(), newLogs(), newKill(), newReservations())
 	AddGroup(root, "Files and history", newImport(), newExport(), newLs(), newCat(), newLog(), newDiff(), newWatch())
 	AddGroup(root, "Inside a run", newRefresh(), newSubmit())
 	AddGroup(root, "Typed effects", newAppend(), newCounter(), newContext(), newMessage(), newSearch())

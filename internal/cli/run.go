@@ -19,11 +19,15 @@ const runExitCodes = `
 Exit codes: 0 committed (or a dry run whose agent exited 0), 1 aborted, 2 wrong usage, 3 killed,
 4 refused, 5 outcome not known yet (ask again by id).`
 
+// noQueueFlag is defined by the commands whose runs can be queued.
+const noQueueFlag = "no-queue"
+
 // submission holds the flags of every command that starts a run.
 type submission struct {
 	spec    *api.RunSpec
 	timeout time.Duration
 	detach  bool
+	queue   bool
 }
 
 func newSubmission(command *cobra.Command) *submission {
@@ -65,7 +69,10 @@ Interrupting this command kills the run.
 	s, repair := newAgentSubmission(command)
 	flags := command.Flags()
 	flags.SetInterspersed(false)
+	flags.BoolVar(&s.queue, "queue", false, "store the run, print its id and return; it starts when its turn comes")
 	flags.BoolVarP(&stdin, "stdin", "i", false, "read standard input to its end, and give it to every attempt")
+	flags.Bool(noQueueFlag, false, "if the workers have no room, exit 4 instead of moving the run to the queue")
+	command.MarkFlagsMutuallyExclusive("queue", noQueueFlag)
 	command.RunE = Connected(func(c Call) (err error) {
 		s.spec.Command, s.spec.RepairCommand = c.Operands, shell(*repair)
 		if stdin {
@@ -159,9 +166,12 @@ func (s *submission) submit(c Call) error {
 	}
 	var result *api.RunResult
 	var err error
-	if s.detach {
+	switch s.detach = s.detach || s.queue; {
+	case s.queue:
+		result, err = c.Cluster.Queue(c.Context(), s.spec)
+	case s.detach:
 		result, err = c.Cluster.Start(c.Context(), s.spec)
-	} else {
+	default:
 		result, err = c.Cluster.RunAttached(c.Context(), s.spec, outputPrinter(c.Command, WantsJSON(c.Command)))
 	}
 	switch {

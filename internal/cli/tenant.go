@@ -70,6 +70,7 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.Uint32Var(&tenant.Weight, "weight", 1, "its share of a saturated cluster, relative to other tenants")
 	flags.Uint32Var(&tenant.MaxLiveRuns, "max-live-runs", 0, fmt.Sprintf("runs with no receipt yet (default %d)", limits.DefaultLiveRuns))
+	flags.Uint32Var(&tenant.MaxQueuedRuns, "max-queued-runs", 0, fmt.Sprintf("runs in its queue and campaigns (default %d)", limits.DefaultQueuedRuns))
 	flags.Var((*byteSize)(&tenant.MaxBytes), "max-bytes", "bytes that its commits, and its runs' output and kept changes, may take (default: no limit)")
 	flags.Uint32Var(&tenant.MaxReads, "max-reads", 0, fmt.Sprintf("keys that one run may read (default %d)", limits.DefaultReads))
 	flags.DurationVar(&timeout, "max-timeout", 0, "the longest time limit that a run may ask for (default 24h)")

@@ -22,10 +22,14 @@ type roster struct {
 	config  *pb.Config
 	tenants map[string]*api.Tenant
 	tokens  map[string]*api.Tenant // by hash
+	// See indexForQueue.
+	schedulers []*pb.Node
+	window     int
 }
 
 func newRoster(config *pb.Config) *roster {
-	r := &roster{config, map[string]*api.Tenant{}, map[string]*api.Tenant{}}
+	r := &roster{config: config, tenants: map[string]*api.Tenant{}, tokens: map[string]*api.Tenant{}}
+	r.indexForQueue()
 	for _, tenant := range config.Tenants {
 		r.tenants[tenant.Name] = tenant
 		for _, hash := range tenant.TokenHashes {
@@ -56,6 +60,8 @@ type caller struct {
 	position *pb.Response
 	// The call is over its tenant's quota, and may only ask again for a run that was accepted before.
 	refusal error
+	// A run that the workers have no room for goes to the durable queue, instead of being refused.
+	queuesIfBusy bool
 }
 
 type callerKey struct{}
@@ -79,6 +85,7 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 			_ = errorWriter.Write(w, r, answer) // fails only if the client has gone
 			return
 		}
+		who.queuesIfBusy = r.Header.Get(api.IfBusyHeader) == api.IfBusyQueue
 		r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 	})

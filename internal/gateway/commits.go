@@ -21,6 +21,9 @@ func (g *gateway) commits(ctx context.Context, who *caller, first, last uint64, 
 		if err != nil {
 			return err
 		}
+		if end.Receipt.Bookkeeping {
+			continue
+		}
 		commit, err := g.describe(ctx, who, end, path, false)
 		if err == nil && (path == "" || len(commit.Changes) > 0) {
 			err = visit(commit)

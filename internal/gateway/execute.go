@@ -11,6 +11,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -35,6 +36,9 @@ type execution struct {
 	doubt *doubt
 	// The result has all of the run's output.
 	wholeOutput bool
+	// queued is set if the run comes from the durable queue. overflow is what to put there if the workers have no room.
+	queued   *queue.Start
+	overflow *api.RunSpec
 }
 
 // admit checks a request and counts it against its tenant. The caller must then call run. It waits if the tenant has too many refusals in doubt.
@@ -64,12 +68,16 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	if refusal == nil {
 		refusal = quotas.enterRun(time.Now(), request.Resent)
 	}
+	var overflow *api.RunSpec
+	if who.queuesIfBusy {
+		overflow = spec
+	}
 	if refusal != nil {
 		named := &api.RunSpec{Id: spec.Id, Tenant: tenant.Name} // the rest may be large
-		return &execution{gateway: g, caller: who, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
+		return &execution{gateway: g, caller: who, overflow: overflow, doubt: g.doubt(tenant.Name, spec.Id, refusal), Run: dispatch.Run{Request: pb.Execute{Spec: named, Detach: request.Detach}}}, nil
 	}
 	spec.Tenant = tenant.Name
-	return &execution{gateway: g, caller: who, quotas: quotas, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
+	return &execution{gateway: g, caller: who, overflow: overflow, quotas: quotas, Run: dispatch.Run{Resent: request.Resent, Request: pb.Execute{
 		Spec: spec, Detach: request.Detach, Operator: operator, Reviewed: who.operator && spec.Apply != nil, ConfigEpoch: who.roster.config.Epoch,
 	}}}, nil
 }
@@ -100,6 +108,12 @@ func (e *execution) run(ctx context.Context) (*api.RunResult, error) {
 
 func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 	spec := e.Request.Spec
+	if result, err := e.joinQueued(ctx); result != nil || err != nil {
+		if e.doubt == nil {
+			e.quotas.leaveRun()
+		}
+		return result, err
+	}
 	if e.doubt == nil {
 		result, err := e.resolve(ctx)
 		e.quotas.leaveRun()
@@ -111,7 +125,7 @@ func (e *execution) answer(ctx context.Context) (*api.RunResult, error) {
 	end, err := e.gateway.settle(ctx, e.caller, e.doubt, !e.Request.Detach)
 	switch {
 	case err != nil:
-		return nil, err
+		return e.queueInstead(ctx, err)
 	case end == nil:
 		return &api.RunResult{Id: spec.Id}, nil
 	}
@@ -135,7 +149,7 @@ func (e *execution) resolve(ctx context.Context) (*api.RunResult, error) {
 		return nil, invalid("%s", executed.Error)
 	case executed.Status == pb.Response_REFUSED:
 		refusal := refusalOf(executed.Refusal)
-		if refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes {
+		if e.queued == nil && (refusal.Quota == api.QuotaShare || refusal.Quota == api.QuotaSandboxes) {
 			e.quotas.throttle.Tighten(time.Now(), refusal.Refusal)
 		}
 		return nil, refusal
@@ -158,6 +172,9 @@ func (e *execution) Owns(tenant string) bool { return e.caller.owns(tenant) }
 func (e *execution) Send(ctx context.Context, request *pb.Execute) (*pb.Executed, error) {
 	if request.Restart {
 		return e.sendRestart(ctx, request)
+	}
+	if e.queued != nil && !e.queued.Allowed() {
+		return nil, refused{&api.Refusal{Quota: api.QuotaPaused, Detail: "its campaign is paused"}}
 	}
 	if e.Resent && e.worker == nil {
 		if refusal := e.quotas.throttle.Readmit(time.Now()); refusal != nil {

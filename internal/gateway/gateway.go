@@ -19,6 +19,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/storeclient"
 	"github.com/branchyard/branchyard/internal/gateway/dashboard"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -45,6 +46,7 @@ type gateway struct {
 	ready   atomic.Bool
 	usage   usage
 	pins    pins
+	queue   *queue.Service
 
 	lifetime   context.Context
 	standingBy sync.Map     // of standByKey to *pb.Execute
@@ -57,7 +59,10 @@ func Serve(stop context.Context, n *node.Node) error {
 	defer cancel()
 	g := &gateway{lifetime: ctx, node: n, placer: newPlacer(n.Name, n.Peers), metrics: newMetrics(n.Metrics), pins: pins{held: map[uint64]*pin{}}}
 	g.Finder = dispatch.Finder{Cluster: ports{g}}
-	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) { beat.Ready, beat.PinnedVersion = g.ready.Load(), g.pins.oldest() })
+	g.link = leaderclient.Start(ctx, n, func(beat *pb.Heartbeat) {
+		beat.Ready, beat.PinnedVersion = g.ready.Load(), g.pins.oldest()
+		beat.Node.Schedules = stop.Err() == nil
+	})
 	g.stores = storeclient.New(n.Peers, g.link.Config, cacheBytes)
 	g.heads = &sharedCall[*pb.Response]{call: func() (*pb.Response, error) {
 		return g.ask(ctx, &pb.Request{Call: &pb.Request_GetHead{GetHead: &pb.GetHead{}}})
@@ -67,6 +72,7 @@ func Serve(stop context.Context, n *node.Node) error {
 
 	go g.followUse(ctx)
 	g.serveInvalidations(ctx)
+	g.serveQueue(stop)
 	g.takeOver(stop)
 	leaderclient.Sequence.HandleAsync(n.Server, func(request *pb.Request, reply func(*pb.Response, error)) {
 		g.metrics.relayed.Inc()
@@ -85,12 +91,14 @@ func Serve(stop context.Context, n *node.Node) error {
 	for {
 		changed, config := g.link.Changed(), g.link.Config()
 		g.placer.update(config)
+		g.queue.Changed()
 		if placed(config) && !g.ready.Swap(true) {
 			g.link.Poke()
 		}
 		select {
 		case <-changed:
 		case <-stop.Done():
+			g.handOffQueues()
 			g.finishOwnRuns()
 			g.handOverAll()
 			return nil

@@ -63,7 +63,7 @@ func (p *commitPage) wants(end *pb.End) bool {
 	r, stamp := p.request, end.Receipt.EndedUnixNs
 	p.seen++
 	p.ended = p.ended || end.Commit.Version <= r.After || r.SinceUnixNs != nil && stamp < *r.SinceUnixNs
-	return !p.ended && (r.Tenant == "" || r.Tenant == end.Receipt.Tenant) && (r.BeforeUnixNs == nil || stamp < *r.BeforeUnixNs)
+	return !p.ended && !end.Receipt.Bookkeeping && (r.Tenant == "" || r.Tenant == end.Receipt.Tenant) && (r.BeforeUnixNs == nil || stamp < *r.BeforeUnixNs)
 }
 
 func (p *commitPage) add(commit *api.Commit) {

@@ -32,18 +32,24 @@ func (g *gateway) Kill(ctx context.Context, request *api.KillRequest) (*api.RunS
 	} else if err := g.checkFence(ctx, fence); err != nil {
 		return nil, err
 	}
+	receipt, err := g.killLive(ctx, live)
+	return &api.RunState{Receipt: receipt}, err
+}
+
+// killLive returns the receipt of a run that was seen live.
+func (g *gateway) killLive(ctx context.Context, live *api.LiveRun) (*api.Receipt, error) {
 	if worker := g.reach(live.Worker); worker != nil {
 		stopping, cancel := context.WithTimeout(ctx, stopPatience)
 		defer cancel()
 		if stopped, _ := workerapi.Stop.Call(stopping, worker, &pb.Stop{Run: live.Id}); stopped.GetReceipt() != nil {
-			return &api.RunState{Receipt: stopped.Receipt}, nil
+			return stopped.Receipt, nil
 		}
 	}
 	if _, err := g.ask(ctx, &pb.Request{Call: &pb.Request_Kill{Kill: &pb.Kill{Run: live.Id}}}); err != nil {
 		return nil, err
 	}
-	end, err = g.AwaitEnd(ctx, live)
-	return &api.RunState{Receipt: end.GetReceipt()}, err
+	end, err := g.AwaitEnd(ctx, live)
+	return end.GetReceipt(), err
 }
 
 // findRunToKill is findRun, except that a queued run is killed and so found. If there is none it closes the fence,
@@ -56,6 +62,9 @@ func (g *gateway) findRunToKill(ctx context.Context, who *caller, fence *pb.Fenc
 	tenant := who.tenant
 	if who.operator {
 		tenant = ""
+	}
+	if err := g.killDurable(ctx, who, fence, id); err != nil {
+		return nil, nil, err
 	}
 	unsure := g.killQueued(ctx, fence, id, tenant)
 	if end, live, err = g.findRun(ctx, who, id); err == nil {
@@ -73,7 +82,8 @@ func (g *gateway) killTenant(ctx context.Context, who *caller, fence *pb.Fence, 
 		return err
 	}
 	// Queued runs go first, or they would start in the places of the live ones.
-	unsure := g.killQueued(ctx, fence, "", name)
+	unsure := g.cancelDurable(ctx, who, fence, name)
+	unsure = cmp.Or(g.killQueued(ctx, fence, "", name), unsure)
 	killed, err := g.ask(ctx, &pb.Request{Fence: fence, Call: &pb.Request_Kill{Kill: &pb.Kill{Tenant: name}}})
 	if err != nil {
 		return err

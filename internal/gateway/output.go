@@ -71,14 +71,14 @@ func outputLost(end *pb.End) bool { return end.GetOutputLost() || end.GetCollect
 func (g *gateway) Logs(ctx context.Context, request *api.LogsRequest, stream *connect.ServerStream[api.RunEvent]) error {
 	who := callerOf(ctx)
 	output := &outputStream{gateway: g, caller: who, stream: stream, id: request.Id, next: request.FromFrame}
-	end, live, err := g.findRun(ctx, who, request.Id)
+	end, live, err := g.findAnywhere(ctx, who, request.Id)
 	switch {
 	case err != nil:
 		return err
 	case live != nil && !request.Follow:
 		return output.tail(ctx, live, true)
 	case live != nil:
-		output.followDuring(ctx, 0, func() { end, err = g.AwaitEnd(ctx, live) })
+		output.followDuring(ctx, 0, func() { end, err = g.awaitAnywhere(ctx, who, live) })
 		if err != nil {
 			return err
 		}

@@ -52,6 +52,9 @@ func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary,
 		return nil, unavailable("%s is stopping", g.node.Name)
 	}
 	defer g.ownRuns.RUnlock()
+	if err := g.checkNotQueued(ctx, id); err != nil {
+		return nil, err
+	}
 	run, receipt, err := g.accept(who, tenant, id, summary, restore)
 	if _, isRefusal := errors.AsType[refused](err); isRefusal {
 		return g.receiptDespite(ctx, err, who, tenant, id)

@@ -68,6 +68,9 @@ func (s *runStream) receive(ctx context.Context, stream *connect.BidiStream[api.
 				}
 				refreshed = true
 			}
+			if first := callerOf(ctx); who != first {
+				who.queuesIfBusy = first.queuesIfBusy
+			}
 			if e, err := g.admit(who, request); err != nil {
 				s.results <- resultOfError(request.Tag, request.Spec.GetId(), err)
 			} else {

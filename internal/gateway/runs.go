@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"unicode/utf8"
@@ -27,22 +28,28 @@ func (g *gateway) findRun(ctx context.Context, who *caller, id string) (end *pb.
 }
 
 func (g *gateway) GetRun(ctx context.Context, request *api.GetRunRequest) (*api.RunState, error) {
-	end, live, err := g.findRun(ctx, callerOf(ctx), request.Id)
+	end, live, err := g.findAnywhere(ctx, callerOf(ctx), request.Id)
 	if live != nil && request.Wait {
-		end, err = g.AwaitEnd(ctx, live)
+		end, err = g.awaitAnywhere(ctx, callerOf(ctx), live)
 		live = nil
 	}
 	return &api.RunState{Receipt: end.GetReceipt(), Live: live}, err
 }
 
+// tenantsToList returns the one tenant that a listing covers, or "" for all.
+func (c *caller) tenantsToList(named string) (string, error) {
+	if c.operator && named == "" {
+		return "", nil
+	}
+	tenant, err := c.actAs(named)
+	return tenant.GetName(), err
+}
+
 func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*api.RunList, error) {
-	who, tenant := callerOf(ctx), request.Tenant
-	if !who.operator || tenant != "" {
-		named, err := who.actAs(tenant)
-		if err != nil {
-			return nil, err
-		}
-		tenant = named.Name
+	who := callerOf(ctx)
+	tenant, err := who.tenantsToList(request.Tenant)
+	if err != nil {
+		return nil, err
 	}
 	filter, err := newRunFilter(request, tenant)
 	if err != nil {
@@ -54,7 +61,8 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 		wanted := uint32(maxListedRuns)
 		if request.LostOn == "" {
 			wanted = uint32(filter.limit)
-			list.Queued = g.listQueued(ctx, tenant, wanted)
+			stored := g.askSchedulers(ctx, tenant, wanted).Runs
+			list.Queued = append(g.listQueued(ctx, tenant, wanted), stored...)
 		}
 		if inspected, err = g.inspect(ctx, who.tenant, &pb.Inspect{Runs: wanted, Tenant: tenant}); err != nil {
 			return nil, err
@@ -74,6 +82,8 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
 	list.Live = list.Live[:min(len(list.Live), filter.limit)]
 	list.Queued = slices.DeleteFunc(list.Queued, seenLater)
+	slices.SortStableFunc(list.Queued, func(a, b *api.LiveRun) int { return cmp.Compare(a.AcceptedUnixNs, b.AcceptedUnixNs) })
+	list.Queued = list.Queued[:min(len(list.Queued), filter.limit)]
 	return list, err
 }
 

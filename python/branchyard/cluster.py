@@ -11,13 +11,14 @@ from pathlib import Path
 from typing import Any
 
 from .branch import Stale
+from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
 from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
 from .execution import Completed, Execution, Listener
 from .receipt import Conflict, Receipt
 from .transport import Transport
 
-__all__ = ["BranchEnded", "Cluster", "ClusterError", "Completed", "Conflict", "NeedsRepair", "OpenBranch",
-           "OutcomeUnknown", "Receipt", "Refused", "Run"]
+__all__ = ["BranchEnded", "Campaign", "CampaignStatus", "Cluster", "ClusterError", "Completed", "Conflict",
+           "NeedsRepair", "OpenBranch", "OutcomeUnknown", "Receipt", "Refused", "Run"]
 
 # A list is a program and its arguments. A string is given to `sh -c`.
 Command = str | Sequence[str]
@@ -109,12 +110,34 @@ class Cluster:
     def start(self, command: Command, *, id: str = "", tenant: str = "", message: str = "",
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
-              socket_only: bool = False) -> Run:
+              socket_only: bool = False, queue: bool = False) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
-        })
+        }, queue)
+
+    def start_campaign(self, name: str, runs: Iterable[CampaignRun], *, parallel: int | None = None, tenant: str = "",
+                       message: str = "", env: Mapping[str, str] | None = None, timeout: float = 0,
+                       max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
+                       socket_only: bool = False) -> Campaign:
+        """Queue those of some runs that a campaign does not have yet: all of them, or none. It is safe to repeat.
+
+        The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
+        """
+        defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
+                                    "linesGzip": encode_runs(runs), "parallel": parallel})
+        return self.campaign(name, tenant=tenant)
+
+    def campaign(self, name: str, *, tenant: str = "") -> Campaign:
+        """Return a campaign that was started before."""
+        return Campaign(self.call, name, tenant)
+
+    def campaigns(self, *, tenant: str = "") -> list[CampaignStatus]:
+        """List a tenant's campaigns, or all that the token may see, newest first."""
+        listing = self.call("ListCampaigns", {"tenant": tenant})
+        return [CampaignStatus.from_json(item) for item in listing.get("campaigns", [])]
 
     def open(self, *, id: str = "", tenant: str = "", message: str = "", env: Mapping[str, str] | None = None,
              timeout: float = 0, max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (),
@@ -157,7 +180,10 @@ class Cluster:
         spec = request["spec"] | {"id": request["spec"].get("id") or secrets.token_hex(12)}
         return self._transport.call(method, request | {"spec": spec}, subject=f"run {spec['id']}")
 
-    def _start(self, spec: dict[str, Any]) -> Run:
+    def _start(self, spec: dict[str, Any], queue: bool = False) -> Run:
+        if queue:
+            spec = spec | {"id": spec["id"] or secrets.token_hex(12)}
+            return Run(self, self._transport.call("QueueRun", spec, subject=f"run {spec['id']}")["id"])
         return Run(self, self.call("Run", {"spec": spec, "detach": True})["id"])
 
 

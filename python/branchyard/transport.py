@@ -22,7 +22,7 @@ from .errors import ClusterError, OutcomeUnknown, Refused
 
 CONNECT_SECONDS = 3
 # A call that has had no answer for this long is sent again, in case its connection is dead though its gateway lives.
-# The next try gets twice as long, so that a call which is only slow ends too.
+# The earlier try stays open, since it may only be slow, and the next gets twice as long.
 SILENCE_SECONDS = 15
 # A gateway that keeps a call waiting is probed this often. It has as long again to answer before the others are asked,
 # and once more after one of them has answered.
@@ -33,8 +33,8 @@ class Exchange:
     """One request and its reply, on a thread of its own, so that its caller can leave at any time."""
 
     def __init__(self, connect: Callable[[], socket.socket], token: str, method: str, body: str,
-                 silence: float) -> None:
-        self.started, self.sent, self._silence = time.monotonic(), False, silence
+                 timeout: float | None) -> None:
+        self.started, self.sent, self._timeout = time.monotonic(), False, timeout
         self.reply: Future[Any] = Future()
         self._lock, self._left = threading.Lock(), False
         self._connection: socket.socket | None = None
@@ -46,6 +46,10 @@ class Exchange:
     def served(self) -> bool:
         """Say whether a gateway has answered, other than that it is unavailable."""
         return self.reply.done() and not _unavailable(self.reply.exception())
+
+    def refused(self) -> bool:
+        """Say whether a gateway has answered that nothing was accepted."""
+        return self.reply.done() and isinstance(self.reply.exception(), Refused)
 
     def leave(self) -> None:
         """Hang up. From now on, `sent` does not change."""
@@ -62,9 +66,10 @@ class Exchange:
                     if self._left:
                         raise ConnectionAbortedError
                     self._connection, self.sent = session.sock, True
-                session.sock.settimeout(self._silence)
+                session.sock.settimeout(self._timeout)
                 session.request("POST", "/branchyard.v1.Branchyard/" + method, body,
-                                {"Authorization": "Bearer " + token, "Content-Type": "application/json"})
+                                {"Authorization": "Bearer " + token, "Content-Type": "application/json",
+                                 "Branchyard-If-Busy": "queue"})
                 self.reply.set_result(_read(session.getresponse()))
         except Exception as error:
             self.reply.set_exception(error)
@@ -89,14 +94,26 @@ class Transport:
 
     def call(self, method: str, request: dict[str, Any], subject: str = "", uncertain: bool = False) -> Any:
         """Return the reply. `subject` names what the call changes, and `uncertain` says that it may have already."""
+        slow_tries: list[Exchange] = []
+        try:
+            return self._try(method, request, subject, uncertain, slow_tries)
+        finally:
+            for exchange in slow_tries:
+                exchange.leave()
+
+    def _try(self, method: str, request: dict[str, Any], subject: str, uncertain: bool,
+             slow_tries: list[Exchange]) -> Any:
+        def may_have_landed() -> bool:
+            return uncertain or not all(earlier.refused() for earlier in slow_tries)
+
         deadline, silence = time.monotonic() + self._patience, SILENCE_SECONDS
         while True:
             current, delay = self._current, 0.1
             host, port, _ = self._gateways[current]
-            resent = {"resent": True} if uncertain and method == "Run" else {}
-            exchange = self._begin(current, method, request | resent, silence)
+            resent = {"resent": True} if may_have_landed() and method == "Run" else {}
+            exchange = self._begin(current, method, request | resent, None)
             try:
-                return self._await(current, exchange)
+                return self._await(current, exchange, silence, slow_tries)
             except ssl.SSLCertVerificationError as error:
                 raise ClusterError("unauthenticated", f"{host}:{port} cannot be trusted: {error}") from error
             except Refused as refusal:
@@ -106,7 +123,9 @@ class Transport:
                 if not _unavailable(error):
                     raise
                 failure = ClusterError("unavailable", f"gateway {host}:{port}: {error}")
-                uncertain = uncertain or exchange.sent
+                uncertain = uncertain or exchange.sent and exchange not in slow_tries
+                if request.get("wait") and exchange in slow_tries:  # it changes nothing, and may last for hours
+                    slow_tries.pop().leave()
                 if self._current == current:
                     self._current = (current + 1) % len(self._gateways)
                 slow = isinstance(error, TimeoutError) and not request.get("wait")
@@ -115,29 +134,37 @@ class Transport:
                     deadline = time.monotonic() + self._patience
                     continue
             if time.monotonic() + delay > deadline:
-                if uncertain and subject:
+                if may_have_landed() and subject:
                     raise OutcomeUnknown(f"the outcome of {subject} is not known: {failure}")
                 raise failure
             time.sleep(delay)
 
-    def _begin(self, gateway: int, method: str, request: dict[str, Any], silence: int = SILENCE_SECONDS) -> Exchange:
+    def _begin(self, gateway: int, method: str, request: dict[str, Any],
+               timeout: float | None = SILENCE_SECONDS) -> Exchange:
         address = self._gateways[gateway]
-        return Exchange(lambda: self._connect(*address), self._token, method, json.dumps(request), silence)
+        return Exchange(lambda: self._connect(*address), self._token, method, json.dumps(request), timeout)
 
-    def _await(self, gateway: int, exchange: Exchange) -> Any:
-        """Return the reply, unless another gateway, probed later, answers well before this one.
+    def _await(self, gateway: int, exchange: Exchange, silence: float, slow_tries: list[Exchange]) -> Any:
+        """Return the reply to any try, unless another gateway, probed later, answers well before this one.
 
         A gateway that is paused or cut off keeps its sockets open, and only that tells it from one whose run is long.
         A slow network or an election delays all of them alike, and so moves nothing.
         """
         try:
             while not exchange.ends_within(PROBE_SECONDS):
+                for earlier in slow_tries:
+                    if earlier.reply.done() and earlier.reply.exception() is None:
+                        return earlier.reply.result()
+                if silence and time.monotonic() - exchange.started > silence:
+                    slow_tries.append(exchange)
+                    raise TimeoutError("timed out")
                 if (rival := self._outrun(gateway, exchange)) is not None:
                     self._current = rival
                     raise ConnectionAbortedError("it stopped answering")
             return exchange.reply.result()
         finally:
-            exchange.leave()
+            if exchange not in slow_tries:
+                exchange.leave()
 
     def _outrun(self, gateway: int, exchange: Exchange) -> int | None:
         own = self._probe(gateway)

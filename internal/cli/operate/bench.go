@@ -225,7 +225,7 @@ func (f *benchFlags) measure(c cli.Call, recording *bench.Recording) (err error)
 	if err != nil {
 		return err
 	}
-	options.Patience = transferPatience
+	options.Patience, options.QueueIfBusy = transferPatience, new(false) // refusals are part of what it measures
 	b.Client, b.Dial = c.Cluster, func() (*client.Client, error) { return client.New(options) }
 	offer, offersOnly := b.Offer, b.Parts > 0 && f.meet == ""
 	if f.meet != "" {

@@ -92,6 +92,11 @@ func (s Snapshot) ContextGet(ctx context.Context, key string) ([]byte, bool, err
 	return entries[0].Content, entries[0].Kind == pb.Entry_VALUE, nil
 }
 
+// ContextEntries returns an entry for each of some context keys. Its kind is VALUE or MISSING.
+func (s Snapshot) ContextEntries(ctx context.Context, keys []string) ([]*pb.Entry, error) {
+	return s.lookup(ctx, pb.Space_CONTEXT, keys, true)
+}
+
 // ContextList returns the context keys with a prefix, sorted, in Entry.Name; and if asked their values, in Entry.Content.
 func (s Snapshot) ContextList(ctx context.Context, prefix string, values bool) ([]*pb.Entry, error) {
 	return collect(s.Keys(ctx, pb.Space_CONTEXT, prefix, "", values))

@@ -186,8 +186,8 @@ func (x *QueueIndex) GetUnixNs() int64 {
 type QueueSpecs struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Defaults *api.RunSpec           `protobuf:"bytes,1,opt,name=defaults,proto3" json:"defaults,omitempty"`
-	// Each is merged into the defaults. It has no id.
-	Runs          []*api.RunSpec `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Each is an encoded RunSpec with no id, to be merged into the defaults.
+	Runs          [][]byte `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,7 +229,7 @@ func (x *QueueSpecs) GetDefaults() *api.RunSpec {
 	return nil
 }
 
-func (x *QueueSpecs) GetRuns() []*api.RunSpec {
+func (x *QueueSpecs) GetRuns() [][]byte {
 	if x != nil {
 		return x.Runs
 	}
@@ -648,12 +648,10 @@ func (x *QueueReply) GetRuns() []*api.LiveRun {
 	return nil
 }
 
-// QueueChanged tells a gateway to read a campaign's header again.
+// QueueChanged tells a gateway that runs were queued by a version.
 type QueueChanged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Campaign      string                 `protobuf:"bytes,2,opt,name=campaign,proto3" json:"campaign,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,20 +686,6 @@ func (*QueueChanged) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *QueueChanged) GetTenant() string {
-	if x != nil {
-		return x.Tenant
-	}
-	return ""
-}
-
-func (x *QueueChanged) GetCampaign() string {
-	if x != nil {
-		return x.Campaign
-	}
-	return ""
-}
-
 func (x *QueueChanged) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
@@ -727,11 +711,11 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12!\n" +
 	"\fafter_counts\x18\x02 \x03(\rR\vafterCounts\x12\x14\n" +
 	"\x05after\x18\x03 \x03(\rR\x05after\x12\x17\n" +
-	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\"l\n" +
+	"\aunix_ns\x18\x04 \x01(\x03R\x06unixNs\"T\n" +
 	"\n" +
 	"QueueSpecs\x122\n" +
-	"\bdefaults\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12*\n" +
-	"\x04runs\x18\x02 \x03(\v2\x16.branchyard.v1.RunSpecR\x04runs\"#\n" +
+	"\bdefaults\x18\x01 \x01(\v2\x16.branchyard.v1.RunSpecR\bdefaults\x12\x12\n" +
+	"\x04runs\x18\x02 \x03(\fR\x04runs\"#\n" +
 	"\rQueueOutcomes\x12\x12\n" +
 	"\x04runs\x18\x01 \x03(\rR\x04runs\"\xd4\x03\n" +
 	"\tQueueCall\x12\x16\n" +
@@ -760,11 +744,9 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\afailure\x18\x01 \x01(\v2\x18.branchyard.v1.RunResultR\afailure\x12<\n" +
 	"\astarted\x18\x02 \x01(\v2\".branchyard.v1.StartCampaignResultR\astarted\x125\n" +
 	"\tcampaigns\x18\x03 \x03(\v2\x17.branchyard.v1.CampaignR\tcampaigns\x12*\n" +
-	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\"\\\n" +
-	"\fQueueChanged\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\bcampaign\x18\x02 \x01(\tR\bcampaign\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversionB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\"(\n" +
+	"\fQueueChanged\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversionB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_queue_proto_rawDescOnce sync.Once
@@ -802,23 +784,22 @@ var file_branchyard_cluster_queue_proto_goTypes = []any{
 var file_branchyard_cluster_queue_proto_depIdxs = []int32{
 	9,  // 0: branchyard.cluster.CampaignHeader.status:type_name -> branchyard.v1.Campaign
 	10, // 1: branchyard.cluster.QueueSpecs.defaults:type_name -> branchyard.v1.RunSpec
-	10, // 2: branchyard.cluster.QueueSpecs.runs:type_name -> branchyard.v1.RunSpec
-	10, // 3: branchyard.cluster.QueueCall.add:type_name -> branchyard.v1.RunSpec
-	11, // 4: branchyard.cluster.QueueCall.start:type_name -> branchyard.v1.StartCampaignRequest
-	12, // 5: branchyard.cluster.QueueCall.get:type_name -> branchyard.v1.GetCampaignRequest
-	13, // 6: branchyard.cluster.QueueCall.control:type_name -> branchyard.v1.ControlCampaignRequest
-	5,  // 7: branchyard.cluster.QueueCall.find:type_name -> branchyard.cluster.FindQueued
-	6,  // 8: branchyard.cluster.QueueCall.list:type_name -> branchyard.cluster.ListQueued
-	14, // 9: branchyard.cluster.QueueCall.cancel_all:type_name -> branchyard.v1.Empty
-	15, // 10: branchyard.cluster.QueueReply.failure:type_name -> branchyard.v1.RunResult
-	16, // 11: branchyard.cluster.QueueReply.started:type_name -> branchyard.v1.StartCampaignResult
-	9,  // 12: branchyard.cluster.QueueReply.campaigns:type_name -> branchyard.v1.Campaign
-	17, // 13: branchyard.cluster.QueueReply.runs:type_name -> branchyard.v1.LiveRun
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	10, // 2: branchyard.cluster.QueueCall.add:type_name -> branchyard.v1.RunSpec
+	11, // 3: branchyard.cluster.QueueCall.start:type_name -> branchyard.v1.StartCampaignRequest
+	12, // 4: branchyard.cluster.QueueCall.get:type_name -> branchyard.v1.GetCampaignRequest
+	13, // 5: branchyard.cluster.QueueCall.control:type_name -> branchyard.v1.ControlCampaignRequest
+	5,  // 6: branchyard.cluster.QueueCall.find:type_name -> branchyard.cluster.FindQueued
+	6,  // 7: branchyard.cluster.QueueCall.list:type_name -> branchyard.cluster.ListQueued
+	14, // 8: branchyard.cluster.QueueCall.cancel_all:type_name -> branchyard.v1.Empty
+	15, // 9: branchyard.cluster.QueueReply.failure:type_name -> branchyard.v1.RunResult
+	16, // 10: branchyard.cluster.QueueReply.started:type_name -> branchyard.v1.StartCampaignResult
+	9,  // 11: branchyard.cluster.QueueReply.campaigns:type_name -> branchyard.v1.Campaign
+	17, // 12: branchyard.cluster.QueueReply.runs:type_name -> branchyard.v1.LiveRun
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_queue_proto_init() }

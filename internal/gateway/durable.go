@@ -1,0 +1,329 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
+	"github.com/branchyard/branchyard/internal/gateway/dispatch"
+	"github.com/branchyard/branchyard/internal/gateway/queue"
+	"github.com/branchyard/branchyard/internal/workspace/access"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Runs in the durable queue
+//
+// Package queue has the mechanism. This file takes calls to the gateway that schedules a tenant's queue, and lets the
+// calls about one run find it there. A run only moves from the queue to the leader and then to the stores.
+
+var (
+	queueCall    = rpc.Method[pb.QueueCall, pb.QueueReply]{ID: 80, Name: "gateway.queue", From: []string{identity.Gateway}}
+	queueChanged = rpc.Method[pb.QueueChanged, pb.QueueChanged]{ID: 81, Name: "gateway.queue_changed", From: []string{identity.Gateway}}
+)
+
+const (
+	// handOffWait is how long a gateway that is stopping waits for the leader to hear that it schedules no more.
+	handOffWait = time.Second
+	// maxListedQueued bounds a listing of the runs in one tenant's queue, each of which may take a read.
+	maxListedQueued = 1000
+)
+
+// serveQueue schedules this gateway's tenants until stop ends.
+func (g *gateway) serveQueue(stop context.Context) {
+	g.queue = queue.New(stop, queuePorts{g})
+	queueCall.Handle(g.node.Server, func(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply, error) {
+		err := g.awaitConfig(call.ConfigEpoch)
+		var reply *pb.QueueReply
+		if err == nil {
+			reply, err = g.queue.Call(ctx, call)
+		}
+		if err != nil {
+			return &pb.QueueReply{Failure: resultOfError(0, "", fromQueue(err))}, nil
+		}
+		return reply, nil
+	})
+	queueChanged.Handle(g.node.Server, func(ctx context.Context, changed *pb.QueueChanged) (*pb.QueueChanged, error) {
+		defer g.queue.Changed()
+		return changed, g.queue.Sync(ctx, changed.Version)
+	})
+	go g.queue.Serve()
+}
+
+// handOffQueues lets other gateways take over at once, instead of when this one's lease runs out.
+func (g *gateway) handOffQueues() {
+	isSelf := func(n *pb.Node) bool { return n.Name == g.node.Name }
+	timeout := time.After(handOffWait)
+	for len(g.queue.Tenants()) > 0 {
+		changed := g.link.Changed()
+		if !slices.ContainsFunc(g.currentRoster().schedulers, isSelf) {
+			return
+		}
+		g.link.Poke()
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		}
+	}
+}
+
+// fromQueue gives an error of package queue its public meaning. Whatever does not blame the request is passing.
+func fromQueue(err error) error {
+	if refusal, ok := errors.AsType[queue.Refused](err); ok {
+		return refused{refusal.Refusal}
+	}
+	if _, known := errors.AsType[*connect.Error](err); known || err == nil || errors.Is(err, limits.ErrExceeded) {
+		return err
+	}
+	return unavailable("the queue cannot be read or written: %v", err)
+}
+
+// askScheduler passes on a call that has been authorized.
+func (g *gateway) askScheduler(ctx context.Context, tenant string, call *pb.QueueCall) (*pb.QueueReply, error) {
+	if call.GetStart() == nil { // that takes as long as its file does
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, readPatience)
+		defer cancel()
+	}
+	r := g.currentRoster()
+	scheduler := r.schedulerOf(tenant)
+	if scheduler == nil {
+		return nil, unavailable("no gateway that can schedule a queue is up")
+	}
+	call.Tenant, call.ConfigEpoch = tenant, r.config.Epoch
+	reply, err := queueCall.Call(ctx, g.node.Peers.To(scheduler.Address), call)
+	switch failed := reply.GetFailure(); {
+	case err != nil:
+		return nil, unavailable("%s schedules the queue of tenant %s, and does not answer: %v", scheduler.Name, tenant, err)
+	case failed.GetRefusal() != nil:
+		return nil, refused{failed.Refusal}
+	case failed != nil:
+		return nil, failure(connect.Code(failed.ErrorCode), "%s", failed.Error)
+	}
+	return reply, nil
+}
+
+// checkQueueing says why a caller may not queue runs like spec for a tenant now, if so.
+func (g *gateway) checkQueueing(who *caller, tenant *api.Tenant, spec *api.RunSpec) error {
+	if err := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant})); err != nil {
+		return err
+	}
+	if tenant.Paused {
+		detail := "tenant " + tenant.Name + " is paused until the operator resumes it"
+		return refused{&api.Refusal{Quota: api.QuotaPaused, RetryAfterMs: 10_000, Detail: detail}}
+	}
+	for _, use := range g.link.Use() {
+		if use.Tenant == tenant.Name && tenant.MaxBytes > 0 && use.Bytes >= tenant.MaxBytes {
+			detail := "tenant " + tenant.Name + " has added as many bytes as it may"
+			return refused{&api.Refusal{Quota: "bytes", RetryAfterMs: 60_000, Detail: detail}}
+		}
+	}
+	return nil
+}
+
+func canQueue(spec *api.RunSpec) bool { return len(spec.Command) > 0 || len(spec.InlineScript) > 0 }
+
+func (g *gateway) QueueRun(ctx context.Context, spec *api.RunSpec) (*api.RunResult, error) {
+	who := callerOf(ctx)
+	tenant, err := who.actAs(spec.Tenant)
+	if err != nil {
+		return nil, err
+	}
+	if spec.Id, err = runID(spec.Id); err != nil {
+		return nil, err
+	}
+	if err := checkSpec(spec, g.node.Settings.AllowInline); err != nil {
+		return nil, err
+	} else if !canQueue(spec) {
+		return nil, invalid("only a run with a command can be queued")
+	}
+	end, _, owner, err := g.AnyRun(ctx, tenant.Name, spec.Id)
+	switch {
+	case err != nil:
+		return nil, err
+	case owner != "" && !who.owns(owner):
+		return nil, dispatch.TakenError(spec.Id)
+	case owner != "":
+		return &api.RunResult{Id: spec.Id, Receipt: end.GetReceipt()}, nil
+	}
+	if err = g.checkQueueing(who, tenant, spec); err == nil {
+		_, err = g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}})
+	} else if _, _, lookup := g.findAnywhere(ctx, who, spec.Id); connect.CodeOf(lookup) != connect.CodeNotFound {
+		err = lookup // an id that has been accepted is never refused
+	}
+	return &api.RunResult{Id: spec.Id}, err
+}
+
+// findQueued asks about a run that the directory lists. It returns nil if the run is not queued, or no longer.
+func (g *gateway) findQueued(ctx context.Context, place queue.Place, find *pb.FindQueued) (*api.LiveRun, error) {
+	find.Campaign = place.Campaign
+	for {
+		reply, err := g.askScheduler(ctx, place.Tenant, &pb.QueueCall{Call: &pb.QueueCall_Find{Find: find}})
+		switch {
+		case len(reply.GetRuns()) == 0:
+			return nil, err
+		case !find.Wait:
+			return reply.Runs[0], nil
+		}
+	}
+}
+
+// placeOf returns the campaign that may have a run of the caller's, as of the call.
+func (g *gateway) placeOf(ctx context.Context, who *caller, id string) (queue.Place, bool, error) {
+	err := g.queue.Sync(ctx, who.position.Head)
+	place, listed := g.queue.Lookup(id)
+	return place, listed && who.owns(place.Tenant), fromQueue(err)
+}
+
+// findAnywhere is findRun, but it also finds a run in the durable queue.
+func (g *gateway) findAnywhere(ctx context.Context, who *caller, id string) (*pb.End, *api.LiveRun, error) {
+	end, live, err := g.findRun(ctx, who, id)
+	if connect.CodeOf(err) != connect.CodeNotFound {
+		return end, live, err
+	}
+	place, listed, err := g.placeOf(ctx, who, id)
+	if err == nil && listed {
+		live, err = g.findQueued(ctx, place, &pb.FindQueued{Run: id})
+	}
+	if err != nil || live != nil {
+		return nil, live, err
+	}
+	return g.findRun(ctx, who, id) // it may have left the queue meanwhile
+}
+
+// awaitAnywhere is AwaitEnd for a run that findAnywhere found.
+func (g *gateway) awaitAnywhere(ctx context.Context, who *caller, live *api.LiveRun) (*pb.End, error) {
+	if live.State != api.StateQueued {
+		return g.AwaitEnd(ctx, live)
+	}
+	if place, listed := g.queue.Lookup(live.Id); listed {
+		if _, err := g.findQueued(ctx, place, &pb.FindQueued{Run: live.Id, Wait: true}); err != nil {
+			return nil, err
+		}
+	}
+	end, live, err := g.findRun(ctx, who, live.Id)
+	if live != nil {
+		return g.AwaitEnd(ctx, live)
+	}
+	return end, err
+}
+
+// killDurable gives a run in the durable queue its receipt, if it is there.
+func (g *gateway) killDurable(ctx context.Context, who *caller, fence *pb.Fence, id string) error {
+	place, listed, err := g.placeOf(ctx, who, id)
+	if err != nil || !listed {
+		return err
+	}
+	if err := g.checkFence(ctx, fence); err != nil {
+		return err
+	}
+	_, err = g.findQueued(ctx, place, &pb.FindQueued{Run: id, Kill: true})
+	return err
+}
+
+// cancelDurable cancels all that a tenant has in the durable queue.
+func (g *gateway) cancelDurable(ctx context.Context, who *caller, fence *pb.Fence, tenant string) error {
+	syncing, cancel := context.WithTimeout(ctx, stopPatience) // live runs are killed even while the stores are down
+	defer cancel()
+	err := g.queue.Sync(syncing, who.position.Head)
+	if !slices.Contains(g.queue.Tenants(), tenant) {
+		return fromQueue(err)
+	}
+	if err := g.checkFence(ctx, fence); err != nil {
+		return err
+	}
+	_, err = g.askScheduler(ctx, tenant, &pb.QueueCall{Call: &pb.QueueCall_CancelAll{CancelAll: &api.Empty{}}})
+	return err
+}
+
+// askSchedulers returns the open campaigns and the first waiting runs of a tenant, or of all. It leaves out a tenant
+// whose scheduler is silent.
+func (g *gateway) askSchedulers(ctx context.Context, tenant string, runs uint32) *pb.QueueReply {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	tenants := slices.DeleteFunc(g.queue.Tenants(), func(name string) bool { return tenant != "" && name != tenant })
+	replies := make(chan *pb.QueueReply, len(tenants))
+	for _, name := range tenants {
+		go func() {
+			list := &pb.ListQueued{Runs: min(runs, maxListedQueued)}
+			reply, _ := g.askScheduler(ctx, name, &pb.QueueCall{Call: &pb.QueueCall_List{List: list}})
+			replies <- reply
+		}()
+	}
+	all := &pb.QueueReply{}
+	for range tenants {
+		reply := <-replies
+		all.Campaigns, all.Runs = append(all.Campaigns, reply.GetCampaigns()...), append(all.Runs, reply.GetRuns()...)
+	}
+	return all
+}
+
+// joinQueued answers a request whose id is in the durable queue, and otherwise returns nil and no error.
+func (e *execution) joinQueued(ctx context.Context) (*api.RunResult, error) {
+	g, id := e.gateway, e.Request.Spec.Id
+	place, listed := g.queue.Lookup(id)
+	if !listed || e.queued != nil {
+		return nil, nil
+	}
+	if _, _, owner, err := g.AnyRun(ctx, e.Request.Spec.Tenant, id); err != nil || owner != "" {
+		return nil, err
+	}
+	live, err := g.findQueued(ctx, place, &pb.FindQueued{Run: id})
+	switch {
+	case live == nil:
+		return nil, err
+	case !e.caller.owns(place.Tenant):
+		return nil, dispatch.TakenError(id)
+	}
+	return e.awaitQueued(ctx)
+}
+
+func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
+	id := e.Request.Spec.Id
+	if e.Request.Detach {
+		return &api.RunResult{Id: id}, nil
+	}
+	end, err := e.gateway.awaitAnywhere(ctx, e.caller, &api.LiveRun{Id: id, State: api.StateQueued})
+	if err != nil {
+		return nil, afterAcceptance(err)
+	}
+	return e.resultOfEnd(ctx, end)
+}
+
+// queueInstead stores a run that the workers had no room for, if its caller asked for that. Otherwise it returns the error.
+func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunResult, error) {
+	refusal, _ := errors.AsType[refused](failed)
+	spec := e.overflow
+	if spec == nil || !canQueue(spec) || spec.SizeVT() > limits.QueuedSpecSize || !api.WorkersAreBusy(refusal.GetQuota()) {
+		return nil, failed
+	}
+	g, tenant := e.gateway, e.caller.roster.tenants[e.Request.Spec.Tenant]
+	if err := g.checkQueueing(e.caller, tenant, spec); err != nil {
+		return nil, err
+	}
+	if _, err := g.askScheduler(ctx, tenant.Name, &pb.QueueCall{Call: &pb.QueueCall_Add{Add: spec}}); err != nil {
+		return nil, err
+	}
+	return e.awaitQueued(ctx)
+}
+
+// checkNotQueued keeps the id of a queued run from one that the gateway executes itself.
+func (g *gateway) checkNotQueued(ctx context.Context, id string) error {
+	place, listed := g.queue.Lookup(id)
+	if !listed {
+		return nil
+	}
+	live, err := g.findQueued(ctx, place, &pb.FindQueued{Run: id})
+	if live != nil {
+		return failure(connect.CodeAlreadyExists, "the id %q belongs to a queued run", id)
+	}
+	return err
+}

@@ -1,0 +1,335 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// commitBytes keeps a large file's commits small, since other tenants' wait behind each in the log.
+	commitBytes = 256 << 10
+	// Single runs go to a new campaign after this many batches or runs, so that those which have ended can be deleted.
+	singlesBatches, singlesRuns = 1024, 1 << 16
+)
+
+func (t *scheduler) createCampaign(name string) *campaign {
+	status := &api.Campaign{Name: name, Tenant: t.tenant, CreatedUnixNs: time.Now().UnixNano()}
+	return t.newCampaign(&pb.CampaignHeader{Status: status})
+}
+
+func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest) (*api.StartCampaignResult, error) {
+	release, err := t.edit(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if len(request.LinesGzip) > largeFile {
+		if err := lock(t.parsing).acquire(ctx); err != nil {
+			return nil, err
+		}
+		defer lock(t.parsing).release()
+	}
+	c, err := t.fetch(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	created := c == nil
+	if created {
+		c = t.createCampaign(request.Name)
+	}
+	defer t.dropUnlisted(c)
+	plan, err := t.plan(c, request)
+	if err != nil {
+		return nil, failure(connect.CodeInvalidArgument, "%w", err)
+	}
+	result := &api.StartCampaignResult{Added: uint32(len(plan.Lines))}
+	if result.AlreadyRun, err = t.checkIDs(plan.Lines); err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	changesLimit := request.Parallel != nil && *request.Parallel != c.Parallel()
+	t.mutex.Unlock()
+	if created || changesLimit || len(plan.Lines) > 0 {
+		if err := t.append(c, plan.Batches(request.Defaults, time.Now()), request.Parallel); err != nil {
+			return nil, err
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	result.Campaign = t.status(c)
+	return result, nil
+}
+
+// plan reads a request's file. The caller has the campaign's editLock, so no run is added to it meanwhile.
+func (t *scheduler) plan(c *campaign, request *api.StartCampaignRequest) (*schedule.Plan, error) {
+	file, err := gzip.NewReader(bytes.NewReader(request.LinesGzip))
+	if err != nil {
+		return nil, fmt.Errorf("lines_gzip: %w", err)
+	}
+	shared := request.Defaults.SizeVT()
+	check := func(spec *api.RunSpec) error {
+		return cmp.Or(checkSize(shared+spec.SizeVT()), t.cluster.Check(t.tenant, spec))
+	}
+	// A campaign that was removed and is started again gives its runs new ids.
+	salt := t.tenant + "/" + strconv.FormatInt(c.Created(), 10)
+	lines, err := schedule.Parse(file, request.Name, salt, check)
+	if err != nil {
+		return nil, err
+	}
+	runs, _ := c.Len()
+	return schedule.NewPlan(lines, runs, c.Number)
+}
+
+func checkSize(size int) error {
+	return limits.Check("the size of a queued run's command, environment and input", int64(size), limits.QueuedSpecSize)
+}
+
+// checkIDs refuses an id that is another tenant's, or is queued elsewhere. It counts the tenant's own earlier runs.
+func (t *scheduler) checkIDs(lines []schedule.Line) (earlier uint32, err error) {
+	refuse := func(line schedule.Line, why string) error {
+		return failure(connect.CodeAlreadyExists, "line %d: the id %q %s", line.Number, line.ID, why)
+	}
+	for some := range slices.Chunk(lines, idsPerFind) {
+		ids := make([]string, len(some))
+		for i, line := range some {
+			switch place, queued := t.queuedIn(line.ID); {
+			case queued && place.Tenant != t.tenant:
+				return 0, refuse(line, "belongs to another tenant's run")
+			case queued && isSingles(place.Campaign):
+				return 0, refuse(line, "is queued already")
+			case queued:
+				return 0, refuse(line, "is queued already, in the campaign "+place.Campaign)
+			}
+			ids[i] = line.ID
+		}
+		found, err := t.cluster.Find(t.ctx, t.tenant, ids)
+		if err != nil {
+			return 0, err
+		}
+		for _, run := range found {
+			if run.Owner != t.tenant {
+				return 0, refuse(some[slices.Index(ids, run.ID)], "belongs to another tenant's run")
+			}
+		}
+		earlier += uint32(len(found))
+	}
+	return earlier, nil
+}
+
+// queuedIn is Lookup, except that it passes over this tenant's runs that have ended.
+func (t *scheduler) queuedIn(id string) (Place, bool) {
+	place, listed := t.Lookup(id)
+	if !listed || place.Tenant != t.tenant {
+		return place, listed
+	}
+	_, _, pending := t.pending(place.Campaign, id)
+	return place, pending
+}
+
+func (t *scheduler) pending(name, id string) (*campaign, schedule.Run, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c := t.openCampaign(name)
+	if c == nil {
+		return nil, schedule.Run{}, false
+	}
+	run, found := c.Find(id)
+	return c, run, found
+}
+
+// room returns how many more runs the tenant may queue, and its quota. The caller holds the mutex.
+func (t *scheduler) room() (room, quota int) {
+	tenant, _ := t.cluster.Tenant(t.tenant)
+	quota = int(cmp.Or(tenant.GetMaxQueuedRuns(), limits.DefaultQueuedRuns))
+	room = quota - t.reserved
+	for _, c := range t.open {
+		room -= c.Unended()
+	}
+	return room, quota
+}
+
+// checkRoom refuses to queue more of a campaign's runs than the tenant may. The caller holds the mutex.
+func (t *scheduler) checkRoom(c *campaign, runs int) error {
+	refuse := func(format string, arguments ...any) error {
+		return Refused{&api.Refusal{Quota: api.QuotaQueuedRuns, RetryAfterMs: 5000, Detail: fmt.Sprintf(format, arguments...)}}
+	}
+	switch room, quota := t.room(); {
+	case runs == 0:
+	case runs > room:
+		return refuse("tenant %s has %d queued runs and may have %d, so it cannot add %d", t.tenant, quota-room, quota, runs)
+	case len(t.open) >= limits.OpenCampaigns && !isSingles(c.Name()) && t.openCampaign(c.Name()) == nil:
+		return refuse("tenant %s has %d campaigns that are not done, which is as many as it may", t.tenant, len(t.open))
+	}
+	return nil
+}
+
+func (t *scheduler) reserve(c *campaign, runs, batches int) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if oldRuns, oldBatches := c.Len(); oldRuns+runs > limits.CampaignRuns || oldBatches+batches > limits.CampaignBatches {
+		return failure(connect.CodeInvalidArgument, "a campaign may have %d runs, in %d batches: start another",
+			limits.CampaignRuns, limits.CampaignBatches)
+	}
+	if err := t.checkRoom(c, runs); err != nil {
+		return err
+	}
+	t.reserved += runs
+	return nil
+}
+
+// append adds batches to a campaign, under its editLock. None of them counts until the last commit, which has the header.
+func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint32) error {
+	runs := 0
+	for _, batch := range batches {
+		runs += len(batch.Index.Ids)
+	}
+	if err := t.reserve(c, runs, len(batches)); err != nil {
+		return err
+	}
+	version, err := t.storeBatches(c, batches, runs, parallel)
+	t.mutex.Lock()
+	if t.reserved -= runs; err != nil {
+		t.mutex.Unlock()
+		return err
+	}
+	for _, batch := range batches {
+		c.Append(batch.Index, nil)
+	}
+	if c.Link(); parallel != nil {
+		c.SetParallel(*parallel)
+	}
+	if runs > 0 {
+		t.enlist(c)
+	}
+	t.dispatch()
+	t.mutex.Unlock()
+	t.publish(version)
+	return nil
+}
+
+func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int, parallel *uint32) (uint64, error) {
+	var mutations []*pb.Mutation
+	size := 0
+	_, first := c.Len()
+	for i, batch := range batches {
+		if size >= commitBytes {
+			if _, err := t.write(true, mutations); err != nil {
+				return 0, err
+			}
+			mutations, size = nil, 0
+		}
+		index := put(c.place.batchKey(first+i, indexPart), batch.Index)
+		specs := put(c.place.batchKey(first+i, specsPart), batch.Specs)
+		mutations, size = append(mutations, index, specs), size+len(index.Value)+len(specs.Value)
+	}
+	t.mutex.Lock()
+	change := c.changes()
+	t.mutex.Unlock()
+	schedule.Extend(change.header, len(batches), runs)
+	if parallel != nil {
+		change.header.Status.Parallel = *parallel
+	}
+	return t.store(c, change, true, mutations)
+}
+
+// An addition is a single run that waits to be stored.
+type addition struct {
+	line schedule.Line
+	done bool // guarded by the singles' editLock, like err
+	err  error
+}
+
+// add queues a single run. Whoever has the editLock stores all that wait, in one commit.
+func (t *scheduler) add(spec *api.RunSpec) error {
+	a := &addition{line: schedule.Line{ID: spec.Id}}
+	spec.Id, spec.Tenant = "", ""
+	a.line.Spec, _ = spec.MarshalVT() // it has no field that can fail
+	if err := checkSize(len(a.line.Spec)); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	t.additions = append(t.additions, a)
+	t.mutex.Unlock()
+	release, err := t.edit(t.ctx, singlesPrefix)
+	if err != nil {
+		return err
+	}
+	defer release()
+	for !a.done {
+		t.addWaiting()
+	}
+	return a.err
+}
+
+func (t *scheduler) addWaiting() {
+	t.mutex.Lock()
+	room, _ := t.room()
+	count := min(len(t.additions), max(room, 1), idsPerFind)
+	group := t.additions[:count:count]
+	t.additions = t.additions[count:]
+	t.mutex.Unlock()
+
+	var lines []schedule.Line
+	var stored []*addition
+	seen := map[string]bool{}
+	for _, a := range group {
+		a.done = true
+		place, queued := t.queuedIn(a.line.ID)
+		switch {
+		case queued && place.Tenant != t.tenant:
+			a.err = failure(connect.CodeAlreadyExists, "the id %q belongs to another tenant's run", a.line.ID)
+		case queued:
+		case seen[a.line.ID]:
+			stored = append(stored, a)
+		default:
+			lines, stored, seen[a.line.ID] = append(lines, a.line), append(stored, a), true
+		}
+	}
+	if len(lines) > 0 {
+		err := t.addSingles(lines)
+		for _, a := range stored {
+			a.err = err
+		}
+	}
+}
+
+func (t *scheduler) addSingles(lines []schedule.Line) error {
+	c := t.singlesCampaign()
+	defer t.dropUnlisted(c)
+	runs, _ := c.Len()
+	plan, err := schedule.NewPlan(lines, runs, c.Number)
+	if err != nil || len(plan.Lines) == 0 {
+		return errors.Unwrap(err)
+	}
+	return t.append(c, plan.Batches(nil, time.Now()), nil)
+}
+
+// singlesCampaign returns the one that takes the next single runs. Their names sort in the order of their making.
+func (t *scheduler) singlesCampaign() *campaign {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var serial uint64
+	if named, _ := t.search(singlesPrefix + "\xff"); named > 0 {
+		last := t.open[named-1]
+		if runs, batches := last.Len(); runs < singlesRuns && batches < singlesBatches {
+			return last
+		}
+		serial, _ = strconv.ParseUint(strings.TrimPrefix(last.Name(), singlesPrefix), 10, 64)
+	}
+	return t.createCampaign(fmt.Sprintf("%s%012d", singlesPrefix, serial+1))
+}

@@ -1,0 +1,316 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/summary"
+)
+
+// The longest that a call waits: for a campaign to be done, for a run to end, and for cancelled runs to.
+const statusWait, runWait, cancelWait = 500 * time.Millisecond, 10 * time.Second, 5 * time.Second
+
+func (t *scheduler) answer(ctx context.Context, call *pb.QueueCall) (reply *pb.QueueReply, err error) {
+	reply = &pb.QueueReply{}
+	var status *api.Campaign
+	switch kind := call.Call.(type) {
+	case *pb.QueueCall_Add:
+		err = t.add(kind.Add)
+	case *pb.QueueCall_Start:
+		reply.Started, err = t.start(ctx, kind.Start)
+	case *pb.QueueCall_Get:
+		status, err = t.get(ctx, kind.Get.Name, kind.Get.Wait, statusWait)
+	case *pb.QueueCall_Control:
+		status, err = t.control(ctx, kind.Control)
+	case *pb.QueueCall_Find:
+		reply.Runs, err = t.find(ctx, kind.Find)
+	case *pb.QueueCall_List:
+		reply.Campaigns = t.statuses()
+		reply.Runs, err = t.listRuns(int(kind.List.Runs))
+	case *pb.QueueCall_CancelAll:
+		err = t.cancelAll(ctx)
+	default:
+		err = failure(connect.CodeUnavailable, "the gateway that schedules the queue is too old for this call")
+	}
+	if status != nil {
+		reply.Campaigns = []*api.Campaign{status}
+	}
+	return reply, err
+}
+
+func (t *scheduler) noSuchCampaign(name string) error {
+	return failure(connect.CodeNotFound, "the tenant %q has no campaign %q", t.tenant, name)
+}
+
+func (t *scheduler) get(ctx context.Context, name string, wait bool, longest time.Duration) (*api.Campaign, error) {
+	t.mutex.Lock()
+	c := t.openCampaign(name)
+	if c == nil {
+		t.mutex.Unlock()
+		return t.getDone(ctx, name)
+	}
+	defer t.mutex.Unlock()
+	if wait && !c.Done() {
+		if c.done == nil {
+			c.done = make(chan struct{})
+		}
+		done := c.done
+		t.mutex.Unlock()
+		await(ctx, done, longest)
+		t.mutex.Lock()
+	}
+	return t.status(c), nil
+}
+
+func (t *scheduler) getDone(ctx context.Context, name string) (*api.Campaign, error) {
+	place := Place{t.tenant, name}
+	entries, err := getNewest(ctx, t.cluster, t.tenant, place.doneKey(), place.openKey()) // it may just have been opened
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if entry.Kind == pb.Entry_VALUE {
+			var header pb.CampaignHeader
+			err := decode(entry, &header)
+			return header.Status, err
+		}
+	}
+	return nil, t.noSuchCampaign(name)
+}
+
+func (t *scheduler) statuses() (list []*api.Campaign) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range t.open {
+		if !isSingles(c.Name()) {
+			list = append(list, t.status(c))
+		}
+	}
+	return list
+}
+
+func (t *scheduler) control(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
+	status, err := t.controlOnce(ctx, request)
+	for errors.Is(err, schedule.ErrEnding) && sleep.For(ctx, schedule.TickInterval) {
+		status, err = t.controlOnce(ctx, request)
+	}
+	switch {
+	case errors.Is(err, schedule.ErrEnding), errors.Is(err, schedule.ErrSuperseded):
+		return nil, failure(connect.CodeUnavailable, "%w", err)
+	case err != nil:
+		return nil, err
+	case request.Action == api.ControlCampaignRequest_ACTION_PAUSE:
+		t.cluster.Withdraw(ctx, t.tenant)
+	case request.Action == api.ControlCampaignRequest_ACTION_CANCEL && status.State != api.CampaignDone:
+		defer t.cluster.Withdraw(ctx, t.tenant) // they have their receipts, and would only take up a turn
+		if ended, err := t.get(ctx, request.Name, true, cancelWait); err == nil {
+			return ended, nil
+		}
+	}
+	return status, nil
+}
+
+func (t *scheduler) controlOnce(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
+	release, err := t.edit(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if request.Action == api.ControlCampaignRequest_ACTION_REMOVE {
+		return t.removeCampaign(ctx, request)
+	}
+	c, err := t.fetch(ctx, request.Name)
+	if err != nil {
+		return nil, err
+	} else if c == nil {
+		return nil, t.noSuchCampaign(request.Name)
+	}
+	defer t.dropUnlisted(c)
+	if err := t.apply(ctx, c, request); err != nil && !errors.Is(err, schedule.ErrRepeated) {
+		return nil, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.status(c), nil
+}
+
+// apply changes a campaign in memory, and lets it act on that once it is stored. The caller has its editLock.
+func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.ControlCampaignRequest) error {
+	_, index, err := t.cluster.Head(ctx)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	retry := request.Action == api.ControlCampaignRequest_ACTION_RETRY
+	if retry {
+		err = t.checkRoom(c, c.Failed())
+	}
+	if err == nil {
+		err = c.Control(request, index+1) // the write comes after index
+	}
+	if err != nil {
+		t.mutex.Unlock()
+		return err
+	}
+	c.frozen = true
+	change := c.changes()
+	t.mutex.Unlock()
+
+	version, err := t.store(c, change, false, nil)
+	if err != nil {
+		t.stop() // what is in memory cannot be undone
+		return err
+	}
+	t.mutex.Lock()
+	c.frozen = false
+	if change.header.Status.State != api.CampaignDone {
+		if request.Action == api.ControlCampaignRequest_ACTION_CANCEL {
+			c.cancel()
+			c.ctx, c.cancel = context.WithCancel(t.ctx)
+		}
+		t.enlist(c)
+	}
+	t.dispatch()
+	t.mutex.Unlock()
+	if retry {
+		t.publish(version)
+	}
+	return nil
+}
+
+func (t *scheduler) removeCampaign(ctx context.Context, request *api.ControlCampaignRequest) (*api.Campaign, error) {
+	status, err := t.get(ctx, request.Name, false, 0)
+	if err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	c := t.openCampaign(request.Name)
+	ending := c != nil && c.Unended() > 0
+	t.mutex.Unlock()
+	switch {
+	case status.State != api.CampaignDone:
+		return nil, failure(connect.CodeInvalidArgument, "the campaign %q is not done: cancel it first", request.Name)
+	case ending:
+		return nil, schedule.ErrEnding
+	}
+	return status, t.erase(ctx, Place{t.tenant, request.Name})
+}
+
+// cancelAll cancels each open campaign, single runs included. It does not wait for those that are live.
+func (t *scheduler) cancelAll(ctx context.Context) error {
+	t.mutex.Lock()
+	open := slices.Clone(t.open)
+	t.mutex.Unlock()
+	for _, c := range open {
+		request := &api.ControlCampaignRequest{Name: c.place.Campaign, Action: api.ControlCampaignRequest_ACTION_CANCEL}
+		release, err := t.edit(ctx, request.Name)
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		unended := t.openCampaign(request.Name) == c && c.Unended() > 0
+		t.mutex.Unlock()
+		if unended {
+			err = t.apply(ctx, c, request)
+		}
+		if release(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// find returns a run unless it has ended. One that is to get its receipt without starting gets it now.
+func (t *scheduler) find(ctx context.Context, request *pb.FindQueued) ([]*api.LiveRun, error) {
+	c, run, pending := t.pending(request.Campaign, request.Run)
+	if !pending {
+		return nil, nil
+	}
+	ending := t.endingOf(c, run)
+	if ending == nil && request.Kill {
+		ending = &api.Receipt{Outcome: api.Killed, Reason: api.ReasonKill, Detail: "It was killed on request, before it started."}
+	}
+	if ending != nil {
+		receipt, err := t.end(ctx, c, run, ending)
+		if err != nil {
+			return nil, err
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.settle(c, run, receipt)
+		t.dispatch()
+		return nil, nil
+	}
+	if request.Wait {
+		await(ctx, t.watch(c, run), runWait)
+		if !t.isPending(c, run) {
+			return nil, nil
+		}
+	}
+	described, err := t.describe(c, run)
+	return []*api.LiveRun{described}, err
+}
+
+// watch returns a channel that is closed once a run has ended.
+func (t *scheduler) watch(c *campaign, run schedule.Run) <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, pending := c.Find(run.ID); !pending {
+		ended := make(chan struct{})
+		close(ended)
+		return ended
+	}
+	if c.watchers[run.Number] == nil {
+		c.watchers[run.Number] = make(chan struct{})
+	}
+	return c.watchers[run.Number]
+}
+
+func (t *scheduler) describe(c *campaign, run schedule.Run) (*api.LiveRun, error) {
+	spec, err := t.spec(c, run)
+	if err != nil {
+		return nil, err
+	}
+	tenant, _ := t.cluster.Tenant(t.tenant)
+	described := &api.LiveRun{Id: run.ID, Tenant: t.tenant, Summary: summary.Of(spec, tenant), State: api.StateQueued}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	described.AcceptedUnixNs = c.QueuedAt(run)
+	return described, nil
+}
+
+// listRuns returns the first of the runs that wait: single ones, and then each campaign's.
+func (t *scheduler) listRuns(limit int) (list []*api.LiveRun, err error) {
+	type listed struct {
+		campaign *campaign
+		run      schedule.Run
+	}
+	var runs []listed
+	t.mutex.Lock()
+	for _, c := range t.open {
+		for run := range c.Waiting() {
+			if len(runs) == limit {
+				break
+			}
+			runs = append(runs, listed{c, run})
+		}
+	}
+	t.mutex.Unlock()
+	for _, l := range runs {
+		described, err := t.describe(l.campaign, l.run)
+		if err == nil {
+			list = append(list, described)
+		} else if !errors.Is(err, errMissing) {
+			return nil, err
+		}
+	}
+	return list, nil
+}

@@ -1,0 +1,186 @@
+package queue
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A Directory says which open campaign has a run id. Every gateway has one, for all tenants, so that a request
+// with an id that is not queued need ask nobody. It holds hashes, in about 30 bytes a run.
+type Directory struct {
+	storage Storage
+	seed    maphash.Seed
+
+	syncing lock
+	synced  atomic.Uint64 // the version that it has
+	token   string        // the root's, then
+	serial  uint32        // of the last listing
+
+	mutex    sync.RWMutex
+	listings map[uint32]*listing
+	byHash   map[uint64]uint32 // to serials, which the collector need not follow
+}
+
+// A listing is what a Directory has of one campaign.
+type listing struct {
+	Place
+	created int64
+	serial  uint32
+	batches int
+	hashes  []uint64
+}
+
+func newDirectory(storage Storage) *Directory {
+	return &Directory{
+		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(),
+		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{},
+	}
+}
+
+// Lookup returns the open campaign that has a run with an id, or of which it names a retry. The run may have ended.
+func (d *Directory) Lookup(id string) (Place, bool) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if len(d.byHash) == 0 {
+		return Place{}, false
+	}
+	serial, found := d.byHash[maphash.String(d.seed, id)]
+	if !found {
+		serial = d.byHash[maphash.String(d.seed, schedule.FirstID(id))]
+	}
+	if l := d.listings[serial]; l != nil {
+		return l.Place, true
+	}
+	return Place{}, false
+}
+
+// Tenants returns those that have open campaigns, sorted.
+func (d *Directory) Tenants() (tenants []string) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, l := range d.listings {
+		tenants = append(tenants, l.Tenant)
+	}
+	slices.Sort(tenants)
+	return slices.Compact(tenants)
+}
+
+// Sync brings the directory up to a version. If no queue has changed, that takes one read.
+func (d *Directory) Sync(ctx context.Context, version uint64) error {
+	if d.synced.Load() >= version {
+		return nil
+	}
+	if err := d.syncing.acquire(ctx); err != nil {
+		return err
+	}
+	defer d.syncing.release()
+	if d.synced.Load() >= version {
+		return nil
+	}
+	head, _, err := d.storage.Head(ctx) // which serves those who wait their turn too
+	if err != nil {
+		return err
+	}
+	root, err := d.storage.Get(ctx, api.DefaultTenant, head, rootKey)
+	if err != nil {
+		return err
+	}
+	if token := string(root[0].Content); token != d.token {
+		if err := d.read(ctx, head); err != nil {
+			return err
+		}
+		d.token = token
+	}
+	d.synced.Store(head)
+	return nil
+}
+
+func (d *Directory) read(ctx context.Context, version uint64) error {
+	headers, err := listHeaders(ctx, d.storage, api.DefaultTenant, version, openPrefix)
+	if err != nil {
+		return err
+	}
+	open := map[Place]*pb.CampaignHeader{}
+	for _, header := range headers {
+		open[placeOf(header)] = header
+	}
+	known := map[Place]*listing{}
+	for _, l := range d.listings { // only Sync changes them
+		if open[l.Place].GetStatus().GetCreatedUnixNs() == l.created {
+			known[l.Place] = l
+		} else {
+			d.drop(l)
+		}
+	}
+	for place, header := range open {
+		l := known[place]
+		if l == nil {
+			d.serial++
+			l = &listing{Place: place, created: header.Status.CreatedUnixNs, serial: d.serial}
+		}
+		add := func(entries []*pb.Entry) error { return d.add(l, entries[0]) }
+		if err := readBatches(ctx, d.storage, place, l.batches, int(header.Batches), []string{indexPart}, add); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Directory) add(l *listing, stored *pb.Entry) error {
+	var index pb.QueueIndex
+	if err := decode(stored, &index); err != nil {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, id := range index.Ids {
+		hash := maphash.String(d.seed, id)
+		l.hashes, d.byHash[hash] = append(l.hashes, hash), l.serial
+	}
+	d.listings[l.serial] = l
+	l.batches++
+	return nil
+}
+
+func (d *Directory) drop(l *listing) {
+	for hashes := range slices.Chunk(l.hashes, 1024) { // lookups go on in between
+		d.mutex.Lock()
+		for _, hash := range hashes {
+			if d.byHash[hash] == l.serial {
+				delete(d.byHash, hash)
+			}
+		}
+		d.mutex.Unlock()
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if delete(d.listings, l.serial); len(d.listings) == 0 {
+		d.byHash = map[uint64]uint32{} // a map never shrinks
+	}
+}
+
+// Stored returns the campaigns of a tenant, or of all, as they were last saved.
+func (d *Directory) Stored(ctx context.Context, charged, tenant string, version uint64) (list []*api.Campaign, err error) {
+	if tenant != "" {
+		tenant += "/"
+	}
+	for _, prefix := range []string{openPrefix, donePrefix} {
+		headers, err := listHeaders(ctx, d.storage, charged, version, prefix+tenant)
+		if err != nil {
+			return nil, err
+		}
+		for _, header := range headers {
+			if !isSingles(header.Status.Name) {
+				list = append(list, header.Status)
+			}
+		}
+	}
+	return list, nil
+}

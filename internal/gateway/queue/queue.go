@@ -1,0 +1,191 @@
+// Package queue keeps runs in the stores until their turn comes.
+//
+// It adds no replicated mechanism. Runs are stored in batches, as context values that nobody else can read, by ordinary
+// commits. One gateway schedules each tenant's queue, and sends its runs to workers as a client would. If that gateway is
+// lost, another reads the batches and goes on. It may send a run again, and the run's id then keeps it from starting
+// twice. Two schedulers for one tenant are safe as well: each write depends on the one before, so the staler one fails.
+//
+// Package schedule makes the decisions. This one does the reading, writing and waiting.
+package queue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/base/workpool"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// retryDelay paces whatever is tried again after a failure.
+	retryDelay = 250 * time.Millisecond
+	// pollInterval is how often a gateway looks for changes, in case it was not told of one.
+	pollInterval = 5 * time.Second
+	// largeFiles is how many large files a gateway parses at once, since each may take a GiB.
+	largeFiles, largeFile = 2, 64 << 10
+)
+
+// Cluster is the rest of the cluster, as one gateway sees it. An error is a Refused, a *connect.Error, or else passing.
+type Cluster interface {
+	Storage
+	// Tenant returns a tenant's settings, and whether this gateway is the one to schedule its queue.
+	Tenant(name string) (tenant *api.Tenant, schedules bool)
+	// Window returns how many of a tenant's runs must wait at the workers to keep all of them busy.
+	Window() int
+	// Check says what is wrong with a run of a tenant, if anything.
+	Check(tenant string, spec *api.RunSpec) error
+	// Find returns those of some ids that are live or have a receipt, whoever owns them.
+	Find(ctx context.Context, tenant string, ids []string) ([]Found, error)
+	// Live returns those of some ids that are live.
+	Live(ctx context.Context, tenant string, ids []string) ([]string, error)
+	// Run takes a run to its receipt.
+	Run(ctx context.Context, start Start) (*api.Receipt, error)
+	// End gives a run its receipt without starting it. If it is live, End kills it, or waits unless the outcome is killed.
+	End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error)
+	// Withdraw has the workers refuse those runs of a tenant's campaigns that wait there.
+	Withdraw(ctx context.Context, tenant string)
+	// Announce has the other gateways call Sync, and waits a short while for them.
+	Announce(ctx context.Context, version uint64)
+}
+
+// Found is a run that the cluster has accepted. It has no receipt while it is live.
+type Found struct {
+	ID, Owner string
+	Receipt   *api.Receipt
+}
+
+// A Start asks for a run.
+type Start struct {
+	Spec *api.RunSpec
+	// Background is set for a campaign's run, and Resent for one that may be live already.
+	Background, Resent bool
+	// Allowed is asked just before a worker is given the run. If it says no, the run is refused.
+	Allowed func() bool
+}
+
+// Refused says that nothing was accepted.
+type Refused struct{ *api.Refusal }
+
+func (r Refused) Error() string { return r.Detail }
+
+func failure(code connect.Code, format string, arguments ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, arguments...))
+}
+
+var errMoved = connect.NewError(connect.CodeUnavailable, errors.New("the tenant's queue is moving to another gateway"))
+
+// A Service is one gateway's part of the queue.
+type Service struct {
+	*Directory
+	ctx     context.Context
+	cluster Cluster
+	crew    workpool.Crew
+	parsing chan struct{}
+	changed chan struct{}
+
+	mutex      sync.Mutex
+	schedulers map[string]*scheduler
+}
+
+// New returns a service that schedules nothing until Serve is called, or after ctx has ended.
+func New(ctx context.Context, cluster Cluster) *Service {
+	return &Service{
+		Directory: newDirectory(cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
+		parsing: make(chan struct{}, largeFiles), changed: make(chan struct{}, 1),
+	}
+}
+
+// Changed says that the configuration has changed, or that another gateway has written to a queue.
+func (s *Service) Changed() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Serve keeps a scheduler going for each queue that is this gateway's.
+func (s *Service) Serve() {
+	for s.ctx.Err() == nil {
+		if err := s.reconcile(); err != nil {
+			sleep.For(s.ctx, retryDelay)
+			continue
+		}
+		select {
+		case <-s.changed:
+		case <-time.After(pollInterval):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (s *Service) reconcile() error {
+	s.mutex.Lock()
+	for name, t := range s.schedulers {
+		if _, schedules := s.cluster.Tenant(name); !schedules {
+			t.stop()
+		}
+		t.askToVerify()
+	}
+	s.mutex.Unlock()
+	head, _, err := s.cluster.Head(s.ctx)
+	if err == nil {
+		err = s.Sync(s.ctx, head)
+	}
+	for _, name := range s.Tenants() {
+		s.scheduler(name)
+	}
+	return err
+}
+
+// scheduler returns a tenant's scheduler, which may still be loading, or nil if that is another gateway's job.
+func (s *Service) scheduler(tenant string) *scheduler {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, schedules := s.cluster.Tenant(tenant); !schedules || s.ctx.Err() != nil {
+		return nil
+	}
+	if t := s.schedulers[tenant]; t != nil && t.ctx.Err() == nil {
+		return t
+	}
+	t := newScheduler(s, tenant)
+	s.schedulers[tenant] = t
+	go func() {
+		t.serve()
+		s.mutex.Lock()
+		if s.schedulers[tenant] == t {
+			delete(s.schedulers, tenant)
+		}
+		s.mutex.Unlock()
+		sleep.For(s.ctx, retryDelay)
+		s.Changed()
+	}()
+	return t
+}
+
+// Call answers a call about a tenant's queue. A change that it has begun goes on when ctx ends.
+func (s *Service) Call(ctx context.Context, call *pb.QueueCall) (*pb.QueueReply, error) {
+	t := s.scheduler(call.Tenant)
+	if t == nil {
+		return nil, errMoved
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	select {
+	case <-t.loaded:
+	case <-ctx.Done():
+		return nil, errMoved
+	}
+	reply, err := t.answer(ctx, call)
+	if t.ctx.Err() != nil { // what it knew may be out of date
+		return nil, errMoved
+	}
+	return reply, err
+}

@@ -1,0 +1,158 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+const (
+	// saveInterval bounds the receipts that the next scheduler has to read. Nothing else depends on it.
+	saveInterval = 5 * time.Second
+	// editWait is how long a save waits for a campaign that is being changed.
+	editWait = 200 * time.Millisecond
+)
+
+// write stores mutations. After any error but a refusal, the scheduler has stopped.
+func (t *scheduler) write(charged bool, mutations []*pb.Mutation) (uint64, error) {
+	version, err := t.writer.write(t.ctx, charged, mutations)
+	if _, refused := errors.AsType[Refused](err); err != nil && !refused {
+		t.stop()
+		return 0, errors.Join(errMoved, err)
+	}
+	return version, err
+}
+
+// publish lets every gateway find the runs that a version added.
+func (t *scheduler) publish(version uint64) {
+	announced := make(chan struct{})
+	go func() {
+		defer close(announced)
+		t.cluster.Announce(t.ctx, version)
+	}()
+	_ = t.Sync(t.ctx, version) // whoever needs more than a hint syncs again
+	<-announced
+}
+
+// A change is a campaign's state, on its way to the stores.
+type change struct {
+	header   *pb.CampaignHeader
+	outcomes map[int]*pb.QueueOutcomes
+}
+
+// changes must be followed by store, under the campaign's editLock. The caller holds the mutex.
+func (c *campaign) changes() change {
+	c.Sample(time.Now())
+	header, outcomes := c.Changes()
+	return change{header, outcomes}
+}
+
+// store writes a change, with any other mutations. A campaign whose runs have all ended is then no longer open.
+func (t *scheduler) store(c *campaign, change change, charged bool, mutations []*pb.Mutation) (uint64, error) {
+	for batch, outcomes := range change.outcomes {
+		mutations = append(mutations, put(c.place.batchKey(batch, outcomesPart), outcomes))
+	}
+	done := change.header.Status.State == api.CampaignDone && !isSingles(c.place.Campaign) // those are erased instead
+	if done {
+		mutations = append(mutations, put(c.place.doneKey(), change.header), remove(c.place.openKey()))
+	} else {
+		mutations = append(mutations, put(c.place.openKey(), change.header))
+	}
+	t.mutex.Lock()
+	reopens := !done && t.openCampaign(c.Name()) == nil && !isSingles(c.Name())
+	t.mutex.Unlock()
+	if reopens {
+		mutations = append(mutations, remove(c.place.doneKey()))
+	}
+	version, err := t.write(charged, mutations)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil {
+		c.Unsave(change.outcomes)
+	} else if done {
+		t.delist(c)
+	}
+	return version, err
+}
+
+func (t *scheduler) delist(c *campaign) {
+	t.open = slices.DeleteFunc(t.open, func(other *campaign) bool { return other == c })
+	c.cancel()
+	t.Changed()
+}
+
+// erase deletes all that is stored of a campaign, under its editLock.
+func (t *scheduler) erase(ctx context.Context, place Place) error {
+	head, _, err := t.cluster.Head(ctx)
+	if err != nil {
+		return err
+	}
+	entries, err := t.cluster.List(ctx, t.tenant, head, place.batches(), false)
+	if err != nil {
+		return err
+	}
+	mutations := []*pb.Mutation{remove(place.openKey()), remove(place.doneKey())}
+	for _, entry := range entries {
+		mutations = append(mutations, remove(entry.Name))
+	}
+	if _, err := t.write(false, mutations); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c := t.openCampaign(place.Campaign); c != nil {
+		t.delist(c)
+	}
+	return nil
+}
+
+// keepSaving saves campaigns as they end, and all of them now and then.
+func (t *scheduler) keepSaving() {
+	ticker := time.NewTicker(saveInterval)
+	defer ticker.Stop()
+	for {
+		all := false
+		select {
+		case <-ticker.C:
+			all = true
+		case <-t.saveWanted:
+		case <-t.ctx.Done():
+			return
+		}
+		t.mutex.Lock()
+		due := slices.DeleteFunc(slices.Clone(t.open), func(c *campaign) bool {
+			return c.Unended() > 0 && (!all || !c.Unsaved())
+		})
+		t.mutex.Unlock()
+		for _, c := range due {
+			t.save(c)
+		}
+	}
+}
+
+// save leaves any failure to the next.
+func (t *scheduler) save(c *campaign) {
+	waiting, cancel := context.WithTimeout(t.ctx, editWait)
+	defer cancel()
+	release, err := t.edit(waiting, c.place.Campaign)
+	if err != nil {
+		return
+	}
+	defer release()
+	t.mutex.Lock()
+	switch {
+	case t.openCampaign(c.Name()) != c:
+		t.mutex.Unlock()
+	case c.Unended() == 0 && isSingles(c.Name()):
+		t.mutex.Unlock()
+		_ = t.erase(t.ctx, c.place)
+	default:
+		change := c.changes()
+		t.mutex.Unlock()
+		_, _ = t.store(c, change, false, nil)
+	}
+}

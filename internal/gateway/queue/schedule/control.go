@@ -1,0 +1,102 @@
+package schedule
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+var (
+	// ErrRepeated means that the request has taken effect already.
+	ErrRepeated = errors.New("it has been done")
+	// ErrSuperseded means that the request may be a late copy, since another came after its fence.
+	ErrSuperseded = errors.New("another call about the campaign came in between")
+	// ErrEnding means that the request must wait for runs that will never start to get their receipts.
+	ErrEnding = errors.New("runs that were cancelled, or whose predecessors failed, are still getting their receipts")
+)
+
+// Control pauses, resumes, cancels or retries. position is a log index after the request's fence.
+// Store the Changes before anything more is handed out.
+func (c *Campaign) Control(request *api.ControlCampaignRequest, position uint64) error {
+	switch {
+	case request.FenceId != "" && request.FenceId == c.header.ControlId:
+		return ErrRepeated
+	case request.FencePosition != 0 && request.FencePosition < c.header.ControlIndex:
+		return ErrSuperseded
+	}
+	switch request.Action {
+	case api.ControlCampaignRequest_ACTION_PAUSE:
+		c.header.Paused = true
+	case api.ControlCampaignRequest_ACTION_RESUME:
+		c.header.Paused = false
+	case api.ControlCampaignRequest_ACTION_CANCEL:
+		c.header.CancelledBelow, c.header.Paused = uint32(len(c.entries)), false
+		c.cancelled, c.cancelCursor, c.ready, c.doomed = c.counts[unended], 0, nil, nil
+	case api.ControlCampaignRequest_ACTION_RETRY:
+		if c.cancelled > 0 || slices.ContainsFunc(c.entries, func(e entry) bool { return e.doomed && e.outcome == unended }) {
+			return ErrEnding
+		}
+		c.retry()
+	}
+	c.header.ControlId, c.header.ControlIndex = request.FenceId, position
+	return nil
+}
+
+func (c *Campaign) retry() {
+	for at := range c.batches {
+		entries := c.entriesOf(at)
+		for i := range entries {
+			if e := &entries[i]; e.outcome.failed() {
+				c.counts[e.outcome]--
+				c.counts[unended]++
+				e.outcome, e.retries, c.batches[at].unsaved = unended, e.retries+1, true
+			}
+		}
+	}
+	c.header.CancelledBelow, c.header.Status.Failures = 0, nil
+	c.linked, c.ready, c.doomed = 0, nil, nil
+	c.Link()
+}
+
+func (c *Campaign) entriesOf(batch int) []entry {
+	if batch+1 < len(c.batches) {
+		return c.entries[c.batches[batch].first:c.batches[batch+1].first]
+	}
+	return c.entries[c.batches[batch].first:]
+}
+
+// SetParallel limits the runs that are handed out to start. Zero means no limit.
+func (c *Campaign) SetParallel(parallel uint32) { c.header.Status.Parallel = parallel }
+
+// Unsaved reports whether some outcomes have changed since Changes.
+func (c *Campaign) Unsaved() bool {
+	return slices.ContainsFunc(c.batches, func(b batch) bool { return b.unsaved })
+}
+
+// Changes returns what to store, all in one commit: the header, and by batch the outcomes that have changed.
+// If that fails, call Unsave.
+func (c *Campaign) Changes() (*pb.CampaignHeader, map[int]*pb.QueueOutcomes) {
+	changed := map[int]*pb.QueueOutcomes{}
+	for at := range c.batches {
+		if !c.batches[at].unsaved {
+			continue
+		}
+		outcomes := &pb.QueueOutcomes{}
+		for _, e := range c.entriesOf(at) {
+			outcomes.Runs = append(outcomes.Runs, e.retries<<outcomeBits|uint32(e.outcome))
+		}
+		changed[at], c.batches[at].unsaved = outcomes, false
+	}
+	header := c.header.CloneVT()
+	header.Batches, header.Status = uint32(len(c.batches)), c.storedStatus()
+	return header, changed
+}
+
+// Unsave has the next Changes return these batches again.
+func (c *Campaign) Unsave(changed map[int]*pb.QueueOutcomes) {
+	for at := range changed {
+		c.batches[at].unsaved = true
+	}
+}

@@ -1,0 +1,333 @@
+package queue
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/cache"
+	"github.com/branchyard/branchyard/internal/gateway/queue/schedule"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// specCacheBytes bounds the batches of specs that one scheduler keeps, which are never over 1 MiB each.
+const specCacheBytes = 64 << 20
+
+// A scheduler runs one tenant's queue. When it cannot be sure of what is stored, it stops, and another is loaded.
+type scheduler struct {
+	*Service
+	tenant string
+	ctx    context.Context
+	stop   context.CancelFunc
+	writer *writer
+	loaded chan struct{}
+	// Each of these asks a loop to do its work soon.
+	tickWanted, saveWanted, verifyWanted chan struct{}
+
+	mutex sync.Mutex
+	// open has those of single runs first, oldest first.
+	open      []*campaign
+	editing   map[string]*editLock
+	additions []*addition
+	reserved  int // of the quota, for runs that are being stored
+	specs     *cache.Cache[specsKey, *specsRead]
+	dispatcher
+}
+
+// A campaign is one that a scheduler has in memory. The scheduler's mutex guards it.
+type campaign struct {
+	*schedule.Campaign
+	place Place
+	// frozen is set while it is ahead of what is stored, and so may hand out nothing.
+	frozen bool
+	// ctx ends when it is cancelled, and is then replaced.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// watchers are closed when the run with their number ends, and done when the campaign may be.
+	watchers map[int32]chan struct{}
+	done     chan struct{}
+}
+
+func newScheduler(s *Service, tenant string) *scheduler {
+	t := &scheduler{
+		Service: s, tenant: tenant, writer: &writer{storage: s.cluster, tenant: tenant, turn: newLock()},
+		loaded: make(chan struct{}), editing: map[string]*editLock{}, specs: cache.New[specsKey, *specsRead](specCacheBytes),
+		tickWanted: make(chan struct{}, 1), saveWanted: make(chan struct{}, 1), verifyWanted: make(chan struct{}, 1),
+	}
+	t.waiting = map[*flight]struct{}{}
+	t.ctx, t.stop = context.WithCancel(s.ctx)
+	return t
+}
+
+func (t *scheduler) newCampaign(header *pb.CampaignHeader) *campaign {
+	c := &campaign{Campaign: schedule.New(header), place: placeOf(header), watchers: map[int32]chan struct{}{}}
+	c.ctx, c.cancel = context.WithCancel(t.ctx)
+	return c
+}
+
+func signal(wanted chan struct{}) {
+	select {
+	case wanted <- struct{}{}:
+	default:
+	}
+}
+
+func (t *scheduler) askToVerify() { signal(t.verifyWanted) }
+
+// serve returns once the scheduler has stopped.
+func (t *scheduler) serve() {
+	defer t.stop()
+	if t.load() != nil {
+		return
+	}
+	close(t.loaded)
+	go t.keepTicking()
+	go t.keepSaving()
+	for {
+		select {
+		case <-t.verifyWanted:
+			if t.writer.superseded(t.ctx) {
+				return
+			}
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (t *scheduler) load() error {
+	head, _, err := t.cluster.Head(t.ctx)
+	if err != nil {
+		return err
+	}
+	if t.writer.token, err = t.writer.readToken(t.ctx, head); err != nil {
+		return err
+	}
+	headers, err := listHeaders(t.ctx, t.cluster, t.tenant, head, openPrefix+t.tenant+"/")
+	if err != nil {
+		return err
+	}
+	var campaigns []*campaign
+	for _, header := range headers {
+		c, err := t.read(t.ctx, header)
+		if err != nil {
+			return err
+		}
+		if err := t.catchUp(c); err != nil {
+			return err
+		}
+		campaigns = append(campaigns, c)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range campaigns {
+		t.enlist(c)
+	}
+	t.dispatch()
+	return nil
+}
+
+func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {
+	c := t.newCampaign(header)
+	add := func(entries []*pb.Entry) error {
+		var index pb.QueueIndex
+		var outcomes pb.QueueOutcomes
+		if err := decode(entries[0], &index); err != nil {
+			return err
+		}
+		if err := decode(entries[1], &outcomes); err != nil && !errors.Is(err, errMissing) {
+			return err
+		}
+		c.Append(&index, &outcomes)
+		return nil
+	}
+	if err := readBatches(ctx, t.cluster, c.place, 0, int(header.Batches), []string{indexPart, outcomesPart}, add); err != nil {
+		c.cancel()
+		return nil, err
+	}
+	c.Link()
+	return c, nil
+}
+
+// idsPerFind bounds what one call asks of the leader and the stores.
+const idsPerFind = 2048
+
+// catchUp learns what has happened since a campaign was saved, and stands by the runs that are live.
+func (t *scheduler) catchUp(c *campaign) error {
+	var ids []string
+	for run := range c.Pending() {
+		ids = append(ids, run.ID)
+	}
+	for some := range slices.Chunk(ids, idsPerFind) {
+		found, err := t.cluster.Find(t.ctx, t.tenant, some)
+		if err != nil {
+			return err
+		}
+		t.mutex.Lock()
+		for _, f := range found {
+			t.learn(c, f)
+		}
+		t.mutex.Unlock()
+	}
+	return nil
+}
+
+func (t *scheduler) learn(c *campaign, found Found) {
+	if found.Owner != t.tenant {
+		return
+	}
+	if found.Receipt == nil {
+		if run, adopted := c.Adopt(found.ID); adopted {
+			t.launch(&flight{campaign: c, run: run, accepted: true})
+		}
+	} else if run, pending := c.Find(found.ID); pending {
+		c.Ended(run, found.Receipt)
+	}
+}
+
+// enlist has a campaign's runs handed out, if they are not yet.
+func (t *scheduler) enlist(c *campaign) {
+	if at, found := t.search(c.Name()); !found {
+		t.open = slices.Insert(t.open, at, c)
+	}
+	signal(t.tickWanted)
+}
+
+// search relies on singlesPrefix sorting before any name that a user can choose.
+func (t *scheduler) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(t.open, name, func(c *campaign, name string) int { return strings.Compare(c.Name(), name) })
+}
+
+func (t *scheduler) openCampaign(name string) *campaign {
+	if at, found := t.search(name); found {
+		return t.open[at]
+	}
+	return nil
+}
+
+// An editLock is held from planning a change to a campaign until that is stored. All single runs share one.
+type editLock struct {
+	lock
+	users int
+}
+
+func (t *scheduler) edit(ctx context.Context, name string) (release func(), err error) {
+	if isSingles(name) {
+		name = singlesPrefix
+	}
+	t.mutex.Lock()
+	l := t.editing[name]
+	if l == nil {
+		l = &editLock{lock: newLock()}
+		t.editing[name] = l
+	}
+	l.users++
+	t.mutex.Unlock()
+	leave := func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if l.users--; l.users == 0 {
+			delete(t.editing, name)
+		}
+	}
+	if err := l.acquire(ctx); err != nil {
+		leave()
+		return nil, err
+	}
+	return func() {
+		l.release()
+		leave()
+	}, nil
+}
+
+// doneHeader returns the header of a campaign that is not open, or nil if there is none.
+func (t *scheduler) doneHeader(ctx context.Context, name string) (*pb.CampaignHeader, error) {
+	entries, err := getNewest(ctx, t.cluster, t.tenant, Place{t.tenant, name}.doneKey())
+	if err != nil || entries[0].Kind == pb.Entry_MISSING {
+		return nil, err
+	}
+	header := &pb.CampaignHeader{}
+	return header, decode(entries[0], header)
+}
+
+// fetch returns a campaign, open or not, or nil if there is none. The caller has its editLock.
+func (t *scheduler) fetch(ctx context.Context, name string) (*campaign, error) {
+	t.mutex.Lock()
+	c := t.openCampaign(name)
+	t.mutex.Unlock()
+	if c != nil {
+		return c, nil
+	}
+	header, err := t.doneHeader(ctx, name)
+	if header == nil || err != nil {
+		return nil, err
+	}
+	return t.read(ctx, header)
+}
+
+// dropUnlisted frees a campaign that was fetched or made, unless it is open.
+func (t *scheduler) dropUnlisted(c *campaign) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.openCampaign(c.Name()) != c {
+		c.cancel()
+	}
+}
+
+type specsKey struct {
+	campaign string
+	created  int64
+	batch    int
+}
+
+type specsRead struct {
+	once  sync.Once
+	specs pb.QueueSpecs
+	err   error
+}
+
+// spec returns what a run asks for. Runs of one batch share a read.
+func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
+	t.mutex.Lock()
+	key := specsKey{c.Name(), c.Created(), run.Batch}
+	read, _ := t.specs.Get(key)
+	if read == nil {
+		read = &specsRead{}
+		t.specs.Put(key, read, 0)
+	}
+	t.mutex.Unlock()
+	read.once.Do(func() {
+		var entries []*pb.Entry
+		if entries, read.err = getNewest(t.ctx, t.cluster, t.tenant, c.place.batchKey(run.Batch, specsPart)); read.err == nil {
+			read.err = decode(entries[0], &read.specs)
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		const overhead = 1 << 10
+		if t.specs.Put(key, read, int64(read.specs.SizeVT()+overhead)); read.err != nil {
+			t.specs.Put(key, nil, overhead)
+		}
+	})
+	if read.err != nil {
+		return nil, read.err
+	}
+	spec, err := schedule.Spec(&read.specs, run)
+	if err != nil {
+		return nil, err
+	}
+	spec.Tenant = t.tenant
+	return spec, nil
+}
+
+// await waits for a channel to close, but only for a while.
+func await(ctx context.Context, closed <-chan struct{}, longest time.Duration) {
+	select {
+	case <-closed:
+	case <-time.After(longest):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,215 @@
+package queue
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/klauspost/compress/s2"
+
+	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Storage is the context store. Its reads and writes are charged to the tenant that they name.
+type Storage interface {
+	// Head returns a version and a log index at or after everything acknowledged before the call.
+	Head(ctx context.Context) (version, index uint64, err error)
+	// Get returns an entry for each key.
+	Get(ctx context.Context, tenant string, version uint64, keys ...string) ([]*pb.Entry, error)
+	List(ctx context.Context, tenant string, version uint64, prefix string, values bool) ([]*pb.Entry, error)
+	// Commit lands what prepare returns for a fork, or fails. After an error other than Refused it may land all the same.
+	// If charged is set, its bytes count toward the tenant's quota.
+	Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) (version uint64, err error)
+}
+
+// The keys are a stored format. Every write puts the same new token under the first two.
+const (
+	rootKey     = keys.QueuePrefix + "token"
+	tokenPrefix = keys.QueuePrefix + "token/"
+	openPrefix  = keys.QueuePrefix + "open/"
+	donePrefix  = keys.QueuePrefix + "done/"
+	batchPrefix = keys.QueuePrefix + "batch/"
+
+	indexPart, specsPart, outcomesPart = "index", "specs", "outcomes"
+)
+
+// A Place names a campaign.
+type Place struct{ Tenant, Campaign string }
+
+// singlesPrefix begins the names of the campaigns that hold runs which were queued one by one. No user can choose one.
+const singlesPrefix = "#"
+
+func isSingles(campaign string) bool { return strings.HasPrefix(campaign, singlesPrefix) }
+
+func (p Place) openKey() string { return openPrefix + p.Tenant + "/" + p.Campaign }
+func (p Place) doneKey() string { return donePrefix + p.Tenant + "/" + p.Campaign }
+func (p Place) batches() string { return batchPrefix + p.Tenant + "/" + p.Campaign + "/" }
+
+func (p Place) batchKey(batch int, part string) string {
+	return fmt.Sprintf("%s%d/%s", p.batches(), batch, part)
+}
+
+func placeOf(header *pb.CampaignHeader) Place {
+	return Place{header.Status.GetTenant(), header.Status.GetName()}
+}
+
+type message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+func put(key string, value message) *pb.Mutation {
+	encoded, _ := value.MarshalVT() // none of these messages has a field that can fail
+	return &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: s2.Encode(nil, encoded)}
+}
+
+func remove(key string) *pb.Mutation { return &pb.Mutation{Op: pb.Mutation_DELETE_CONTEXT, Key: key} }
+
+// errMissing means that a campaign was removed meanwhile.
+var errMissing = errors.New("part of the queue is not stored")
+
+func decode(entry *pb.Entry, into message) error {
+	if entry.Kind != pb.Entry_VALUE {
+		return errMissing
+	}
+	encoded, err := s2.Decode(nil, entry.Content)
+	if err != nil {
+		return err
+	}
+	return into.UnmarshalVT(encoded)
+}
+
+// getNewest reads at the head, which `retain` never collects.
+func getNewest(ctx context.Context, storage Storage, tenant string, keys ...string) ([]*pb.Entry, error) {
+	head, _, err := storage.Head(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return storage.Get(ctx, tenant, head, keys...)
+}
+
+func listHeaders(ctx context.Context, storage Storage, tenant string, version uint64, prefix string) ([]*pb.CampaignHeader, error) {
+	entries, err := storage.List(ctx, tenant, version, prefix, true)
+	if err != nil {
+		return nil, err
+	}
+	headers := make([]*pb.CampaignHeader, len(entries))
+	for i, entry := range entries {
+		headers[i] = &pb.CampaignHeader{}
+		if err := decode(entry, headers[i]); err != nil {
+			return nil, err
+		}
+	}
+	return headers, nil
+}
+
+// readBatches visits the entries of some parts of each batch in a range, in order.
+func readBatches(ctx context.Context, storage Storage, place Place, first, end int, parts []string, visit func([]*pb.Entry) error) error {
+	const perRead = 16
+	for ; first < end; first += perRead {
+		var names []string
+		for batch := first; batch < min(first+perRead, end); batch++ {
+			for _, part := range parts {
+				names = append(names, place.batchKey(batch, part))
+			}
+		}
+		entries, err := getNewest(ctx, storage, place.Tenant, names...)
+		for ; err == nil && len(entries) > 0; entries = entries[len(parts):] {
+			err = visit(entries[:len(parts)])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var (
+	errSuperseded = errors.New("another scheduler has written to the queue")
+	errLanded     = errors.New("an earlier try of the write has landed")
+)
+
+// A writer makes one tenant's writes in turn. Each lands only if the one before it was this writer's.
+type writer struct {
+	storage Storage
+	tenant  string
+	turn    lock
+	token   string
+}
+
+func (w *writer) readToken(ctx context.Context, version uint64) (string, error) {
+	entries, err := w.storage.Get(ctx, w.tenant, version, tokenPrefix+w.tenant)
+	if err != nil {
+		return "", err
+	}
+	return string(entries[0].Content), nil
+}
+
+// superseded reports whether another writer is known to have written.
+func (w *writer) superseded(ctx context.Context) bool {
+	if w.turn.acquire(ctx) != nil {
+		return false
+	}
+	defer w.turn.release()
+	entries, err := getNewest(ctx, w.storage, w.tenant, tokenPrefix+w.tenant)
+	return err == nil && string(entries[0].Content) != w.token
+}
+
+// write returns a version that has the mutations. After a Refused none has, and after any other error the writer is spent.
+func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutation) (uint64, error) {
+	if err := w.turn.acquire(ctx); err != nil {
+		return 0, err
+	}
+	defer w.turn.release()
+	next, tokenKey := rand.Text(), tokenPrefix+w.tenant
+	for _, key := range []string{rootKey, tokenKey} {
+		mutations = append(mutations, &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: []byte(next)})
+	}
+	var seenAt uint64
+	prepare := func(fork uint64) (*pb.Commit, error) {
+		token, err := w.readToken(ctx, fork)
+		switch seenAt = fork; {
+		case err != nil:
+			return nil, err
+		case token == next:
+			return nil, errLanded
+		case token != w.token:
+			return nil, errSuperseded
+		}
+		return &pb.Commit{Reads: []keys.Key{keys.Context(tokenKey)}, Mutations: mutations}, nil
+	}
+	for first := true; ; first = false {
+		version, err := w.storage.Commit(w.tenant, charged, prepare)
+		_, refused := errors.AsType[Refused](err)
+		switch {
+		case err == nil || errors.Is(err, errLanded):
+			w.token = next
+			return max(version, seenAt), nil
+		case refused && first, errors.Is(err, errSuperseded), connect.CodeOf(err) == connect.CodeInvalidArgument:
+			return 0, err
+		case !sleep.For(ctx, retryDelay):
+			return 0, ctx.Err()
+		}
+	}
+}
+
+// A lock is a mutex whose wait can be given up. Make it with newLock.
+type lock chan struct{}
+
+func newLock() lock { return make(lock, 1) }
+
+func (l lock) acquire(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l lock) release() { <-l }
