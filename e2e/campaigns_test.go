@@ -178,7 +178,7 @@ func TestEachRunOfACampaignLandsOnceWhenEveryNodeIsKilled(t *testing.T) {
 			yield(run)
 		}
 	}
-	campaign := c.client().Campaign("once")
+	campaign := c.client(func(*client.Options) {}).Campaign("once")
 	succeeds(campaign.Start(t.Context(), runs, client.CampaignOptions{Parallel: new(uint32(8))}))(t)
 	passes := func(committed uint32) {
 		eventually(t, "more runs land", func() bool { return succeeds(campaign.Status(t.Context()))(t).Committed >= committed })
