@@ -137,6 +137,7 @@ linters:
             - "${base-path}/internal/worker/lifecycle/*.go"
             - "${base-path}/internal/worker/branch/*.go"
             - "${base-path}/internal/gateway/dispatch/*.go"
+            - "${base-path}/internal/gateway/queue/schedule/*.go"
             - "!$test"
           deny:
             - pkg: net$
@@ -150,7 +151,7 @@ linters:
     presets: [std-error-handling]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(sequencer/(ledger|consensus)|workspace/reservation|store/replica|worker/(lifecycle|branch)|gateway/dispatch)/
+        path-except: ^internal/(sequencer/(ledger|consensus)|workspace/reservation|store/replica|worker/(lifecycle|branch)|gateway/(dispatch|queue/schedule))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:
