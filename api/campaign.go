@@ -11,7 +11,10 @@ const (
 
 // With this header and value, a run that the workers have no room for is stored in the durable queue, and not refused.
 // It is no field of the request, since gateways of release 0.3 reject JSON with a field that they do not know.
-const IfBusyHeader, IfBusyQueue = "Branchyard-If-Busy", "queue"
+const (
+	IfBusyHeader = "Branchyard-If-Busy"
+	IfBusyQueue  = "queue"
+)
 
 // StateQueued is the state of a LiveRun that has not started.
 const StateQueued = "queued"

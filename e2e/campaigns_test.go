@@ -39,8 +39,9 @@ func counts(t *testing.T, status *api.Campaign, want ...uint32) {
 	}
 }
 
-func (c *cluster) awaitLive(name string, live uint32) {
+func (c *cluster) awaitLive(live uint32) {
 	c.t.Helper()
+	const name = "long"
 	eventually(c.t, fmt.Sprintf("%s has %d live runs", name, live), func() bool { return c.campaign("status", name).Live == live })
 }
 
@@ -137,22 +138,22 @@ func TestACampaignOrdersRetriesPausesAndCancels(t *testing.T) {
 		sleepers = append(sleepers, shellLine(fmt.Sprint("s", i), "sleep 600"))
 	}
 	c.ok("campaign", "start", "long", campaignFile(t, sleepers...), "--parallel", "2")
-	c.awaitLive("long", 2)
+	c.awaitLive(2)
 	c.ok("campaign", "pause", "long")
 	c.ok("kill", "s0")
 	c.sh("true")
-	c.awaitLive("long", 1)
+	c.awaitLive(1)
 	counts(t, c.campaign("status", "long"), 1498, 1, 0, 0, 1)
 	c.exits(1, "campaign", "remove", "long")
 	c.ok("campaign", "resume", "long")
-	c.awaitLive("long", 2)
+	c.awaitLive(2)
 	c.ok("campaign", "cancel", "long")
 	counts(t, c.campaign("wait", "long"), 0, 0, 0, 0, 1500)
 	ended(t, c.receipt("s1499"), api.Killed, api.ReasonCancelled)
 	ended(t, c.receipt("s1"), api.Killed, api.ReasonKill)
 
 	c.ok("campaign", "retry", "long")
-	c.awaitLive("long", 2)
+	c.awaitLive(2)
 	c.ok("run", "--queue", "--id", "single", "--", "sleep", "600")
 	c.ok("kill", "--tenant", "default")
 	counts(t, c.campaign("wait", "long"), 0, 0, 0, 0, 1500)

@@ -27,6 +27,8 @@ const (
 	announceWait = 2 * time.Second
 	// bookkeepingLimit ends a write to the queue whose gateway has stalled.
 	bookkeepingLimit = time.Minute
+	// bookkeepingSummary tells such a write from other runs. No command has it, since the parentheses would be quoted.
+	bookkeepingSummary = "(save the queue)"
 	// findsAtOnce bounds the receipts that one search for ids is reading.
 	findsAtOnce = 64
 )
@@ -90,11 +92,12 @@ func (p queuePorts) Check(_ string, spec *api.RunSpec) error {
 
 func (p queuePorts) Head(ctx context.Context) (version, index uint64, err error) {
 	position, err := p.g.head(ctx)
-	if err != nil {
+	switch {
+	case err != nil:
 		return 0, 0, err
-	} else if position.Error != "" {
+	case position.Error != "":
 		return 0, 0, unavailable("%s", position.Error)
-	} else if !placed(p.g.link.Config()) {
+	case !placed(p.g.link.Config()):
 		return 0, 0, unavailable("the cluster is waiting for its stores")
 	}
 	return position.Head, position.Index, nil
@@ -143,7 +146,7 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 	id, _ := runID("")
 	// Nobody has had the id, so it had no receipt at whatever index the gateway last heard of.
 	call := &pb.Accept{
-		Run: "queue-" + id, Summary: "save the queue", Operators: !charged,
+		Run: "queue-" + id, Summary: bookkeepingSummary, Operators: !charged,
 		TimeoutMs: uint32(bookkeepingLimit.Milliseconds()), AbsentAtIndex: g.link.Heard().Index,
 	}
 	verdict, lease, err := g.acceptForQueue(tenant, call)

@@ -77,7 +77,7 @@ func (g *gateway) ListRuns(ctx context.Context, request *api.ListRunsRequest) (*
 	seenLater := func(run *api.LiveRun) bool {
 		seen := later[run.Id]
 		later[run.Id] = true
-		return seen || !who.owns(run.Owner())
+		return seen || !who.owns(run.Owner()) || run.Summary == bookkeepingSummary
 	}
 	list.Live = slices.DeleteFunc(inspected.Runs, func(run *api.LiveRun) bool { return seenLater(run) || !filter.lost(run.Conflicts) })
 	list.Live = list.Live[:min(len(list.Live), filter.limit)]

@@ -146,7 +146,7 @@ func Spec(specs *pb.QueueSpecs, run Run) (*api.RunSpec, error) {
 			names[variableName(pair)] = true
 		}
 		kept := slices.DeleteFunc(slices.Clone(spec.Env[:shared]), func(pair string) bool { return names[variableName(pair)] })
-		spec.Env = append(kept, own...)
+		spec.Env = slices.Concat(kept, own)
 	}
 	spec.Id = run.ID
 	return spec, nil

@@ -152,5 +152,6 @@ func (c *Campaign) Sample(now time.Time) {
 		}
 		samples = samples[:maxSamples/2]
 	}
-	status.Progress = append(samples, sample)
+	samples = append(samples, sample)
+	status.Progress = samples
 }
