@@ -66,7 +66,7 @@ func (r *roster) indexForQueue() {
 		case n.Lost:
 		case n.Role == identity.Gateway && n.Schedules:
 			r.schedulers = append(r.schedulers, n)
-		case n.Role == identity.Worker:
+		case n.Role == identity.Worker && !n.Excluded && !n.Draining:
 			r.window += perWorker + int(n.Cores)
 		}
 	}
@@ -77,7 +77,7 @@ func (p queuePorts) Tenant(name string) (*api.Tenant, bool) {
 	return r.tenants[name], r.schedulerOf(name).GetName() == p.g.node.Name
 }
 
-func (p queuePorts) Window() int { return p.g.currentRoster().window }
+func (p queuePorts) Window() int { return max(p.g.currentRoster().window, 1) }
 
 func (p queuePorts) Check(_ string, spec *api.RunSpec) error {
 	err := checkSpec(spec, p.g.node.Settings.AllowInline)

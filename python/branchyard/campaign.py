@@ -108,7 +108,7 @@ def encode_runs(runs: Iterable[CampaignRun]) -> str:
     if isinstance(runs, (str, Mapping)):
         raise TypeError("a campaign needs a list of runs, not one run")
     compressed = io.BytesIO()
-    with io.TextIOWrapper(gzip.GzipFile(fileobj=compressed, mode="wb", compresslevel=1), "ascii") as file:
+    with gzip.open(compressed, "wt", compresslevel=1, encoding="ascii") as file:
         for run in runs:
             line = dict(run) if isinstance(run, Mapping) else {"command": run}
             if isinstance(line.get("command"), str):
