@@ -108,10 +108,10 @@ def encode_runs(runs: Iterable[CampaignRun]) -> str:
     if isinstance(runs, (str, Mapping)):
         raise TypeError("a campaign needs a list of runs, not one run")
     compressed = io.BytesIO()
-    with gzip.open(compressed, "wt", compresslevel=1, encoding="ascii") as file:
+    with gzip.GzipFile(fileobj=compressed, mode="wb", compresslevel=1) as file:
         for run in runs:
             line = dict(run) if isinstance(run, Mapping) else {"command": run}
             if isinstance(line.get("command"), str):
                 line["command"] = ["sh", "-c", line["command"]]
-            file.write(json.dumps(line) + "\n")
+            file.write(json.dumps(line).encode() + b"\n")
     return base64.b64encode(compressed.getvalue()).decode()
