@@ -74,7 +74,10 @@ func (c *Client) Log(newest uint64, limit int, paths []string) ([]Commit, uint64
 	next := uint64(number(f[0]))
 	var commits []Commit
 	for f = f[1:]; len(f) >= 6; f = f[6:] {
-		commits = append(commits, Commit{uint64(number(f[0])), number(f[1]), string(f[2]), string(f[3]), string(f[4]), string(f[5])})
+		commits = append(commits, Commit{
+			Version: uint64(number(f[0])), UnixNs: number(f[1]),
+			Run: string(f[2]), Tenant: string(f[3]), Message: string(f[4]), Author: string(f[5]),
+		})
 	}
 	return commits, next, nil
 }

@@ -36,5 +36,18 @@ fetches nothing and records no read. `git status` in a check compares with those
 
 **What the agent leaves** did not reach a check before either: ignored files, empty directories, `/tmp`, `$HOME`, `/dev/shm`, git's settings and processes. The test now says so.
 
+**Measured** as the whole time of a run, in ms, three times each on four cores of a busy machine. The first run of a cluster makes its sandbox.
+
+| files changed | the check | 0.3 | now |
+| ---: | --- | --- | --- |
+| 1 | `true` | 150, 27, 24 | 95, 26, 29 |
+| 1 | `git diff --name-only origin/main` | 74, 72, 64 | 70, 51, 57 |
+| 2,000 | `true` | 838, 833, 725 | 607, 702, 533 |
+| 2,000 | `git status -s` | 1,278, 1,275, 1,273 | 636, 633, 557 |
+| 2,000 | `git diff --name-only origin/main` | 1,340, 1,482, 1,428 | 1,895, 1,625, 1,416 |
+
+**Still unlike a clone.** The throwaway repository has only the changed files, so `git diff --check` does not see an unchanged `.gitattributes`.
+`diff-tree`, `diff-index`, `ls-tree`, `cat-file` and `fetch` are refused, and a script that ignores that exit code sees no files.
+
 **Tests.** `e2e/checkout_test.go` puts the same questions to a check and to a real clone, with merged edits from a rival, and draws 60 more
 from a fresh seed for an agent and for a check.

@@ -21,8 +21,9 @@ func newDiff() *cobra.Command {
 		Short: "Show what a run committed, or the changes that it kept",
 		Long: `Show what a run committed, or the changes that it kept. In a file or a pipe the result is a patch that
 git apply takes, binary and large files included.`,
-		Example: "  branchyard diff fix-parser\n  branchyard diff fix-parser | git apply\n  branchyard diff --version 12 --names",
-		Args:    cobra.MaximumNArgs(1),
+		Example: "  branchyard diff fix-parser\n  branchyard diff fix-parser | git apply\n" +
+			"  branchyard diff --version 12 --names",
+		Args: cobra.MaximumNArgs(1),
 		RunE: Connected(func(c Call) error {
 			if request.Id = c.arg(0); (request.Id == "") == (request.Version == 0) {
 				return UsageError("name one run, or give --version")
@@ -68,6 +69,7 @@ git apply takes, binary and large files included.`,
 	}
 	command.Flags().Uint64Var(&request.Version, "version", 0, "show this commit")
 	command.Flags().BoolVar(&namesOnly, "names", false, "list only the changed paths")
-	command.Flags().BoolVar(&binary, "binary", false, "include binary and large files (the default, but for a terminal or --json)")
+	command.Flags().BoolVar(&binary, "binary", false,
+		"include binary and large files (the default, but for a terminal or --json)")
 	return command
 }

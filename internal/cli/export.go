@@ -25,8 +25,8 @@ version that changed a file, or one for all with --squash. The repository is cre
 
 With --git and --run, make the branch run/ID for review: the changes that a run kept, as one git commit on
 top of the version that it saw.`,
-		Example: "  branchyard export ./out\n  branchyard export ./old --at 12 --path src\n  branchyard export --git ./repository\n" +
-			"  branchyard export --git ./repository --run fix-parser",
+		Example: "  branchyard export ./out\n  branchyard export ./old --at 12 --path src\n" +
+			"  branchyard export --git ./repository\n  branchyard export --git ./repository --run fix-parser",
 		Args: cobra.ExactArgs(1),
 		RunE: Connected(func(c Call) error {
 			switch {

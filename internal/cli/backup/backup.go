@@ -57,7 +57,9 @@ type Summary struct {
 type GitNotes func(ctx context.Context, cluster *client.Client, at uint64) ([]*api.ContextEntry, error)
 
 // Write saves the head. Tokens and secrets are left out, since a new cluster has its own.
-func Write(ctx context.Context, cluster *client.Client, to io.Writer, notes GitNotes, progress func(Summary)) (Summary, error) {
+func Write(
+	ctx context.Context, cluster *client.Client, to io.Writer, notes GitNotes, progress func(Summary),
+) (Summary, error) {
 	described, err := describe(ctx, cluster)
 	if err != nil {
 		return Summary{}, err
@@ -158,7 +160,9 @@ func (w *writer) putValues(ctx context.Context, cluster *client.Client, notes Gi
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(e *api.ContextEntry) bool { return strings.HasPrefix(e.Key, access.GitRestored) })
+	entries = slices.DeleteFunc(entries, func(e *api.ContextEntry) bool {
+		return strings.HasPrefix(e.Key, access.GitRestored)
+	})
 	for _, entry := range append(restored, entries...) {
 		w.putValue(contextName, entry.Key, entry.Value)
 	}

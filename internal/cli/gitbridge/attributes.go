@@ -103,7 +103,8 @@ func (a *attributes) start() (err error) {
 	if clear(a.unwritten); a.git != nil {
 		return nil
 	}
-	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false", "check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol", "merge")
+	git, err := repository{ctx: a.ctx, dir: a.scratch}.startDialogue("-c", "core.ignoreCase=false",
+		"check-attr", "--stdin", "-z", "filter", "text", "crlf", "eol", "merge")
 	if err == nil {
 		a.git, a.known = git, map[string]treatment{}
 	}

@@ -19,7 +19,11 @@ type cleaner struct {
 }
 
 func newCleaner(objects *objects, before tree) (cleaner, error) {
-	c := cleaner{objects, newAttributes(objects.repo.ctx), sync.OnceValues(objects.repo.lfsFolder), before, map[string]bool{}, []tree{before}}
+	c := cleaner{
+		objects: objects, attributes: newAttributes(objects.repo.ctx),
+		lfsFolder: sync.OnceValues(objects.repo.lfsFolder),
+		before:    before, hadCRLF: map[string]bool{}, sources: []tree{before},
+	}
 	for path, e := range before {
 		if e.isFile() && isAttributes(path) {
 			content, err := objects.read(e.id)

@@ -30,8 +30,8 @@ func (r repository) prefetch(commits []string, wanted func() map[string]bool) er
 	}
 	// These are the options of git's own fetch from a promisor. The caller's settings say how to reach it.
 	fetch := exec.CommandContext(r.ctx, "git", slices.Concat([]string{"-C", r.dir}, sealedSettings, []string{
-		"-c", "fetch.negotiationAlgorithm=noop", "fetch", "--no-tags", "--no-write-fetch-head", "--recurse-submodules=no",
-		"--filter=blob:none", "--stdin", "--end-of-options", remote,
+		"-c", "fetch.negotiationAlgorithm=noop", "fetch", "--no-tags", "--no-write-fetch-head",
+		"--recurse-submodules=no", "--filter=blob:none", "--stdin", "--end-of-options", remote,
 	})...)
 	fetch.Env = r.environment("GIT_CONFIG_", "GIT_SSH", "GIT_SSL_", "GIT_ASKPASS", "GIT_TERMINAL_PROMPT")
 	fetch.Stdin = strings.NewReader(missing.String())

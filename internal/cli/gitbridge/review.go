@@ -126,7 +126,8 @@ func (s *stream) writeReview(base *export, receipt *api.Receipt, changes []*api.
 		}
 	}
 	commit := &api.Commit{
-		Run: receipt.Id, Tenant: receipt.Tenant, Author: receipt.Author, Message: receipt.Message, UnixNs: receipt.EndedUnixNs,
+		Run: receipt.Id, Tenant: receipt.Tenant, Author: receipt.Author,
+		Message: receipt.Message, UnixNs: receipt.EndedUnixNs,
 	}
 	message := messageOf(commit)
 	for _, name := range []string{clusterTrailer, versionTrailer, hashTrailer, viewTrailer} {

@@ -71,7 +71,8 @@ func (p Past) page(ctx context.Context, last uint64, limit int, paths []string) 
 		}
 		if r := end.Receipt; touches {
 			commits = append(commits, agent.Commit{
-				Version: end.Commit.Version, UnixNs: r.EndedUnixNs, Run: r.Id, Tenant: r.Tenant, Message: r.Message, Author: r.Author,
+				Version: end.Commit.Version, UnixNs: r.EndedUnixNs,
+				Run: r.Id, Tenant: r.Tenant, Message: r.Message, Author: r.Author,
 			})
 		}
 	}

@@ -12,7 +12,9 @@ import (
 func init() {
 	addLogVerb("log", 5)
 	addLogVerb("log_authors", 6)
-	addHistoryVerb("author", 1, func(h agent.History, f fields) (fields, error) { return nil, h.SetAuthor(string(f[0])) })
+	addHistoryVerb("author", 1, func(h agent.History, f fields) (fields, error) {
+		return nil, h.SetAuthor(string(f[0]))
+	})
 	addVersionVerb("changed", 1, func(h agent.History, version uint64, _ fields) (fields, error) {
 		paths, err := h.Changed(version)
 		return each(paths, func(path string) fields { return fields{[]byte(path)} }), err
@@ -53,7 +55,8 @@ func addLogVerb(name string, width int) {
 		commits, next, err := h.Log(newest, int(limit), paths)
 		return append(fields{decimal(int64(next))}, each(commits, func(c agent.Commit) fields {
 			return fields{
-				decimal(int64(c.Version)), decimal(c.UnixNs), []byte(c.Run), []byte(c.Tenant), []byte(c.Message), []byte(c.Author),
+				decimal(int64(c.Version)), decimal(c.UnixNs),
+				[]byte(c.Run), []byte(c.Tenant), []byte(c.Message), []byte(c.Author),
 			}[:width]
 		})...), err
 	})

@@ -71,7 +71,10 @@ func (s *shim) namesPath(word string) (bool, error) {
 	return err == nil, nil
 }
 
-func (s *shim) parseWith(args []string, isRevision func(word string, beforeDashes bool) (bool, error)) (a arguments, err error) {
+// parseWith leaves it to isRevision to judge each word that is not an option.
+func (s *shim) parseWith(
+	args []string, isRevision func(word string, beforeDashes bool) (bool, error),
+) (a arguments, err error) {
 	var paths []string
 	for i := 0; i < len(args); i++ {
 		switch word := args[i]; {

@@ -194,7 +194,8 @@ func (e *edit) differences(files tree, commits int) tree {
 // takeOver does what git did in the throwaway repository.
 func (e *edit) takeOver(dir string) error {
 	l, message, author := e.local, e.local.message(), e.local.author()
-	if head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD"); head != "refs/heads/"+l.branch() { // it fails if there is no branch
+	head, _ := e.prepare(e.root, "symbolic-ref", "--quiet", "HEAD") // it fails if there is no branch
+	if head != "refs/heads/"+l.branch() {
 		return unsupported("Leaving the branch " + l.branch())
 	}
 	index, err := e.staged()
@@ -244,12 +245,16 @@ func (e *edit) readCommits() (commits []localCommit, err error) {
 		if err != nil {
 			return nil, err
 		}
-		commit := localCommit{newID(), author, []byte(strings.TrimSpace(message)), time.Now().UnixNano(), e.differences(files, 0)}
+		commit := localCommit{
+			ID: newID(), Author: author, Message: []byte(strings.TrimSpace(message)),
+			UnixNs: time.Now().UnixNano(), Files: e.differences(files, 0),
+		}
 		if i <= len(e.local.Commits) {
 			old := e.local.Commits[i-1]
 			commit.UnixNs = old.UnixNs
 			sameParent := i == 1 || commits[i-2].ID == e.local.Commits[i-2].ID
-			if sameParent && author == old.Author && bytes.Equal(commit.Message, old.Message) && len(e.differences(files, i)) == 0 {
+			sameHeader := author == old.Author && bytes.Equal(commit.Message, old.Message)
+			if sameParent && sameHeader && len(e.differences(files, i)) == 0 {
 				commit.ID = old.ID
 			}
 		}

@@ -113,7 +113,8 @@ var commands = map[string]func(*shim, []string) error{
 func unsupported(what string) error {
 	return fmt.Errorf(`%s does not work in %s, which is a Branchyard branch and not a git repository.
 There are no other branches, and nothing to push: every change lands when the agent exits 0.
-These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, rev-list, merge-base, add, mv, rm, restore, reset, clean and commit.
+These work here: git status, diff, log, show, grep, ls-files, apply, rev-parse, rev-list, merge-base,
+add, mv, rm, restore, reset, clean and commit.
 All of git works in other folders, such as /tmp`, what, confine.Workspace)
 }
 

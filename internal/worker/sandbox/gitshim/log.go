@@ -239,7 +239,8 @@ func (s *shim) choose(a arguments, o logOptions, visit func(agent.Commit) error)
 		switch {
 		case err != nil:
 			return err
-		case o.grep != nil && !o.grep.MatchString(commit.Message), o.author != nil && !o.author.MatchString(personOf(commit, 'a')):
+		case o.grep != nil && !o.grep.MatchString(commit.Message):
+		case o.author != nil && !o.author.MatchString(personOf(commit, 'a')):
 		case o.skip > 0:
 			o.skip--
 		default:

@@ -204,8 +204,9 @@ func (s *shim) revList(args []string) error {
 	}
 	counts := slices.Contains(a.options, "--count")
 	a.options = slices.DeleteFunc(a.options, func(option string) bool { return option == "--count" })
+	known := []string{"--reverse", "--no-merges", "--first-parent"}
 	for _, option := range a.options {
-		if !countPattern().MatchString(option) && !slices.Contains([]string{"--reverse", "--no-merges", "--first-parent"}, option) {
+		if !countPattern().MatchString(option) && !slices.Contains(known, option) {
 			return unsupported("git rev-list " + option)
 		}
 	}

@@ -62,14 +62,15 @@ func (s *shim) withScratch(use func(scratch) error) error {
 
 // makeRepository writes the least that git takes for its own folder.
 func makeRepository(dir, branch string) error {
-	return errors.Join(os.MkdirAll(dir+"/objects", 0o777), os.MkdirAll(dir+"/refs", 0o777), writeFile(dir+"/HEAD", []byte("ref: refs/heads/"+branch+"\n"), 0o666))
+	return errors.Join(os.MkdirAll(dir+"/objects", 0o777), os.MkdirAll(dir+"/refs", 0o777),
+		writeFile(dir+"/HEAD", []byte("ref: refs/heads/"+branch+"\n"), 0o666))
 }
 
 func (r scratch) command(dir string, args ...string) *exec.Cmd {
 	command := exec.Command(r.git, args...)
 	command.Dir = dir
-	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+dir, "GIT_INDEX_FILE="+r.root+"/index",
-		"GIT_CONFIG_SYSTEM="+r.root+"/system", "GIT_CONFIG_NOSYSTEM=0")
+	command.Env = append(os.Environ(), "GIT_DIR="+r.root+"/repository", "GIT_WORK_TREE="+dir,
+		"GIT_INDEX_FILE="+r.root+"/index", "GIT_CONFIG_SYSTEM="+r.root+"/system", "GIT_CONFIG_NOSYSTEM=0")
 	return command
 }
 

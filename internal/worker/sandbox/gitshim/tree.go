@@ -111,8 +111,8 @@ func (r scratch) stage(files tree) error {
 func (r scratch) commit(files tree, message, author string) error {
 	err := r.stage(files)
 	if err == nil {
-		_, err = r.prepare(r.root, "commit", "--quiet", "--allow-empty", "--allow-empty-message", "--cleanup=verbatim", "--message="+message,
-			"--author="+cmp.Or(author, defaultAuthor))
+		_, err = r.prepare(r.root, "commit", "--quiet", "--allow-empty", "--allow-empty-message",
+			"--cleanup=verbatim", "--message="+message, "--author="+cmp.Or(author, defaultAuthor))
 	}
 	return err
 }
