@@ -27,8 +27,10 @@ type Settings struct {
 	// SocketOnly gives process agents no mount.
 	SocketOnly bool `json:"socket_only,omitempty"`
 	// Repair, unless nil, makes agents repair in that fraction of their think time.
-	Repair     *float64 `json:"repair,omitempty"`
-	PlainRetry bool     `json:"plain_retry,omitempty"`
+	Repair *float64 `json:"repair,omitempty"`
+	// Refresh makes agents refresh after each think, and repair if a commit is turned back.
+	Refresh    bool `json:"refresh,omitempty"`
+	PlainRetry bool `json:"plain_retry,omitempty"`
 	// Concurrency is the number of agents in a closed loop.
 	Concurrency int `json:"concurrency,omitempty"`
 }

@@ -60,6 +60,8 @@ type Group struct {
 	CommitsPerS float64 `json:"commits_per_s"`
 	// AttemptsPerCommit is over the runs that ought to commit.
 	AttemptsPerCommit float64 `json:"attempts_per_commit"`
+	// PaidPasses is all the think and burn time that those runs spent, over one pass of the ones that landed.
+	PaidPasses float64 `json:"paid_passes"`
 	// ConflictShare is the share of attempts that lost to a conflict.
 	ConflictShare     float64 `json:"conflict_share"`
 	MaxConflictAborts uint32  `json:"max_conflict_aborts"`
@@ -77,7 +79,7 @@ type Group struct {
 
 func summarize(records []*checker.Record, durationUs int64) Group {
 	g := Group{Offered: len(records)}
-	var inTime, attempts, conflicts, parked, levelled int
+	var inTime, attempts, conflicts, parked, levelled, paidUs, landedUs int
 	latencies, waits := make([]Milliseconds, 0, len(records)), make([]Milliseconds, 0, len(records))
 	outcomes := map[string]*int{api.Committed: &g.Committed, api.Aborted: &g.Aborted, api.Killed: &g.Killed, checker.Refused: &g.Refused}
 	for _, r := range records {
@@ -90,8 +92,12 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 		g.OughtToCommit++
 		attempts, conflicts = attempts+int(r.Attempts), conflicts+int(r.ConflictAborts)
 		g.addBacklog(r.ArrivalUs, r.EndedUs-r.OwnUs, durationUs)
+		if r.Attempts > 0 {
+			paidUs += int(r.OwnUs + r.RepeatedUs)
+		}
 		wait := Milliseconds(math.Inf(1))
 		if r.Outcome == api.Committed {
+			landedUs += int(r.OwnUs)
 			wait = FromMicroseconds(max(r.EndedUs-r.OwnUs-r.ArrivalUs, 0))
 			if at := max(r.EndedUs-r.OwnUs, r.ArrivalUs); at >= 0 && at < durationUs {
 				inTime++
@@ -111,7 +117,7 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 	}
 	g.CommitsPerS = 1e6 * ratio(inTime, int(durationUs))
 	g.AttemptsPerCommit, g.ConflictShare, g.ParkedShare = ratio(attempts, g.Committed), ratio(conflicts, attempts), ratio(parked, g.Committed)
-	g.LevelledShare = ratio(levelled, g.Committed)
+	g.LevelledShare, g.PaidPasses = ratio(levelled, g.Committed), ratio(paidUs, landedUs)
 	var sorting sync.WaitGroup
 	sorting.Go(func() { g.CommitLatency = QuantilesOf(latencies) })
 	g.AddedWait = QuantilesOf(waits)

@@ -68,6 +68,6 @@ func (r *Report) conditions(plainP99 time.Duration) []Condition {
 		condition("commit latency p99 is at most 100 ms", r.Committed > 0 && r.CommitLatency.P99 <= mostCommitP99, "%v ms", r.CommitLatency.P99),
 		condition("added wait p50 is at most 100 ms", r.Committed > 0 && r.AddedWait.P50 <= mostAddedP50, "%v ms", r.AddedWait.P50),
 		versusPlain,
-		condition("agents are sandboxed processes with a mount, and rerun", r.Agents == Process && !r.SocketOnly && r.Repair == nil && !r.PlainRetry, "%s", r.describeAgents()),
+		condition("agents are sandboxed processes with a mount, and rerun", r.Agents == Process && !r.SocketOnly && r.Repair == nil && !r.Refresh && !r.PlainRetry, "%s", r.describeAgents()),
 	}
 }

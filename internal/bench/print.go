@@ -52,6 +52,9 @@ func (s Settings) describeAgents() string {
 	if s.Repair != nil {
 		text += fmt.Sprintf(" that repair in %g of their think time", *s.Repair)
 	}
+	if s.Refresh {
+		text += " that refresh"
+	}
 	if s.PlainRetry {
 		text += " with plain retry"
 	}
@@ -63,6 +66,12 @@ func (r *Report) Print(out io.Writer) {
 	title := printable(r.Name)
 	if s := r.Scenario; s != nil {
 		title = fmt.Sprintf("%s, scale %g, seed %d", strings.TrimSpace(s.Scenario+" "+s.Variant), s.Scale, s.Seed)
+		if s.Pace != 0 {
+			title += fmt.Sprintf(", pace %g", s.Pace)
+		}
+		if s.Skew != nil {
+			title += fmt.Sprintf(", skew %g", *s.Skew)
+		}
 	}
 	fmt.Fprintf(out, "%s: %g s, %s\n", title, r.DurationS, r.describeAgents())
 	fmt.Fprintf(out, "%.1f commits/s; %d of %d runs committed, and %d ought to\n\n", r.CommitsPerS, r.Committed, r.Offered, r.OughtToCommit)
@@ -94,11 +103,11 @@ func (r *Report) Print(out io.Writer) {
 
 func (r *Report) printGroups(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\toffered\trefused\tcommitted\taborted\tkilled\tattempts\tworst\tparked\tlevelled\tcommit latency, ms\tadded wait, ms\tbacklog, runs")
-	fmt.Fprintln(table, "\t\t\t\t\t\ta commit\taborts\t\t\tp50 / p99 / p99.9 / max\tp50 / p99 / p99.9 / max\tby quarter")
+	fmt.Fprintln(table, "\toffered\trefused\tcommitted\taborted\tkilled\tattempts\tpaid\tworst\tparked\tlevelled\tcommit latency, ms\tadded wait, ms\tbacklog, runs")
+	fmt.Fprintln(table, "\t\t\t\t\t\ta commit\tpasses\taborts\t\t\tp50 / p99 / p99.9 / max\tp50 / p99 / p99.9 / max\tby quarter")
 	row := func(name string, g Group) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%d\t%.2f%%\t%.2f%%\t%v\t%v\t%.0f\n", name, g.Offered, g.Refused, g.Committed, g.Aborted, g.Killed,
-			g.AttemptsPerCommit, g.MaxConflictAborts, 100*g.ParkedShare, 100*g.LevelledShare, g.CommitLatency, g.AddedWait, g.Backlog)
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%d\t%d\t%.2f\t%.3f\t%d\t%.2f%%\t%.2f%%\t%v\t%v\t%.0f\n", name, g.Offered, g.Refused, g.Committed, g.Aborted, g.Killed,
+			g.AttemptsPerCommit, g.PaidPasses, g.MaxConflictAborts, 100*g.ParkedShare, 100*g.LevelledShare, g.CommitLatency, g.AddedWait, g.Backlog)
 	}
 	rows := func(kind string, groups map[string]Group) {
 		for _, name := range slices.Sorted(maps.Keys(groups)) {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/cespare/xxhash/v2"
@@ -33,6 +34,9 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 	if b.Repair != nil {
 		agent.Repair, agent.RepairPerMillion = true, int64(math.Round(*b.Repair*1e6))
 	}
+	if b.Refresh {
+		agent.Refresh, agent.TimeLimit = true, time.Duration(timeoutMs)*time.Millisecond
+	}
 	if b.Agents == Mount {
 		agent.Mount, agent.Merged = true, mayMeet(header.Merge, run.Steps)
 	}
@@ -44,7 +48,7 @@ func (b *Bench) request(s session, run *trace.Run) (*api.RunSpec, *checker.Recor
 
 	record := &checker.Record{
 		ID: spec.Id, Ref: run.Ref, Tenant: shared(run.Tenant), Label: shared(run.Label), Clock: b.Part,
-		ArrivalUs: 1000 * run.AtMs, Outcome: checker.Unknown,
+		ArrivalUs: 1000 * run.AtMs, Outcome: checker.Unknown, KeepsWork: agent.Repair || agent.Refresh,
 	}
 	limitUs := 1000 * timeoutMs
 	for i := 0; i < len(run.Steps) && !record.Doomed; i++ {
@@ -132,6 +136,7 @@ func readOutput(record *checker.Record, frames []*api.OutputFrame) {
 			record.Detail += " " + string(frame.Data)
 		}
 	}
+	record.RepeatedUs = repeatedUs(record, stdout)
 	stdout = bytes.TrimSuffix(stdout, []byte("\n"))
 	witness, err := strconv.ParseUint(string(stdout[bytes.LastIndexByte(stdout, '\n')+1:]), 16, 64)
 	record.Witness, record.Witnessed = witness, err == nil

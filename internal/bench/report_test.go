@@ -24,7 +24,7 @@ func TestSummaryCountsABacklogAgainstTheRate(t *testing.T) {
 	never := Milliseconds(math.Inf(1))
 	want := Group{
 		Offered: 4, Refused: 1, Committed: 2, Aborted: 1, OughtToCommit: 3, CommitsPerS: 0.25,
-		AttemptsPerCommit: 2, ConflictShare: 0.5, MaxConflictAborts: 2, ParkedShare: 0.5,
+		AttemptsPerCommit: 2, PaidPasses: 1, ConflictShare: 0.5, MaxConflictAborts: 2, ParkedShare: 0.5,
 		CommitLatency: Quantiles{2, 4, 4, 4}, AddedWait: Quantiles{4000, never, never, never}, Backlog: [4]float64{0, 0, 1, 1.01},
 	}
 	if g != want {

@@ -76,6 +76,8 @@ func (e *execution) step(s script.Step) bool {
 		for _, path := range paths {
 			e.read(path)
 		}
+	case script.Search:
+		e.search(asDirectory(s.Path), s.Text)
 	case script.Think, script.Burn:
 		e.ownMs += s.Number
 	case script.Set:
@@ -179,6 +181,25 @@ func (e *execution) list(d *directory) {
 	} else {
 		e.note(hash)
 	}
+}
+
+// search looks for a line. One that is all filler is longer than any that a trace may look for.
+func (e *execution) search(dir, line string) {
+	wanted := []byte("\n" + line + "\n")
+	found := slices.DeleteFunc(e.under(nil, dir), func(path string) bool {
+		return !bytes.Contains(slices.Concat([]byte("\n"), e.get(path).head, endOfHead(e.get(path))), wanted)
+	})
+	slices.Sort(found)
+	e.observe(strings.Join(found, "\n"))
+	e.sum += int64(len(found))
+}
+
+// endOfHead ends a last line that has no newline, unless filler continues it.
+func endOfHead(f *file) []byte {
+	if f.pad > 0 {
+		return nil
+	}
+	return []byte("\n")
 }
 
 func (e *execution) read(path string) int64 {

@@ -66,6 +66,9 @@ func (p *prepared) fetch(source trace.Source, history *History, record *Record) 
 	p.mayPassQuota = len(p.run.Steps) > quota || record.Reason == api.ReasonReadQuota
 	for i := range p.run.Steps {
 		step := &p.run.Steps[i]
+		if paths := step.RetryPaths(); paths != nil && record.Attempts > 1 && !record.KeepsWork {
+			step.Path = paths[min(int(record.Attempts)-1, len(paths))-1]
+		}
 		p.mayPassQuota = p.mayPassQuota || step.Op == script.Scan
 		for _, field := range [...]string{step.Path, step.Name, step.Text} {
 			if strings.IndexByte(field, '{') >= 0 {

@@ -26,6 +26,10 @@ type Options struct {
 	Flood float64 `json:"flood,omitempty"`
 	// Tenants is how many equal tenants share commit-path's runs.
 	Tenants int `json:"tenants,omitempty"`
+	// Pace multiplies every time in coding-agents, and keeps the number of live agents.
+	Pace float64 `json:"pace,omitempty"`
+	// Skew is the Zipf exponent by which coding agents choose their projects.
+	Skew *float64 `json:"skew,omitempty"`
 }
 
 // Scenario is a named family of traces.
@@ -42,6 +46,7 @@ type Scenario struct {
 // Scenarios lists every scenario.
 var Scenarios = []Scenario{
 	{Name: "tidewater", Scale: 0.005, Duration: time.Minute, generate: tidewater},
+	{Name: CodingAgents, Variants: codingVariants, Scale: 0.005, Duration: 20 * time.Minute, generate: codingAgents},
 	{Name: "commit-path", Scale: 1, Duration: 10 * time.Second, generate: commitPath},
 	{Name: "hot-files", Variants: hotVariants, Scale: 0.02, Duration: 15 * time.Second, generate: hotFiles},
 	{Name: "long-branches", Scale: 0.005, Duration: time.Minute, generate: longBranches},
@@ -56,6 +61,8 @@ const (
 	maxRate    = 1e6
 	maxFlood   = 1000
 	maxTenants = 1000
+
+	minPace, maxPace = 0.001, 10
 )
 
 // Generate fills in the options' defaults and returns their trace.
@@ -102,6 +109,12 @@ func (o *Options) check(scenario Scenario) error {
 		return errors.New("only hot-files can keep to its hot file")
 	case o.Flood != 0 && o.Scenario != "noisy-tenant":
 		return errors.New("only noisy-tenant has a flood")
+	case (o.Pace != 0 || o.Skew != nil) && o.Scenario != CodingAgents:
+		return errors.New("only coding-agents takes a pace and a skew")
+	case o.Pace != 0 && (o.Pace < minPace || !within(o.Pace, maxPace)):
+		return fmt.Errorf("the pace must be from %g to %d", minPace, maxPace)
+	case o.Skew != nil && (!within(*o.Skew, 1) || *o.Skew == 1):
+		return errors.New("the skew must be at least 0, and below 1")
 	case o.Tenants != 0 && o.Scenario != "commit-path", o.Tenants < 0, o.Tenants > maxTenants:
 		return fmt.Errorf("only commit-path takes a number of tenants, from 1 to %d", maxTenants)
 	}

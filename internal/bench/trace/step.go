@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"strings"
 
 	"github.com/branchyard/branchyard/internal/workspace/limits"
@@ -25,6 +26,8 @@ type jsonStep struct {
 	Code  *int64  `json:"code,omitempty"`
 	Min   *int64  `json:"min,omitempty"`
 	Max   *int64  `json:"max,omitempty"`
+
+	RetryPaths []string `json:"retry_paths,omitempty"`
 }
 
 // fields lists what each op takes.
@@ -34,8 +37,11 @@ var fields = map[script.Op][]string{
 	script.Add: {"path", "by"}, script.Write: {"path", "text", "pad"}, script.Create: {"path", "text", "pad"},
 	script.Rename: {"path", "to"}, script.EditLine: {"path", "line", "text"}, script.SetKey: {"path", "key", "text"},
 	script.Append: {"path", "text"}, script.Incr: {"key", "by"}, script.Get: {"key"}, script.Put: {"key", "text"},
-	script.Send: {"to", "text"}, script.Crash: {"code"},
+	script.Send: {"to", "text"}, script.Crash: {"code"}, script.Search: {"path", "text"},
 }
+
+// searchable matches the texts of searches. None is as long as a line of filler.
+var searchable = regexp.MustCompile(`^[\w .-]{1,63}$`)
 
 // optional gives the value that each optional field has when it is left out.
 var optional = map[string]int64{"pad": 0, "min": math.MinInt64, "max": math.MaxInt64}
@@ -77,7 +83,7 @@ func (j *jsonStep) numberField(name string, step *script.Step) (**int64, *int64)
 }
 
 func spell(step *script.Step) jsonStep {
-	j := jsonStep{Op: step.Op.String()}
+	j := jsonStep{Op: step.Op.String(), RetryPaths: step.RetryPaths()}
 	for _, name := range fields[step.Op] {
 		if spelled, text := j.textField(name, step); spelled != nil {
 			*spelled = text
@@ -111,7 +117,25 @@ func (j *jsonStep) parse(step *script.Step) error {
 			return fmt.Errorf("%s needs the field %q", step.Op, name)
 		}
 	}
+	if err := checkRetryPaths(step.Op, j.RetryPaths); err != nil {
+		return err
+	}
+	if len(j.RetryPaths) > 0 {
+		step.SetRetryPaths(j.RetryPaths)
+	}
 	return checkStep(step)
+}
+
+func checkRetryPaths(op script.Op, paths []string) error {
+	for _, path := range paths {
+		if op != script.Read && op != script.Scan {
+			return errors.New("only read and scan take retry_paths")
+		}
+		if err := limits.CheckPath(path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func checkStep(step *script.Step) error {
@@ -135,7 +159,10 @@ func checkStep(step *script.Step) error {
 		return limits.CheckPath(step.Path)
 	case script.Read, script.Add, script.Delete, script.EditLine, script.Append:
 		return limits.CheckPath(step.Path)
-	case script.List, script.Scan:
+	case script.List, script.Scan, script.Search:
+		if step.Op == script.Search && !searchable.MatchString(step.Text) {
+			return errors.New("a search's text has 1 to 63 letters, digits, spaces, dots, hyphens or underscores")
+		}
 		if step.Path != "" && step.Path != "." {
 			return limits.CheckPath(strings.TrimSuffix(step.Path, "/"))
 		}

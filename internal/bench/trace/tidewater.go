@@ -37,11 +37,7 @@ type fleet struct {
 
 func newFleet(o Options) *fleet {
 	f := &fleet{header: o.header(2 * longThink), contextKeys: o.scaled(tidewaterContextKeys, 1), lockKeys: o.scaled(tidewaterLockKeys, 1)}
-	for _, class := range []struct{ count, weight int64 }{{4, 4}, {12, 2}, {24, 1}} {
-		for range class.count {
-			f.header.Tenants = append(f.header.Tenants, Tenant{ID: fmt.Sprintf("team-%02d", len(f.header.Tenants)), Weight: class.weight})
-		}
-	}
+	f.header.Tenants = fleetTenants()
 	f.header.Trees = []Tree{{Root: "src", Count: o.scaled(tidewaterFiles, 2*wideWrites), PerDir: 20, Text: "0\n", Pads: sourcePads()}}
 	f.header.Files = []File{{Path: changelog}, {Path: lockfile, Text: lockfileText(o.Seed, f.lockKeys)}}
 	f.header.Merge = []Merge{{changelog, "append"}, {lockfile, "keys"}}
@@ -49,6 +45,15 @@ func newFleet(o Options) *fleet {
 	f.reads = newZipf(newRandom(o.Seed, -2), f.tree.Count, 0.9)
 	f.writes = newZipf(newRandom(o.Seed, -3), f.tree.Count, 0.2)
 	return f
+}
+
+func fleetTenants() (tenants []Tenant) {
+	for _, class := range []struct{ count, weight int64 }{{4, 4}, {12, 2}, {24, 1}} {
+		for range class.count {
+			tenants = append(tenants, Tenant{ID: fmt.Sprintf("team-%02d", len(tenants)), Weight: class.weight})
+		}
+	}
+	return tenants
 }
 
 // sourcePads gives sizes from 0.5 to 16 KiB: quantiles of a log-normal with a median of 2 KiB.

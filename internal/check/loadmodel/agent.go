@@ -15,6 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
+	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	// fileTime is how long it takes to read a file, or to stage one.
 	fileTime    = 300 * time.Microsecond
 	filesAtOnce = 256
+	// followTime is how long it takes to follow searches to the head, and searchPauseMs the pause that is asked for then.
+	followTime, searchPauseMs = 10 * time.Millisecond, 50
 	// freshFor is how long a snapshot stays where it is, and manyKeys how many make a doomed attempt go on while it finds more.
 	freshFor, manyKeys = 250 * time.Millisecond, 128
 )
@@ -32,10 +35,18 @@ type agent struct {
 	*world
 	*trace.Run
 	born, own time.Duration // own is what one pass of its script thinks
+	paid      time.Duration // what all its attempts have thought
+	fails     bool
 	footprint reservation.Footprint
 	current   *attempt
 	ownLosses []fairness.Work
 	causes    map[cause]float32
+}
+
+// A pause came after so many of an attempt's touches and mutations.
+type pause struct {
+	length            time.Duration
+	served, mutations int
 }
 
 // An attempt stands for a branch and the program on it. Each method is a stage, and schedules the next.
@@ -45,19 +56,21 @@ type attempt struct {
 	start       *pb.Start
 	held        *reservation.Holdings
 	unexplained []keys.Key
+	steps       []script.Step
 	step        int
+	turns       turns
 	watcher     *watcher
 
 	fork                       uint64
-	began, advanced            time.Duration
+	began, advanced, wakes     time.Duration
 	served                     []touch
 	mutations                  []*pb.Mutation
 	stale                      []*pb.Stale // of what was served
 	pinned, protected, onTrial bool
+	overridden                 bool
 
-	// Its longest pause so far came after these many touches and mutations.
-	longest                       time.Duration
-	earlyServed, earlyMutations   int
+	// Its longest pause so far, the latest, and the last that a new key followed.
+	longest, latest, last         pause
 	thinking, calling, over, done bool
 }
 
@@ -73,7 +86,7 @@ func (a *agent) call(id *pb.Attempt, request *pb.Request, then func(*pb.Response
 		case pb.Response_ENDED:
 		case pb.Response_WAITING, pb.Response_NOT_LEADER:
 			a.call(id, request, then)
-		case pb.Response_OK, pb.Response_CONFLICT:
+		case pb.Response_OK, pb.Response_CONFLICT, pb.Response_SEARCH_AGAIN:
 			then(response)
 		default:
 			panic(fmt.Sprintf("run %s sent %v and got %v", a.ID, request, response))
@@ -89,15 +102,24 @@ func (a *agent) accept() {
 }
 
 func (a *agent) begin(response *pb.Response, footprint *pb.Footprint) {
+	next := a.newAttempt(response, footprint)
+	next.wait(a.sandboxWait(), next.enter)
+}
+
+func (a *agent) newAttempt(response *pb.Response, footprint *pb.Footprint) *attempt {
 	start := response.Start
 	a.current = &attempt{
 		agent: a, start: start, fork: response.Head, began: a.now, advanced: a.now, held: reservation.NewHoldings(start, footprint), unexplained: a.footprint.Unexplained(start),
 		id: &pb.Attempt{Run: a.ID, Serial: start.Serial, Number: start.Attempt, Incarnation: incarnation},
 	}
-	a.current.onTrial = a.footprint.OnTrial(start)
+	a.current.steps = a.Steps
+	if !a.refresh {
+		a.current.steps = script.InAttempt(a.Steps, start.Attempt)
+	}
+	a.current.onTrial = a.refresh || a.footprint.OnTrial(start)
 	a.current.watcher = &watcher{a.current}
 	a.bySerial[start.Serial] = a
-	a.current.wait(a.sandboxWait(), a.current.enter)
+	return a.current
 }
 
 // enter starts the program. After a wait for its sandbox, it takes a newer fork.
@@ -123,7 +145,13 @@ func (a *attempt) protect(rest time.Duration) {
 	})
 }
 
-func (a *attempt) end() { a.over, a.watcher.attempt = true, nil }
+func (a *attempt) end() {
+	a.paid -= max(a.wakes-a.now, 0)
+	a.over, a.watcher.attempt, a.wakes = true, nil, 0
+}
+
+// pay counts a think that starts now.
+func (a *attempt) pay(think time.Duration) { a.paid, a.wakes = a.paid+think, a.now+think }
 
 func (a *attempt) wait(delay time.Duration, then func()) {
 	a.after(delay, func() {
@@ -148,16 +176,23 @@ func (a *attempt) proceed() {
 }
 
 func (a *attempt) pause(s stretch) {
-	if s.pause > max(a.longest, 100*time.Millisecond) {
-		a.longest, a.earlyServed, a.earlyMutations = s.pause, len(a.served), len(a.mutations)
+	if s.pause > 100*time.Millisecond {
+		a.latest = pause{s.pause, len(a.served), len(a.mutations)}
+	}
+	if a.latest.length > a.longest.length {
+		a.longest = a.latest
 	}
 	switch {
 	case s.fails:
 		a.wait(s.pause, func() { a.finish(&api.Receipt{Reason: api.ReasonExit}) })
 	case s.pause > 0:
 		a.thinking = true
+		a.pay(s.pause)
+		a.turns.add(s.pause)
 		a.stopIfDoomed()
-		if due := a.began + time.Duration(a.start.ProtectAfterMs)*time.Millisecond - a.now; a.start.ProtectAfterMs > 0 && !a.plain && !a.protected && due < s.pause {
+		if a.refresh {
+			a.wait(s.pause, a.refreshAndProceed)
+		} else if due := a.began + time.Duration(a.start.ProtectAfterMs)*time.Millisecond - a.now; a.start.ProtectAfterMs > 0 && !a.plain && !a.protected && due < s.pause {
 			a.wait(due, func() { a.protect(s.pause - max(due, 0)) })
 		} else {
 			a.wait(s.pause, a.proceed)
@@ -172,8 +207,8 @@ func (a *attempt) admit(touches []touch, then func()) {
 	wanted := &pb.Footprint{}
 	if a.held != nil {
 		for _, t := range touches {
-			if t.hold != 0 {
-				wanted.Reads = append(wanted.Reads, t.hold)
+			if key := t.toHold(a.start); key != 0 {
+				wanted.Reads = append(wanted.Reads, key)
 			}
 		}
 		wanted.Writes = a.held.Due(wanted.Reads)
@@ -193,6 +228,7 @@ func (a *attempt) admit(touches []touch, then func()) {
 		} else if len(a.stale) > 0 && !a.onTrial {
 			a.lose(a.stale)
 		} else {
+			a.overridden = a.overridden || response.Status == pb.Response_CONFLICT
 			a.held.Note(slices.Concat(wanted.Reads, wanted.Writes))
 			a.advance()
 			then()
@@ -207,11 +243,21 @@ func (a *attempt) advance() {
 }
 
 func (a *attempt) serve(touches []touch) {
+	if len(touches) > 0 {
+		a.last = a.latest
+	}
+	for i := range touches {
+		touches[i].turn = int32(len(a.turns.lengths))
+	}
 	if a.served == nil {
 		a.served = touches
 	} else {
 		a.served = append(a.served, touches...)
 	}
+	a.watch(touches)
+}
+
+func (a *attempt) watch(touches []touch) {
 	for _, t := range touches {
 		if version := a.files.changedAt(t.key); version > a.fork {
 			a.noteStale(t.key, version)
@@ -255,7 +301,29 @@ func (a *attempt) submit() {
 			m.Edit.BaseVersion = a.files.editedAt(m.Key, a.fork)
 		}
 	}
-	a.call(a.id, &pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit}}}, func(response *pb.Response) { a.lose(response.Stale) })
+	a.sendCommit(commit, 0)
+}
+
+// sendCommit follows the attempt's searches to the head, and submits. The leader cannot judge their results.
+func (a *attempt) sendCommit(commit *pb.Commit, pauseMs uint32) {
+	submit := &pb.Submit{Commit: commit}
+	for _, t := range a.served {
+		if t.scope == 0 {
+			continue
+		}
+		if slices.ContainsFunc(a.stale, func(s *pb.Stale) bool { return s.Key == t.key }) {
+			a.lose(a.stale)
+			return
+		}
+		submit.Searched = &pb.Searched{Version: a.files.head, Scope: append(submit.Searched.GetScope(), t.scope), LullMs: pauseMs}
+	}
+	a.call(a.id, &pb.Request{Call: &pb.Request_Submit{Submit: submit}}, func(response *pb.Response) {
+		if response.Status == pb.Response_SEARCH_AGAIN {
+			a.wait(followTime, func() { a.sendCommit(commit, searchPauseMs) })
+		} else {
+			a.lose(response.Stale)
+		}
+	})
 }
 
 func (a *attempt) lose(stale []*pb.Stale) {
@@ -268,12 +336,18 @@ func (a *attempt) lose(stale []*pb.Stale) {
 		a.finish(&api.Receipt{Reason: api.ReasonConflict, Conflicts: conflicts})
 		return
 	}
-	retry := &pb.Retry{Conflicts: conflicts}
+	retry := &pb.Retry{Conflicts: conflicts, Repair: a.refresh}
 	if !a.plain {
 		a.remember(stale)
 		retry.Footprint = a.footprint.Encode()
 	}
-	a.call(a.id, &pb.Request{Call: &pb.Request_Retry{Retry: retry}}, func(response *pb.Response) { a.begin(response, retry.Footprint) })
+	a.call(a.id, &pb.Request{Call: &pb.Request_Retry{Retry: retry}}, func(response *pb.Response) {
+		if a.refresh {
+			a.newAttempt(response, retry.Footprint).repair(a)
+		} else {
+			a.begin(response, retry.Footprint)
+		}
+	})
 }
 
 // remember is branch.Footprint for a modelled attempt.
@@ -287,9 +361,13 @@ func (a *attempt) remember(stale []*pb.Stale) {
 	for _, t := range a.served {
 		add(cmp.Or(t.hold, t.key), reservation.Read)
 	}
-	canBeLate := a.longest > 0 && !slices.ContainsFunc(a.served[:a.earlyServed], func(t touch) bool { return t.merges })
+	thought := a.longest
+	if reservation.InSteps(a.longest.length, a.turns.done) {
+		a.footprint.Stepwise, thought = true, a.last
+	}
+	canBeLate := thought.length > 0 && !slices.ContainsFunc(a.served[:thought.served], func(t touch) bool { return t.merges })
 	early := map[keys.Key]bool{}
-	for _, t := range a.served[:a.earlyServed] {
+	for _, t := range a.served[:thought.served] {
 		early[t.key] = true
 	}
 	for i, m := range a.mutations {
@@ -297,7 +375,7 @@ func (a *attempt) remember(stale []*pb.Stale) {
 		if m.Op == pb.Mutation_PUT_CONTEXT {
 			key = keys.Context(m.Key)
 		}
-		late := canBeLate && i >= a.earlyMutations && !early[key]
+		late := canBeLate && i >= thought.mutations && !early[key]
 		if late {
 			add(key, reservation.Late)
 			add(keys.Base(m.Key), reservation.Late)

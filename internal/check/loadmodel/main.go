@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"strconv"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/bench/trace"
@@ -26,6 +27,7 @@ type settings struct {
 	trace.Options
 	drain            time.Duration
 	plain, mount     bool
+	refresh          bool
 	backlog          time.Duration
 	judge            bool
 	failover, outage time.Duration
@@ -86,6 +88,14 @@ func run() error {
 	flag.DurationVar(&s.drain, "drain", s.drain, "the longest wait for receipts after that")
 	flag.BoolVar(&s.plain, "plain", false, "plain retry: six optimistic tries")
 	flag.BoolVar(&s.mount, "mount", false, "files under a rule are rewritten, as in a mount, and not edited by typed calls")
+	flag.BoolVar(&s.refresh, "refresh", false, "agents refresh after each think, and repair if a commit is turned back")
+	flag.Float64Var(&s.Pace, "pace", 0, "coding-agents: multiplies every time. The report gives times as at pace 1")
+	flag.Func("skew", "coding-agents: the Zipf exponent of the choice of project (default 0.3)", func(text string) error {
+		skew, err := strconv.ParseFloat(text, 64)
+		s.Skew = &skew
+		return err
+	})
+	flag.BoolVar(&s.policy.AllByAge, "all-by-age", false, "every run holds by age from its first abort")
 	flag.BoolVar(&s.judge, "shares", false, "judge fair shares of commits too, which keeps every run in memory")
 	flag.DurationVar(&s.backlog, "backlog", 0, "workers are full while runs arrive: they report this long a queue, and an attempt waits about as long for its sandbox")
 	flag.DurationVar(&s.failover, "failover", 0, "replace the leader this often")

@@ -12,7 +12,6 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/bench/fairness"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
 const (
@@ -26,6 +25,8 @@ type tally struct {
 	landed, attempts, parked int
 	waits                    []float32 // added wait in seconds, infinite for a run that did not land
 	delays                   []delay
+	// paid is all that they thought, and work one pass of those that landed.
+	paid, work time.Duration
 	// late sums, over each quarter's samples, the runs that are live a second after their own time.
 	late [quarters]int
 }
@@ -35,13 +36,14 @@ type report struct {
 	all                      tally
 	labels                   map[string]*tally
 	samples                  [quarters]int
+	pace                     float64
 
 	worstShare *fairness.Portion
 
-	killed, breaches           int
-	holdWrites, holdAll, token int // attempts
-	maxAborts                  uint32
-	longestThink, longestPark  time.Duration
+	killed, breaches                  int
+	holdWrites, byAge, holdAll, token int // attempts
+	maxAborts                         uint32
+	longestThink, longestPark         time.Duration
 }
 
 func (r *report) tallies(a *agent) [2]*tally {
@@ -52,14 +54,12 @@ func (r *report) tallies(a *agent) [2]*tally {
 	return [2]*tally{&r.all, r.labels[name]}
 }
 
-func (a *agent) oughtToCommit() bool {
-	return !slices.ContainsFunc(a.Steps, func(step script.Step) bool { return step.Op == script.Crash || step.Op == script.Hang })
-}
-
 func (r *report) note(record *pb.Record) {
 	switch began := record.GetBegan(); {
 	case began.GetToken():
 		r.token++
+	case began.GetByAge():
+		r.byAge++
 	case began.GetReserving():
 		r.holdAll++
 	case began.GetHoldsWrites():
@@ -78,14 +78,16 @@ func (r *report) count(a *agent, receipt *api.Receipt) {
 	if receipt.GetOutcome() == api.Killed {
 		r.killed++
 	}
-	if !a.oughtToCommit() {
+	if a.fails {
 		return
 	}
 	parked := time.Duration(receipt.GetParkedUs()) * time.Microsecond
 	r.longestPark = max(r.longestPark, parked)
 	for _, t := range r.tallies(a) {
 		wait := math.Inf(1)
+		t.paid += a.paid
 		if receipt.GetOutcome() == api.Committed {
+			t.work += a.own
 			wait = (a.now - a.born - a.own).Seconds()
 			r.drained = max(a.now-r.began-r.duration, 0)
 			if t.landed++; wait >= leastDelay.Seconds() {
@@ -106,7 +108,7 @@ func (r *report) sample(w *world) {
 	}
 	r.samples[quarter]++
 	for _, a := range w.live {
-		if w.now-a.born > a.own+time.Second && a.oughtToCommit() {
+		if w.now-a.born > a.own+time.Second && !a.fails {
 			for _, t := range r.tallies(a) {
 				t.late[quarter]++
 			}
@@ -132,6 +134,8 @@ func (r *report) share() float64 {
 
 func (t *tally) parkedPercent() float64 { return 100 * float64(t.parked) / float64(max(t.landed, 1)) }
 
+func (t *tally) paidPasses() float64 { return t.paid.Seconds() / max(t.work, 1).Seconds() }
+
 // backlog returns the mean number of late runs in each quarter.
 func (r *report) backlog(t *tally) (means [quarters]int) {
 	for i, sum := range t.late {
@@ -142,20 +146,22 @@ func (r *report) backlog(t *tally) (means [quarters]int) {
 
 func (r *report) print(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\truns\tlanded\tattempts\tparked\tadded wait p50\tp99\tmax\tlate runs by quarter\tthe slowest hundredth's wait")
+	fmt.Fprintln(table, "\truns\tlanded\tattempts\tpaid passes\tparked\tadded wait p50\tp99\tmax\tlate runs by quarter\tthe slowest hundredth's wait")
+	pace := float32(r.pace)
 	row := func(name string, t *tally) {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.3f\t%.2f%%\t%.2f s\t%.1f s\t%.0f s\t%v\t%s\n", name, len(t.waits), t.landed,
-			float64(t.attempts)/float64(len(t.waits)), t.parkedPercent(), t.wait(0.5), t.wait(0.99), t.wait(1), r.backlog(t), t.explain())
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.3f\t%.3f\t%.2f%%\t%.2f s\t%.1f s\t%.0f s\t%v\t%s\n", name, len(t.waits), t.landed,
+			float64(t.attempts)/float64(len(t.waits)), t.paidPasses(), t.parkedPercent(),
+			t.wait(0.5)/pace, t.wait(0.99)/pace, t.wait(1)/pace, r.backlog(t), t.explain())
 	}
 	row("all", &r.all)
 	for _, name := range slices.Sorted(maps.Keys(r.labels)) {
 		row(name, r.labels[name])
 	}
 	_ = table.Flush() // as with Fprintf, there is nowhere to say that printing failed
-	fmt.Fprintf(out, "worst aborts %d, killed %d, overridden %d; attempts that held their writes %d, everything %d, the token %d\n",
-		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.holdAll, r.token)
+	fmt.Fprintf(out, "worst aborts %d, killed %d, overridden %d; attempts that held their writes %d, by age %d, everything %d, the token %d\n",
+		r.maxAborts, r.killed, r.breaches, r.holdWrites, r.byAge, r.holdAll, r.token)
 	fmt.Fprintf(out, "longest think %.0f s, longest park %.0f s; the last run landed %.0f s after arrivals stopped\n",
-		r.longestThink.Seconds(), r.longestPark.Seconds(), r.drained.Seconds())
+		r.longestThink.Seconds()/r.pace, r.longestPark.Seconds()/r.pace, r.drained.Seconds()/r.pace)
 	if r.worstShare != nil {
 		fmt.Fprintln(out, r.worstShare)
 	}

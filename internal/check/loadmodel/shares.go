@@ -33,7 +33,7 @@ func (s *shareTrial) add(a *agent, receipt *api.Receipt) {
 		Conflicted: receipt.GetConflictAborts() > 0, Size: float64(receipt.GetCost()), Work: a.ownLosses,
 	}
 	switch {
-	case !a.oughtToCommit():
+	case a.fails:
 		run.Outcome = fairness.Failed
 	case receipt.GetOutcome() != api.Committed:
 		run.Outcome = fairness.Denied

@@ -29,6 +29,9 @@ type touch struct {
 	hold, key keys.Key
 	// merges marks a file that others' edits may change without a conflict.
 	merges bool
+	turn   int32
+	// scope is set for the result of a search. Only the token's holder holds that.
+	scope keys.Key
 }
 
 // A stretch is what a script does without a pause: about one round trip to the stores.
@@ -38,13 +41,21 @@ type stretch struct {
 	fails   bool
 }
 
+// toHold returns what an attempt that reserves holds before it is served, or 0.
+func (t touch) toHold(start *pb.Start) keys.Key {
+	if t.scope != 0 && start.Token {
+		return t.scope
+	}
+	return t.hold
+}
+
 func (s *stretch) read(key keys.Key) { s.touches = append(s.touches, touch{hold: key, key: key}) }
 
 // nextStretch follows the script, and adds what it changes to the attempt's mutations. It returns false at the end.
 // No content is known, so no step stops the script, and the sum stands for the versions of what was read.
 func (a *attempt) nextStretch() (s stretch, found bool) {
-	for ; a.step < len(a.Steps) && s.pause == 0 && len(s.touches) < filesAtOnce; a.step++ {
-		step := &a.Steps[a.step]
+	for ; a.step < len(a.steps) && s.pause == 0 && len(s.touches) < filesAtOnce; a.step++ {
+		step := &a.steps[a.step]
 		path := step.Path
 		if strings.IndexByte(path, '{') >= 0 {
 			if len(s.touches) > 0 {
@@ -63,6 +74,8 @@ func (a *attempt) nextStretch() (s stretch, found bool) {
 					s.read(keys.File(file))
 				}
 			}
+		case script.Search:
+			s.touches = append(s.touches, touch{key: a.files.search(path, step.Text), scope: keys.Tree(path)})
 		case script.Add, script.Write, script.Create, script.Delete, script.Rename:
 			a.replace(&s, path)
 		case script.Append, script.EditLine, script.SetKey:

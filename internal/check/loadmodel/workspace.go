@@ -24,6 +24,8 @@ type workspace struct {
 	// edits has the versions of each file under a rule.
 	edits   map[string][]uint64
 	created map[string]bool
+	// rewrites stands for the number in each file. It is kept from the first search on.
+	rewrites map[string]int
 }
 
 type change struct {
@@ -135,16 +137,39 @@ func (w *workspace) apply(commit *pb.Commit) {
 		if m.Op <= pb.Mutation_EDIT_FILE && w.rule(m.Key) != "" {
 			w.edits[m.Key] = append(w.edits[m.Key], w.head)
 		}
-		keys.Changed(m, func(key keys.Key, _ bool) {
-			w.changes[key%tableSlots] = change{key, w.head}
-			slot := &w.readers[key%tableSlots]
-			*slot = slices.DeleteFunc(*slot, func(r reader) bool {
-				if r.key == key && !over(r) {
-					r.attempt.noteStale(key, w.head)
-				}
-				return r.key == key || over(r)
-			})
-		})
+		keys.Changed(m, func(key keys.Key, _ bool) { w.change(key) })
+		if m.Op == pb.Mutation_PUT_FILE && w.rewrites != nil {
+			w.changeSearches(m.Key)
+		}
+	}
+}
+
+func (w *workspace) change(key keys.Key) {
+	w.changes[key%tableSlots] = change{key, w.head}
+	slot := &w.readers[key%tableSlots]
+	*slot = slices.DeleteFunc(*slot, func(r reader) bool {
+		if r.key == key && !over(r) {
+			r.attempt.noteStale(key, w.head)
+		}
+		return r.key == key || over(r)
+	})
+}
+
+// search returns the key of a search's result.
+func (w *workspace) search(dir, text string) keys.Key {
+	if w.rewrites == nil {
+		w.rewrites = map[string]int{}
+	}
+	return keys.Search(dir + "\x00" + text)
+}
+
+// changeSearches takes a rewrite to add one to a file's number, which changes the searches for the old and the new one.
+func (w *workspace) changeSearches(path string) {
+	old := w.rewrites[path]
+	w.rewrites[path]++
+	for dir := keys.Parent(path); dir != ""; dir = keys.Parent(dir) {
+		w.change(w.search(dir, strconv.Itoa(old)))
+		w.change(w.search(dir, strconv.Itoa(old+1)))
 	}
 }
 

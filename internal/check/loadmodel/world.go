@@ -54,7 +54,8 @@ type world struct {
 func newWorld(s settings, source trace.Source) *world {
 	w := &world{
 		settings: s, source: source, files: newWorkspace(source.Header()), state: ledger.NewState(12), random: rand.New(rand.NewPCG(uint64(s.Seed), 0)),
-		live: map[string]*agent{}, arrived: map[string]int{}, bySerial: map[uint64]*agent{}, report: &report{labels: map[string]*tally{}},
+		live: map[string]*agent{}, arrived: map[string]int{}, bySerial: map[uint64]*agent{},
+		report: &report{labels: map[string]*tally{}, pace: cmp.Or(s.Pace, 1)},
 	}
 	if s.judge {
 		w.shares, w.authors = &shareTrial{}, map[uint64]string{}
@@ -126,6 +127,7 @@ func (w *world) logged(batch *pb.Batch) {
 		if breached := record.GetBreached(); breached != nil {
 			if a := w.bySerial[breached.Serial].current; !a.over {
 				a.stale, a.pinned = append(a.stale, &pb.Stale{Key: breached.Key, Version: breached.Version}), true
+				a.overridden = true
 				a.stopIfDoomed()
 			}
 		}
@@ -133,9 +135,10 @@ func (w *world) logged(batch *pb.Batch) {
 		if a := w.live[end.GetReceipt().GetId()]; a != nil {
 			delete(w.live, a.ID)
 			delete(w.bySerial, end.Serial)
-			if w.report.count(a, end.Receipt); a.current != nil {
+			if a.current != nil {
 				a.current.end()
 			}
+			w.report.count(a, end.Receipt)
 			if w.judge && end.Commit != nil {
 				w.authors[end.Commit.Version] = a.Tenant
 			}
@@ -240,8 +243,11 @@ func (w *world) playUntil(done func() bool) {
 func (w *world) offer(run *trace.Run) {
 	a := &agent{world: w, Run: run, born: w.now}
 	for _, step := range run.Steps {
-		if step.Op == script.Think {
+		switch step.Op {
+		case script.Think:
 			a.own += time.Duration(step.Number) * time.Millisecond
+		case script.Crash, script.Hang:
+			a.fails = true
 		}
 	}
 	w.live[a.ID] = a

@@ -72,6 +72,9 @@ func (s *simulation) expect(run *trace.Run) *checker.Record {
 func (s *simulation) offer(run *trace.Run) *checker.Record {
 	record := s.expect(run)
 	agent := &script.Script{Seed: s.workload.header.Seed, RunID: run.ID, Steps: run.Steps, Repair: s.Chance(0.25), RepairPerMillion: 100_000}
+	if !agent.Repair && s.Chance(0.3) {
+		agent.Refresh, agent.TimeLimit = true, timeoutMs*time.Millisecond
+	}
 	spec := &api.RunSpec{Id: run.ID, Tenant: run.Tenant, InlineScript: agent.Encode(), TimeoutMs: timeoutMs}
 	s.client.Spawn(func() {
 		result := s.land(spec)

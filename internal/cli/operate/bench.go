@@ -35,7 +35,7 @@ type benchFlags struct {
 	check                                              []string
 	loadOnly                                           bool
 	think                                              time.Duration
-	repair                                             float64
+	repair, skew                                       float64
 	startAt                                            int64
 }
 
@@ -60,7 +60,9 @@ Scenarios, with their default scale and duration:
 	flags.Int64Var(&f.scenario.Seed, "seed", 1, "determines the scenario's runs")
 	flags.DurationVar(&f.scenario.Duration, "duration", 0, "how long runs arrive")
 	flags.Float64Var(&f.scenario.Rate, "rate", 0, "runs a second, whatever the scale; for noisy-tenant, the cluster's capacity")
-	flags.StringVar(&f.scenario.Variant, "variant", "", "the hot file's rule, or what the noisy tenant wastes")
+	flags.StringVar(&f.scenario.Variant, "variant", "", "the hot file's rule, what the noisy tenant wastes, or how coding agents work")
+	flags.Float64Var(&f.scenario.Pace, "pace", 0, "coding-agents: multiplies every run's times, and keeps the number of live agents (default 1)")
+	flags.Float64Var(&f.skew, "skew", 0, "coding-agents: the Zipf exponent by which agents choose a project, below 1 (default 0.3)")
 	flags.DurationVar(&f.think, "think", 0, "think time in hot-files (default 200ms), or of the long runs in long-branches (default 1m)")
 	flags.BoolVar(&f.scenario.HotOnly, "hot-only", false, "hot-files: every run edits the hot file, and nothing else")
 	flags.Float64Var(&f.scenario.Flood, "flood", 0, "noisy-tenant: how many times its share the flood is (default 10)")
@@ -70,6 +72,7 @@ Scenarios, with their default scale and duration:
 	flags.StringVar(&f.bench.Agents, "agents", "", "process (the default); mount, which uses system calls for files; or inline (commit-path's default), which needs a cluster started with --allow-inline")
 	flags.BoolVar(&f.bench.SocketOnly, "socket-only", false, "process agents get no mount, for machines without /dev/fuse")
 	flags.Float64Var(&f.repair, "repair", 0, "agents repair instead of running again, in this `fraction` of their think time")
+	flags.BoolVar(&f.bench.Refresh, "refresh", false, "agents refresh after each think, and repeat only the turns that had a stale read")
 	flags.BoolVar(&f.bench.PlainRetry, "plain-retry", false, "six optimistic tries and nothing else: the yardstick for added wait")
 	flags.DurationVar(&f.bench.PlainP99, "plain-p99", 0, "the p99 of added wait that --plain-retry gave, to compare with")
 	flags.DurationVar(&f.bench.Drain, "drain", 0, "kill the runs that are left this long after arrivals stop (default: wait while receipts keep coming)")
@@ -86,8 +89,8 @@ Scenarios, with their default scale and duration:
 	command.MarkFlagsMutuallyExclusive("write-trace", "part", "check")
 	command.MarkFlagsMutuallyExclusive("load-only", "start-at")
 	command.MarkFlagsRequiredTogether("cores", "commit-capacity")
-	command.MarkFlagsMutuallyExclusive("repair", "plain-retry")
-	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "tenants", "write-trace"} {
+	command.MarkFlagsMutuallyExclusive("repair", "refresh", "plain-retry")
+	for _, shaping := range []string{"scale", "seed", "duration", "rate", "variant", "think", "hot-only", "flood", "concurrency", "tenants", "pace", "skew", "write-trace"} {
 		command.MarkFlagsMutuallyExclusive("trace", shaping)
 	}
 	return command
@@ -157,6 +160,9 @@ func (f *benchFlags) settle(command *cobra.Command) error {
 	if given("think") {
 		f.scenario.Think = &f.think
 	}
+	if given("skew") {
+		f.scenario.Skew = &f.skew
+	}
 	if given("repair") {
 		b.Repair = &f.repair
 	}
@@ -182,6 +188,8 @@ func (f *benchFlags) settle(command *cobra.Command) error {
 		return fmt.Errorf("--agents is %q, and must be process, mount or inline", b.Agents)
 	case given("scale") && f.scenario.Scale == 0, given("duration") && f.scenario.Duration == 0, given("rate") && f.scenario.Rate == 0:
 		return errors.New("a scale, a duration and a rate must be above 0")
+	case given("pace") && f.scenario.Pace == 0:
+		return errors.New("the pace must be above 0")
 	case !(f.repair >= 0 && f.repair <= 1):
 		return errors.New("--repair must be from 0 to 1")
 	case given("concurrency") && (!closedLoop || b.Concurrency < 1 || b.Concurrency > 100_000):

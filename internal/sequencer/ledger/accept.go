@@ -138,6 +138,6 @@ func (l *Leader) started(r *run) *pb.Response {
 	response, start := l.slabs.responses.next(), l.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
-	response.Start = start
+	start.ByAge, response.Start = r.began.GetByAge(), start
 	return response
 }

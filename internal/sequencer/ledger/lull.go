@@ -7,6 +7,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
+	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
 
 // Searches and lulls
@@ -33,8 +34,10 @@ type lull struct {
 	began, until time.Duration
 	returned     bool    // the owner has called again
 	held         []*call // commits that would change the scope
-	// keepsTurn says that the owner had waited in line. Nobody in line goes on meanwhile, or it would have to wait again.
-	keepsTurn bool
+	// turn has what the owner's commit changes, in order, if it had waited in line for that. Waiters that want any of it
+	// are put off, or the owner would have to wait again. So are parked commits that would change the scope.
+	turn   []keys.Key
+	putOff []*reservation.Owner
 
 	restUntil time.Duration
 	line      []*call                  // commits that want a lull, soonest due first
@@ -45,15 +48,17 @@ func (l *Leader) scopeChanged(searched *pb.Searched) bool {
 	return searched != nil && len(l.state.appendStale(nil, searched.Version, searched.Scope...)) > 0
 }
 
-// searchAgain returns nil if a commit's searches are current.
-func (l *Leader) searchAgain(r *run, searched *pb.Searched) *pb.Response {
+// searchAgain returns nil if a commit's searches are current. It is given what the commit changes, if it has had to wait.
+func (l *Leader) searchAgain(r *run, searched *pb.Searched, changed []keys.Key) *pb.Response {
 	if !l.scopeChanged(searched) {
 		return nil
 	}
 	u, response := &l.lull, &pb.Response{Status: pb.Response_SEARCH_AGAIN}
 	if response.Lull = searched.LullMs > 0 && l.lullIsFree(); response.Lull {
 		u.owner, u.scope, u.returned = r.Serial, distinct(slices.Clone(searched.Scope)), false
-		u.keepsTurn = r.wait != nil && r.state == queued
+		if r.wait != nil && r.state == queued {
+			u.turn = distinct(slices.Clone(changed))
+		}
 		u.began, u.until = l.clock, l.clock+min(time.Duration(searched.LullMs)*time.Millisecond, longestLull)
 		if u.lastTurn == nil {
 			u.lastTurn = map[string]time.Duration{}
@@ -85,8 +90,28 @@ func (l *Leader) keptForLull(r *run, c *call) bool {
 
 func (l *Leader) disturbsLull(r *run, commit *pb.Commit) bool {
 	l.scratch = appendChanged(l.buffer(), commit.Mutations)
-	return len(r.chunks) > 0 || slices.ContainsFunc(l.scratch, func(key keys.Key) bool {
-		_, found := slices.BinarySearch(l.lull.scope, key)
+	return meets(l.lull.scope, l.scratch) ||
+		slices.ContainsFunc(r.chunks, func(chunk *pb.ChunkSummary) bool { return meets(chunk.Changes, l.lull.scope) })
+}
+
+// putOffForLull reports whether a waiter whose turn has come is to be woken again when the lull ends.
+func (l *Leader) putOffForLull(r *run) bool {
+	u, request := &l.lull, r.wait.call.request
+	if u.owner == 0 || u.owner == r.Serial {
+		return false
+	}
+	wanted, submit := wantedBy(request), request.GetSubmit()
+	if submit != nil && l.disturbsLull(r, submit.Commit) || meets(u.turn, wanted.GetReads()) || meets(u.turn, wanted.GetWrites()) {
+		u.putOff = append(u.putOff, r.owner)
+		return true
+	}
+	return false
+}
+
+// meets reports whether any of some keys is in a sorted list.
+func meets(sorted, some []keys.Key) bool {
+	return slices.ContainsFunc(some, func(key keys.Key) bool {
+		_, found := slices.BinarySearch(sorted, key)
 		return found
 	})
 }
@@ -124,11 +149,15 @@ func (l *Leader) endLull() {
 	if !u.returned {
 		rest *= restAfterMiss
 	}
-	if len(u.held) == 0 && !u.keepsTurn {
+	if len(u.held)+len(u.putOff) == 0 {
 		rest = 0
 	}
 	for _, c := range u.held {
 		l.enqueue(Call{c, place{lane: c.request.Tenant, work: 1}}) // it has paid already
 	}
-	u.owner, u.scope, u.held, u.keepsTurn, u.restUntil = 0, nil, nil, false, l.clock+rest
+	for _, owner := range u.putOff {
+		l.state.reservations.Wake(owner)
+	}
+	u.owner, u.scope, u.held, u.turn, u.putOff, u.restUntil = 0, nil, nil, nil, nil, l.clock+rest
+	l.resumeReady()
 }

@@ -88,6 +88,7 @@ func (r *run) reserver() *reservation.Owner {
 		r.owner = &reservation.Owner{Serial: r.Serial}
 	}
 	r.owner.Aborts, r.owner.Yields = r.aborts, !r.began.GetReserving()
+	r.owner.ByAge, r.owner.Fork, r.owner.Length = r.began.GetByAge() && !r.between(), r.fork, r.length
 	return r.owner
 }
 

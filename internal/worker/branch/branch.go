@@ -130,7 +130,7 @@ type Branch struct {
 	data  data
 	space space
 	guard guardState
-	pause pause
+	pauses pauses
 	times times
 
 	debts
@@ -162,7 +162,8 @@ func (b *Branch) clear() {
 	b.debts, b.excused = debts{}, nil
 	b.space.retained, b.space.values, b.space.names = 0, 0, 0
 	b.searches, b.space.searches, b.times = nil, 0, times{}
-	b.pause = pause{lastKey: b.world.Now()}
+	now := b.world.Now()
+	b.pauses = pauses{began: now, lastKey: now}
 }
 
 func (b *Branch) moveTo(version uint64) {

@@ -51,7 +51,7 @@ func (b *Branch) Seal() (*Effects, error) {
 	if err := b.enter(nil); err != nil {
 		return nil, err
 	}
-	b.notePause()
+	b.endPause()
 	effects, err := b.netEffects(false)
 	if err != nil {
 		return nil, err

@@ -14,21 +14,44 @@ import (
 // shortestThought is the least time without a new key that counts as thinking.
 const shortestThought = 100 * time.Millisecond
 
-// A pause is the longest time for which an attempt has needed no new key.
+// pauses follows the times for which an attempt has needed no new key.
+type pauses struct {
+	began, lastKey time.Time
+	// last is the latest that a new key followed.
+	longest, last pause
+}
+
 type pause struct {
-	lastKey time.Time
-	length  time.Duration
+	length time.Duration
 	// How many entries and other reads came before it.
 	entries, otherReads int
 }
 
-// notePause is called before each new key is recorded, and when the attempt ends.
+// notePause is called before each new key is recorded.
 func (b *Branch) notePause() {
-	now := b.world.Now()
-	if p := &b.pause; now.Sub(p.lastKey) > max(p.length, shortestThought) {
-		p.length, p.entries, p.otherReads = now.Sub(p.lastKey), len(b.entries), len(b.otherReads)
+	if ended := b.endPause(); ended.length > shortestThought {
+		b.pauses.last = ended
 	}
-	b.pause.lastKey = now
+}
+
+// endPause is called then too, and when the attempt ends.
+func (b *Branch) endPause() pause {
+	p, now := &b.pauses, b.world.Now()
+	ended := pause{now.Sub(p.lastKey), len(b.entries), len(b.otherReads)}
+	if ended.length > max(p.longest.length, shortestThought) {
+		p.longest = ended
+	}
+	p.lastKey = now
+	return ended
+}
+
+func (p *pauses) stepwise() bool { return reservation.InSteps(p.longest.length, p.lastKey.Sub(p.began)) }
+
+// Stepwise reports whether the attempt found its keys a few at a time. It comes after Footprint.
+func (b *Branch) Stepwise() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.pauses.stepwise()
 }
 
 // Footprint yields what a later attempt should reserve so as not to lose as this one did, and each key's name.
@@ -52,7 +75,7 @@ func (b *Branch) Footprint(stale []*pb.Stale, yield func(key keys.Key, use reser
 	if b.sealed != nil {
 		reads, mutations = b.sealed.Reads, b.sealed.Mutations
 	} else {
-		b.notePause()
+		b.endPause()
 	}
 	for _, key := range reads {
 		if !b.data.awaited[key] {
@@ -105,7 +128,10 @@ func (b *Branch) Protect() {
 // lateFootprint yields the keys of the changes that the attempt began after thinking, and returns their paths.
 // There are none if it had by then seen a file that others merge into: its snapshot could not advance to them.
 func (b *Branch) lateFootprint(yield func(keys.Key, reservation.Use, string)) map[string]bool {
-	p := b.pause
+	p := b.pauses.longest
+	if b.pauses.stepwise() {
+		p = b.pauses.last
+	}
 	if p.length == 0 || slices.ContainsFunc(b.entries[:p.entries], b.mayBeExcused) {
 		return nil
 	}

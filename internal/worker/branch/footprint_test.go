@@ -22,7 +22,7 @@ func lose(t *testing.T, b *branch.Branch, lost keys.Key) *pb.Footprint {
 }
 
 func takesTurns(f *pb.Footprint) bool {
-	return reservation.DefaultPolicy().Decide(1, f) == reservation.Writes
+	return reservation.DefaultPolicy().Decide(1, reservation.Ordinary, f) == reservation.Writes
 }
 
 func TestALateWriteIsReservedWhenTheNextAttemptComesToIt(t *testing.T) {

@@ -98,7 +98,7 @@ func (b *Branch) recheck() (head uint64, stale []*pb.Stale, err error) {
 	if !g.Reserving && len(wanted.Writes) == 0 {
 		return g.Judge.Check(b.ctx, b.version, served)
 	}
-	if g.Token {
+	if g.Reserving {
 		wanted.Reads = slices.DeleteFunc(slices.Clone(served), g.holds)
 	}
 	g.noteHeld(wanted)

@@ -20,7 +20,8 @@ func (s *session) runAgent() error {
 	switch {
 	case s.script != nil:
 		s.stopAgent = func() {} // a script returns by itself once it has submitted
-		code, err := s.script.Run(socket{s.branch, s}, meteredClock{s.machine.ScriptClock(s.ctx), &s.tally}, s.Output.stream(false))
+		steps := s.script.InAttempt(s.attempt.Load().Attempt)
+		code, err := steps.Run(socket{s.branch, s}, meteredClock{s.machine.ScriptClock(s.ctx), &s.tally}, s.Output.stream(false))
 		if s.submitting.Swap(false) {
 			return s.verdict
 		}

@@ -59,6 +59,7 @@ func (r *Run) remember(b *branch.Branch, stale []*pb.Stale) {
 	b.Footprint(stale, func(key keys.Key, use reservation.Use, name string) {
 		r.footprint.Add(key, use, r.Output.secrets.Mask(name))
 	})
+	r.footprint.Stepwise = r.footprint.Stepwise || b.Stepwise()
 }
 
 // retry reports a conflict, and waits until the next attempt may start. After the last one it returns the run's ending.

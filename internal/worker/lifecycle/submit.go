@@ -70,6 +70,7 @@ func (s *session) submit(staged func()) error {
 	}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
 
+	sent := s.host.Clock.Now()
 	response, err := s.submitSearches(submit, func() (*pb.Response, error) {
 		return s.stageAndCall(s.ctx, uploads, &submit.Proofs, staged, &pb.Request{Call: &pb.Request_Submit{Submit: submit}})
 	})
@@ -80,6 +81,7 @@ func (s *session) submit(staged func()) error {
 		s.commitUs = uint64(s.host.Clock.Now().Sub(exited) / time.Microsecond)
 		return s.concluded(err)
 	}
+	s.waitedSince(sent) // it may have been parked, which only a commit that lands reports as that
 	return &branch.Conflict{Stale: response.Stale}
 }
 

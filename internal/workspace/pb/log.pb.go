@@ -670,6 +670,7 @@ type Began struct {
 	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
 	// See Start.
 	HoldsWrites   bool `protobuf:"varint,7,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
+	ByAge         bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +750,13 @@ func (x *Began) GetDefers() bool {
 func (x *Began) GetHoldsWrites() bool {
 	if x != nil {
 		return x.HoldsWrites
+	}
+	return false
+}
+
+func (x *Began) GetByAge() bool {
+	if x != nil {
+		return x.ByAge
 	}
 	return false
 }
@@ -1704,7 +1712,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xc0\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xd7\x01\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -1712,7 +1720,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x05token\x18\x04 \x01(\bR\x05token\x12\x16\n" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x16\n" +
 	"\x06defers\x18\x06 \x01(\bR\x06defers\x12!\n" +
-	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\"j\n" +
+	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\x12\x15\n" +
+	"\x06by_age\x18\x1e \x01(\bR\x05byAge\"j\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +

@@ -282,6 +282,7 @@ func (m *Began) CloneVT() *Began {
 	r.Repair = m.Repair
 	r.Defers = m.Defers
 	r.HoldsWrites = m.HoldsWrites
+	r.ByAge = m.ByAge
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1170,6 +1171,9 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.HoldsWrites != that.HoldsWrites {
+		return false
+	}
+	if this.ByAge != that.ByAge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2422,6 +2426,18 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ByAge {
+		i--
+		if m.ByAge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.HoldsWrites {
 		i--
@@ -3688,6 +3704,9 @@ func (m *Began) SizeVT() (n int) {
 	}
 	if m.HoldsWrites {
 		n += 2
+	}
+	if m.ByAge {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5578,6 +5597,26 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsWrites = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9454,6 +9493,26 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HoldsWrites = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -869,6 +869,8 @@ type Start struct {
 	Rivals bool `protobuf:"varint,8,opt,name=rivals,proto3" json:"rivals,omitempty"`
 	// The run reserves if this attempt loses, and should first show that it ends. Unless one has, this attempt is not stopped early.
 	MustFinish bool `protobuf:"varint,9,opt,name=must_finish,json=mustFinish,proto3" json:"must_finish,omitempty"`
+	// With reserving: it starts with nothing held, and an older run may override it.
+	ByAge bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
 	// The last attempt lost to another tenant's commit.
 	LostToOthers bool `protobuf:"varint,15,opt,name=lost_to_others,json=lostToOthers,proto3" json:"lost_to_others,omitempty"`
 	// Set if the run has been restarted.
@@ -966,6 +968,13 @@ func (x *Start) GetRivals() bool {
 func (x *Start) GetMustFinish() bool {
 	if x != nil {
 		return x.MustFinish
+	}
+	return false
+}
+
+func (x *Start) GetByAge() bool {
+	if x != nil {
+		return x.ByAge
 	}
 	return false
 }
@@ -1311,7 +1320,9 @@ type Footprint struct {
 	// Keys that an attempt first needed after it had thought. The writes among them are not held from the start.
 	Late []uint64 `protobuf:"fixed64,5,rep,packed,name=late,proto3" json:"late,omitempty"`
 	// Keys on which attempts were aborted.
-	Lost          []uint64 `protobuf:"fixed64,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Lost []uint64 `protobuf:"fixed64,6,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	// Some attempt found its keys a few at a time: no one pause took up a third of it.
+	Stepwise      bool `protobuf:"varint,30,opt,name=stepwise,proto3" json:"stepwise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1379,6 +1390,13 @@ func (x *Footprint) GetLost() []uint64 {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Footprint) GetStepwise() bool {
+	if x != nil {
+		return x.Stepwise
+	}
+	return false
 }
 
 // Check asks whether keys are unchanged since a version. OK means that they, and all that the attempt
@@ -2901,7 +2919,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\v\x12\x10\n" +
 	"\fSEARCH_AGAIN\x10\x14\x12\r\n" +
-	"\tFORBIDDEN\x10<\"\xeb\x02\n" +
+	"\tFORBIDDEN\x10<\"\x82\x03\n" +
 	"\x05Start\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -2912,7 +2930,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x10protect_after_ms\x18\a \x01(\rR\x0eprotectAfterMs\x12\x16\n" +
 	"\x06rivals\x18\b \x01(\bR\x06rivals\x12\x1f\n" +
 	"\vmust_finish\x18\t \x01(\bR\n" +
-	"mustFinish\x12$\n" +
+	"mustFinish\x12\x15\n" +
+	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12$\n" +
 	"\x0elost_to_others\x18\x0f \x01(\bR\flostToOthers\x12\x1f\n" +
 	"\vlost_worker\x182 \x01(\tR\n" +
 	"lostWorker\"]\n" +
@@ -2945,13 +2964,14 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\arestart\x184 \x01(\bR\arestart\x12\x1c\n" +
 	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
 	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\x12.\n" +
-	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\"}\n" +
+	"\x06ending\x18Q \x01(\v2\x16.branchyard.v1.ReceiptR\x06ending\"\x99\x01\n" +
 	"\tFootprint\x12\x14\n" +
 	"\x05reads\x18\x01 \x03(\x06R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x03(\x06R\x06writes\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x12\n" +
 	"\x04late\x18\x05 \x03(\x06R\x04late\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x06R\x04lostJ\x04\b\x03\x10\x04\"{\n" +
+	"\x04lost\x18\x06 \x03(\x06R\x04lost\x12\x1a\n" +
+	"\bstepwise\x18\x1e \x01(\bR\bstepwiseJ\x04\b\x03\x10\x04\"{\n" +
 	"\x05Check\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x04R\x05since\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x06R\x04keys\x12#\n" +

@@ -335,6 +335,7 @@ func (m *Start) CloneVT() *Start {
 	r.ProtectAfterMs = m.ProtectAfterMs
 	r.Rivals = m.Rivals
 	r.MustFinish = m.MustFinish
+	r.ByAge = m.ByAge
 	r.LostToOthers = m.LostToOthers
 	r.LostWorker = m.LostWorker
 	if rhs := m.Files; rhs != nil {
@@ -438,6 +439,7 @@ func (m *Footprint) CloneVT() *Footprint {
 		return (*Footprint)(nil)
 	}
 	r := new(Footprint)
+	r.Stepwise = m.Stepwise
 	if rhs := m.Reads; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1706,6 +1708,9 @@ func (this *Start) EqualVT(that *Start) bool {
 	if this.LostToOthers != that.LostToOthers {
 		return false
 	}
+	if this.ByAge != that.ByAge {
+		return false
+	}
 	if this.LostWorker != that.LostWorker {
 		return false
 	}
@@ -1893,6 +1898,9 @@ func (this *Footprint) EqualVT(that *Footprint) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Stepwise != that.Stepwise {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3537,6 +3545,18 @@ func (m *Start) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.ByAge {
+		i--
+		if m.ByAge {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.LostToOthers {
 		i--
 		if m.LostToOthers {
@@ -3953,6 +3973,18 @@ func (m *Footprint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Stepwise {
+		i--
+		if m.Stepwise {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Lost) > 0 {
 		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
@@ -5849,6 +5881,9 @@ func (m *Start) SizeVT() (n int) {
 	if m.LostToOthers {
 		n += 2
 	}
+	if m.ByAge {
+		n += 3
+	}
 	l = len(m.LostWorker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5996,6 +6031,9 @@ func (m *Footprint) SizeVT() (n int) {
 	}
 	if len(m.Lost) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lost)*8)) + len(m.Lost)*8
+	}
+	if m.Stepwise {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8596,6 +8634,26 @@ func (m *Start) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LostToOthers = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAge = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostWorker", wireType)
@@ -9605,6 +9663,26 @@ func (m *Footprint) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stepwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stepwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14992,6 +15070,26 @@ func (m *Start) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LostToOthers = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByAge", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByAge = bool(v != 0)
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostWorker", wireType)
@@ -16037,6 +16135,26 @@ func (m *Footprint) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lost", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stepwise", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Stepwise = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ type Footprint struct {
 	names []string
 	// Finished says that an attempt has run to its end.
 	Finished bool
+	// Stepwise says that an attempt found its keys a few at a time.
+	Stepwise bool
 }
 
 // Add records a use of a key. The name is for people, and may be empty.
@@ -82,7 +84,7 @@ func (f *Footprint) OnTrial(start *pb.Start) bool { return start.MustFinish && !
 
 // Encode returns the footprint as the sequencer takes it.
 func (f *Footprint) Encode() *pb.Footprint {
-	encoded := &pb.Footprint{Names: f.names}
+	encoded := &pb.Footprint{Names: f.names, Stepwise: f.Stepwise}
 	for _, key := range f.order {
 		use := f.uses[key]
 		if use&Read != 0 {
@@ -118,7 +120,9 @@ func NewHoldings(start *pb.Start, footprint *pb.Footprint) *Holdings {
 		return nil
 	}
 	plan, h := Plan(level, footprint), &Holdings{}
-	h.Note(slices.Concat(plan.Shared, plan.Exclusive))
+	if !start.ByAge {
+		h.Note(slices.Concat(plan.Shared, plan.Exclusive))
+	}
 	if len(plan.Later) > 0 {
 		h.later, h.cues = plan.Later, sorted(footprint.Late)
 	}

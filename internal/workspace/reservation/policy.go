@@ -31,10 +31,10 @@ type Policy struct {
 
 	// Protect lets an attempt that has run for long hold its reads. See Budget.
 	Protect bool
+	// AllByAge makes every run hold by age from its first abort, in place of batches and turns. It is a simpler rule, but off, since
+	// mixes of short and long runs fare far worse. It is for the load model: see journal/holding-by-age.md.
+	AllByAge bool
 }
-
-// A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
-const manyReads, readsPerWrite = 128, 8
 
 // DefaultPolicy returns the policy that a cluster uses.
 func DefaultPolicy() Policy {
@@ -42,11 +42,11 @@ func DefaultPolicy() Policy {
 }
 
 // Decide returns the level of a run's next attempt.
-func (p Policy) Decide(aborts uint32, footprint *pb.Footprint) Level {
+func (p Policy) Decide(aborts uint32, kind Kind, footprint *pb.Footprint) Level {
 	switch {
 	case aborts >= limits.Attempts-1:
 		return Token
-	case aborts >= p.ReserveAfter, len(footprint.GetReads()) >= max(manyReads, readsPerWrite*len(footprint.GetWrites())):
+	case aborts >= p.ReserveAfter, kind == Broad, kind == Stepwise:
 		return All
 	case p.Turns && lostAWrite(footprint):
 		return Writes

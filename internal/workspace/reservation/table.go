@@ -28,7 +28,14 @@ type Owner struct {
 	Aborts uint32
 	// Yields says that its attempt is below the level All. What it holds gives way to others, as wait.go describes.
 	Yields bool
+	// ByAge says that its attempt is running, and holds its reads as age.go describes.
+	ByAge bool
+	// Fork is the version at which the work of its attempt began.
+	Fork uint64
+	// Length is how long its first attempt lasted, if that is known.
+	Length time.Duration
 
+	overridden        bool
 	shared, exclusive []keys.Key
 	token             bool
 	// The table's count of tickets, and its clock, when it began to hold reads.
@@ -59,6 +66,7 @@ type lock struct {
 	intents          []*Owner  // are going to change it, in order of ticket
 	line             []*Owner  // wait for its writers to let go, oldest first
 	batch            *batch    // of the readers that wait for it together
+	relay            int       // how many have held it shared since it last had no reader
 	oneReader        [1]*Owner // room for readers, of which most locks have one
 }
 
@@ -132,6 +140,7 @@ func (t *Table) Hold(o *Owner, shared, exclusive []keys.Key) {
 	t.locks.load(shared)
 	for _, key := range shared {
 		l := t.lock(key)
+		l.relay++
 		l.readers = append(l.readers, o)
 	}
 	for _, key := range exclusive {
@@ -148,12 +157,17 @@ func (t *Table) Release(o *Owner) {
 	t.locks.load(o.shared)
 	t.locks.load(o.exclusive)
 	for _, key := range o.shared {
-		t.update(key, func(l *lock) { l.readers = without(l.readers, o) })
+		t.update(key, func(l *lock) {
+			if l.readers = without(l.readers, o); len(l.readers) == 0 {
+				l.relay = 0
+			}
+		})
 	}
 	for _, key := range o.exclusive {
 		t.update(key, func(l *lock) { l.writers = without(l.writers, o) })
 	}
 	o.shared, o.exclusive, o.token = nil, nil, false
+	o.ByAge, o.overridden = false, false
 	t.wakeDependents(o)
 }
 

@@ -3,6 +3,7 @@ package reservation
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 )
@@ -49,12 +50,18 @@ type Request struct {
 	Firm bool
 	// Urgent passes every reader that yields, unless that insists.
 	Urgent bool
+	// ByAge marks the start of an attempt that will hold by age. It takes nothing yet.
+	ByAge bool
+	// Expected has the keys that such a run has read before.
+	Expected []keys.Key
+	// Worked is how old the owner's run was when it began to wait.
+	Worked time.Duration
 }
 
 func (r Request) wide() bool { return len(r.Later) >= manyReads && len(r.Shared) < manyReads }
 
 func (r Request) runsAhead(missedATurn bool) bool {
-	return len(r.Exclusive) == 0 && (r.wide() || missedATurn && !r.Firm)
+	return len(r.Exclusive) == 0 && !r.ByAge && (r.wide() || missedATurn && !r.Firm)
 }
 
 type wait struct {
@@ -83,6 +90,8 @@ const (
 	aReader obstacleKind = iota
 	aWriter
 	aPlaceInLine
+	// aComingWrite is an intent of a run that holds by age.
+	aComingWrite
 )
 
 func (o obstacle) holds() bool { return o.kind <= aWriter }
@@ -110,7 +119,7 @@ func (t *Table) Acquire(o *Owner, request Request) bool {
 	t.detach(o)
 	found := t.readerInTheWay(o, request)
 	if request.Purpose == Start {
-		firmReader := found.blocker != nil && !found.blocker.Yields
+		firmReader := found.blocker != nil && !found.blocker.Yields && !found.blocker.ByAge
 		if request.runsAhead(firmReader && o.cameBefore(found.blocker)) {
 			o.ahead, found = true, obstacle{}
 		}
@@ -215,7 +224,7 @@ func (o *Owner) Blocker() (*Owner, keys.Key) {
 // Obstacle returns whom a waiter sleeps on, if anyone, and whether that one is only earlier in line.
 func (o *Owner) Obstacle() (blocker *Owner, earlierInLine bool) {
 	blocker, _ = o.Blocker()
-	return blocker, blocker != nil && !o.wait.holds()
+	return blocker, blocker != nil && o.wait.kind == aPlaceInLine
 }
 
 // WaitsFor returns whom the owner or its batch waits for, if it knows.
@@ -283,6 +292,9 @@ func (t *Table) readerInTheWay(o *Owner, request Request) obstacle {
 	reader := func(key keys.Key, l *lock) obstacle {
 		holdsIt := slices.Contains(l.writers, o)
 		return o.last(l.readers, key, aReader, func(other *Owner) bool {
+			if other.ByAge {
+				return t.respects(o, request, other, l)
+			}
 			smaller := request.Purpose != Commit && other.Count() < len(request.Exclusive)+len(request.Later)
 			givesWay := holdsIt || smaller || o.cameBefore(other) || request.Urgent && !t.Insists(other, other.Aborts) || other.yielding() && !other.ahead
 			return !other.Yields || !givesWay
@@ -301,7 +313,7 @@ func (t *Table) writerInTheWay(o *Owner, request Request) obstacle {
 	if request.Purpose == Commit {
 		return t.find(request.Exclusive, holder)
 	}
-	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn))
+	return cmp.Or(t.find(request.Shared, holder), t.find(request.Exclusive, turn), t.comingWrite(o, request))
 }
 
 func (l *lock) intentsBefore(ticket uint64) int {
@@ -332,7 +344,7 @@ func (t *Table) sleep(o *Owner, found obstacle) {
 	w, blocker := o.wait, found.blocker
 	w.obstacle, w.place = found, len(blocker.dependents)
 	blocker.dependents = append(blocker.dependents, o)
-	if found.kind == aReader || w.purpose == Commit {
+	if found.kind == aReader || found.kind == aComingWrite || w.purpose == Commit {
 		t.leaveLines(o)
 		return
 	}
@@ -366,6 +378,13 @@ func (t *Table) leaveLines(o *Owner) {
 	}
 	o.wait.lines = nil
 	t.wakeDependents(o)
+}
+
+// Wake makes Ready return an owner once more, if it still waits and not with a batch.
+func (t *Table) Wake(o *Owner) {
+	if o.Waits() && o.wait.batch == nil {
+		t.wake(o)
+	}
 }
 
 func (t *Table) wake(o *Owner) {

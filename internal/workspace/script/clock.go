@@ -20,6 +20,22 @@ type Clock interface {
 // Forever outlasts every time limit.
 const Forever = 100 * 365 * 24 * time.Hour
 
+// A paidClock adds up the time that passes on another.
+type paidClock struct {
+	Clock
+	paid time.Duration
+}
+
+func (c *paidClock) Sleep(d time.Duration) error {
+	c.paid += d
+	return c.Clock.Sleep(d)
+}
+
+func (c *paidClock) Burn(d time.Duration) error {
+	c.paid += d
+	return c.Clock.Burn(d)
+}
+
 // RealClock is the Clock of an agent that runs inside a worker. It stops when its context ends.
 type RealClock struct {
 	Context context.Context

@@ -4,15 +4,18 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 	"unsafe"
 )
 
-// An encoded script is a format byte, the seed, the run id, the repair share (-1 for none) and
-// the number of steps, followed by each step's op, three strings and two numbers. Numbers are
+// An encoded script is a format byte, the seed, the run id, the repair share (or reruns, or refreshes and a time limit)
+// and the number of steps, followed by each step's op, three strings and two numbers. Numbers are
 // varints, and a string follows its length. A script for the mount ends with the number of its merged paths, and those.
 const (
 	encodingFormat = 1
 	leastStepBytes = 6
+
+	reruns, refreshes = -1, -2
 )
 
 // ErrMalformed marks bytes that Encode did not produce.
@@ -25,13 +28,17 @@ func (s *Script) Encode() []byte {
 		step := &s.Steps[i]
 		size += 2*leastStepBytes + len(step.Path) + len(step.Name) + len(step.Text)
 	}
-	repair := int64(-1)
-	if s.Repair {
-		repair = s.RepairPerMillion
-	}
 	out := append(make([]byte, 0, size), encodingFormat)
 	out = appendString(binary.AppendVarint(out, s.Seed), s.RunID)
-	out = binary.AppendVarint(binary.AppendVarint(out, repair), int64(len(s.Steps)))
+	switch {
+	case s.Refresh:
+		out = binary.AppendVarint(binary.AppendVarint(out, refreshes), int64(s.TimeLimit))
+	case s.Repair:
+		out = binary.AppendVarint(out, s.RepairPerMillion)
+	default:
+		out = binary.AppendVarint(out, reruns)
+	}
+	out = binary.AppendVarint(out, int64(len(s.Steps)))
 	for i := range s.Steps {
 		step := &s.Steps[i]
 		out = append(out, byte(step.Op))
@@ -60,6 +67,8 @@ func Parse(data []byte) (*Script, error) {
 	s := &Script{Seed: in.number(), RunID: in.string()}
 	if repair := in.number(); repair >= 0 {
 		s.Repair, s.RepairPerMillion = true, repair
+	} else if repair == refreshes {
+		s.Refresh, s.TimeLimit = true, time.Duration(in.number())
 	}
 	count := in.number()
 	if in.failed || count < 0 || count > int64(len(data)/leastStepBytes) {

@@ -15,8 +15,15 @@ import (
 // on the socket. So are files with a merge rule read and replaced, because a rewrite in the mount would merge.
 type mounted struct {
 	agent.Calls
-	agent.Repairer
+	sessionCalls
 	merged []string
+}
+
+// sessionCalls are those that a mount has no counterpart of.
+type sessionCalls interface {
+	agent.Repairer
+	agent.Searcher
+	agent.Refresher
 }
 
 func (m mounted) hasRule(file string) bool {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 
 	"github.com/branchyard/branchyard/agent"
 )
@@ -37,6 +38,8 @@ func runProcess() (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	attempt, _ := strconv.ParseUint(os.Getenv(agent.AttemptVariable), 10, 32) // without one, it is the first
+	script = script.InAttempt(uint32(attempt))
 	branch, err := agent.Connect()
 	if err != nil {
 		return 0, err

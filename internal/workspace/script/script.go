@@ -5,7 +5,12 @@
 // reach their branch through the socket. It starts no goroutine and reads no clock.
 package script
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
 
 // Op is the kind of a step.
 type Op uint8
@@ -33,6 +38,7 @@ const (
 	Send
 	Crash
 	Hang
+	Search
 	opCount
 )
 
@@ -40,6 +46,7 @@ var opNames = [opCount]string{
 	Read: "read", List: "list", Scan: "scan", Think: "think", Burn: "burn", Set: "set", StopIf: "stop_if",
 	Add: "add", Write: "write", Create: "create", Delete: "delete", Rename: "rename", EditLine: "edit_line",
 	SetKey: "set_key", Append: "append", Incr: "incr", Get: "get", Put: "put", Send: "send", Crash: "crash", Hang: "hang",
+	Search: "search",
 }
 
 // String returns the op's name in a trace.
@@ -64,13 +71,38 @@ func OpNamed(name string) (Op, bool) {
 type Step struct {
 	Op   Op
 	Path string
-	// Name is the step's `key` or `to`.
+	// Name is the step's `key` or `to`, or holds its RetryPaths.
 	Name string
 	Text string
 	// Number is the step's `ms`, `value`, `by`, `pad`, `line`, `code` or `min`.
 	Number int64
 	// Max is the upper bound of StopIf. A missing bound is the most extreme int64.
 	Max int64
+}
+
+// RetryPaths returns the paths that a read or a scan takes in place of its own, from the second attempt on.
+func (s *Step) RetryPaths() []string {
+	if s.Op != Read && s.Op != Scan || s.Name == "" {
+		return nil
+	}
+	return strings.Split(s.Name, "\x00")
+}
+
+// SetRetryPaths is for a read or a scan.
+func (s *Step) SetRetryPaths(paths []string) { s.Name = strings.Join(paths, "\x00") }
+
+// InAttempt returns the steps as an attempt takes them, counting from 1. The last retry path serves all later attempts.
+func InAttempt(steps []Step, attempt uint32) []Step {
+	if attempt < 2 || !slices.ContainsFunc(steps, func(step Step) bool { return step.RetryPaths() != nil }) {
+		return steps
+	}
+	steps = slices.Clone(steps)
+	for i := range steps {
+		if paths := steps[i].RetryPaths(); paths != nil {
+			steps[i].Path = paths[min(int(attempt)-2, len(paths)-1)]
+		}
+	}
+	return steps
 }
 
 // Script is all that an agent is told. A run's label is not part of it.
@@ -82,8 +114,21 @@ type Script struct {
 	// A repair takes RepairPerMillion millionths of each think step.
 	Repair           bool
 	RepairPerMillion int64
-	Steps            []Step
+	// Refresh asks to refresh after each think. The agent keeps within TimeLimit, which is that of one attempt.
+	Refresh   bool
+	TimeLimit time.Duration
+	Steps     []Step
 	// Mount makes a process agent use its mount for files. Merged has the trace's declarations that its steps may meet.
 	Mount  bool
 	Merged []string
+}
+
+// InAttempt returns the script of an agent that starts in some attempt. One that keeps its work has no retry paths.
+func (s *Script) InAttempt(attempt uint32) *Script {
+	if attempt < 2 || s.Repair || s.Refresh {
+		return s
+	}
+	retry := *s
+	retry.Steps = InAttempt(s.Steps, attempt)
+	return &retry
 }

@@ -28,10 +28,7 @@ var errStop = errors.New("stop")
 
 // pass executes the steps once. An error comes from the branch or the clock, and names the step.
 func (s *Script) pass(branch agent.Calls, clock Clock, thinkPerMillion int64) (result, error) {
-	a := attempt{script: s, branch: branch, clock: clock, thinkPerMillion: thinkPerMillion}
-	a.needsDigest = slices.ContainsFunc(s.Steps, func(step Step) bool {
-		return strings.Contains(step.Path, "{digest}") || strings.Contains(step.Name, "{digest}") || strings.Contains(step.Text, "{digest}")
-	})
+	a := s.newAttempt(branch, clock, thinkPerMillion)
 	for i := range s.Steps {
 		err := a.execute(s.Steps[i:])
 		if errors.Is(err, errStop) {
@@ -42,6 +39,13 @@ func (s *Script) pass(branch agent.Calls, clock Clock, thinkPerMillion int64) (r
 		}
 	}
 	return a.result, nil
+}
+
+func (s *Script) newAttempt(branch agent.Calls, clock Clock, thinkPerMillion int64) *attempt {
+	needsDigest := slices.ContainsFunc(s.Steps, func(step Step) bool {
+		return strings.Contains(step.Path, "{digest}") || strings.Contains(step.Name, "{digest}") || strings.Contains(step.Text, "{digest}")
+	})
+	return &attempt{script: s, branch: branch, clock: clock, thinkPerMillion: thinkPerMillion, needsDigest: needsDigest}
 }
 
 // attempt holds the variables of one pass over a script.
@@ -55,6 +59,8 @@ type attempt struct {
 	sum         int64
 	digest      string
 	needsDigest bool
+	// seenInTurn is a witness that a refreshing agent starts anew in each turn.
+	seenInTurn uint64
 	// fetched holds the contents that the next read and add steps will see.
 	fetched []agent.File
 }
@@ -73,6 +79,8 @@ func (a *attempt) execute(steps []Step) error {
 		return a.list(path)
 	case Scan:
 		return a.scan(path)
+	case Search:
+		return a.search(path, text)
 	case Think:
 		return a.clock.Sleep(milliseconds(float64(step.Number) * float64(a.thinkPerMillion) / 1e6))
 	case Burn:
@@ -151,7 +159,8 @@ func (a *attempt) expand(field string) string {
 }
 
 func (a *attempt) saw(seen []byte) {
-	a.witness = (a.witness + xxhash.Sum64(seen)) * WitnessFactor
+	hash := xxhash.Sum64(seen)
+	a.witness, a.seenInTurn = (a.witness+hash)*WitnessFactor, (a.seenInTurn+hash)*WitnessFactor
 }
 
 func (a *attempt) observe(seen []byte, worth int64) {

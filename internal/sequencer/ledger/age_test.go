@@ -1,0 +1,157 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// loseInSteps reports the abort of an attempt that found its keys a few at a time.
+func (a *agent) loseInSteps(reads, writes []keys.Key) *answer {
+	footprint := &pb.Footprint{Reads: reads, Writes: writes, Stepwise: true}
+	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: &pb.Retry{Conflicts: []*api.Conflict{{Path: "lost"}}, Footprint: footprint}}})
+}
+
+// loseAndRepair reports the abort of an attempt that keeps its work.
+func (a *agent) loseAndRepair(lost string, reads, writes []keys.Key) *answer {
+	retry := &pb.Retry{Conflicts: []*api.Conflict{{Path: lost}}, Repair: true}
+	retry.Footprint = &pb.Footprint{Reads: reads, Writes: writes, Lost: files(lost)}
+	return a.call(&pb.Request{Call: &pb.Request_Retry{Retry: retry}})
+}
+
+// byAge starts a run that loses after a minute, and then holds one file.
+func (c *cluster) byAge(id, held string, writes ...string) *agent {
+	c.Helper()
+	a := c.start(id)
+	c.pass(time.Minute)
+	c.start(id+"-rival").submit(nil, put("lost")).commits()
+	a.began(a.loseInSteps(files(held), files(writes...))).reserve(files(held), nil).ok()
+	same(c.TB, a.start.ByAge, true)
+	return a
+}
+
+func TestAStepwiseRunHoldsAReadOnlyOnceItComesToIt(t *testing.T) {
+	c := newCluster(t, Options{})
+	a := c.start("agent")
+	a.began(a.loseInSteps(files("now", "later"), nil)).reserve(files("now"), nil).ok()
+	early, parked := c.start("early"), c.start("parked")
+	c.pass(time.Second)
+	early.submit(nil, put("later")).commits()
+	waiting := parked.submit(nil, put("now")).waits()
+	a.submit(files("now")).commits()
+	waiting.commits()
+}
+
+func TestTheAttemptThatBeganFirstWins(t *testing.T) {
+	for _, failOver := range []bool{false, true} {
+		c := newCluster(t, Options{})
+		older := c.start("older")
+		holder := c.byAge("holder", "x")
+		younger := c.start("younger")
+		c.pass(10 * time.Second)
+		if failOver {
+			c.failOver()
+		}
+		parked := younger.submit(nil, put("x")).waits()
+		older.submit(nil, put("x")).commits()
+		holder.check().is(pb.Response_CONFLICT)
+		parked.is(pb.Response_CONFLICT)
+	}
+}
+
+func TestABriefCommitLandsAtOnceBesideLongRuns(t *testing.T) {
+	c := newCluster(t, Options{})
+	c.byAge("holder", "x")
+	urgent := c.start("urgent")
+	c.pass(300 * time.Millisecond)
+	urgent.submit(nil, put("x")).commits()
+}
+
+func TestTheLastAttemptBeforeTheTokenGivesWayToNoLesserOne(t *testing.T) {
+	c := newCluster(t, Options{})
+	older := c.start("older")
+	holder := c.byAge("holder", "x")
+	for range 3 {
+		holder.began(holder.loseInSteps(files("x"), nil))
+	}
+	holder.reserve(files("x"), nil).ok()
+	older.submit(nil, put("x")).waits()
+	c.start("urgent").submit(nil, put("x")).waits()
+	same(t, holder.submit(files("x")).commits().ConflictAborts, 4)
+}
+
+func TestARetryWaitsForTheHoldersThatItWouldClashWith(t *testing.T) {
+	for name, footprint := range map[string][2][]keys.Key{
+		"it writes what the holder read":       {nil, files("read")},
+		"it reads what the holder will write":  {files("written"), nil},
+		"it writes what the holder will write": {files("written"), files("written")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, Options{})
+			second, apart := c.start("second"), c.start("apart")
+			holder := c.byAge("holder", "read", "written")
+			waiting := second.loseInSteps(footprint[0], footprint[1]).waits()
+			apart.loseInSteps(files("read"), files("other")).ok()
+			holder.submit(files("read"), put("written")).commits()
+			waiting.ok()
+		})
+	}
+}
+
+func TestAWriterDoesNotWaitToStartForAKeyThatIsNeverFree(t *testing.T) {
+	c := newCluster(t, Options{})
+	writer := c.start("writer")
+	reader := c.byAge("reader", "library")
+	waiting := writer.loseInSteps(nil, files("library")).waits()
+	for i := 0; waiting.Response == nil; i++ {
+		if i == 1000 {
+			t.Fatal("the writer starves")
+		}
+		next := c.start(fmt.Sprint("reader-", i))
+		next.began(next.loseInSteps(files("library"), nil)).reserve(files("library"), nil).ok()
+		reader.submit(files("library")).commits()
+		reader = next
+	}
+	waiting.ok()
+}
+
+func TestARunThatRepairsParksNobodyWhileItIdles(t *testing.T) {
+	c := newCluster(t, Options{})
+	var reads []keys.Key
+	for i := range 300 {
+		reads = append(reads, keys.File(fmt.Sprint("f", i)))
+	}
+	idle := c.start("idle")
+	for round := range 3 {
+		idle.began(idle.loseAndRepair("f0", reads, files("f0")))
+		same(t, idle.start.ProtectAfterMs, 0)
+		c.start(fmt.Sprint("read-", round)).submit(nil, put("f7")).commits()
+		parked := c.start(fmt.Sprint("written-", round)).submit(nil, put("f0")).waits()
+		c.pass(750 * time.Millisecond)
+		parked.commits()
+	}
+}
+
+func TestALullPutsOffOnlyTheWaitersThatItConcerns(t *testing.T) {
+	c := newCluster(t, Options{})
+	searcher := c.start("searcher")
+	holder, other := c.start("holder").holding(files("d/searcher"), nil), c.start("other").holding(files("e/x", "d/y"), nil)
+	outside, inside := c.start("outside").submit(nil, put("e/x")).waits(), c.start("inside").submit(nil, put("d/y")).waits()
+	parked := searcher.searched(searcher.fork, 50).waits()
+	holder.submit(nil, put("d/holder")).commits()
+	again := parked.is(pb.Response_SEARCH_AGAIN)
+	same(t, again.Lull, true)
+
+	other.submit(nil).commits()
+	outside.commits()
+	importer := c.start("importer")
+	importer.chunk(0, create("f/imported")).ok()
+	head := importer.submitAll(&pb.Submit{Commit: &pb.Commit{Chunks: 1}}).commits().Version
+	inside.waits()
+	same(t, searcher.searched(again.Head, 100).commits().Version, head+1)
+	inside.commits()
+}

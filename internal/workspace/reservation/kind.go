@@ -1,0 +1,61 @@
+package reservation
+
+import (
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// A Kind says how a run spends its time, and so how it is best protected.
+type Kind uint8
+
+const (
+	// Ordinary runs read a little, and think in one piece.
+	Ordinary Kind = iota
+	// Broad runs read far more than most, and are unlikely to land by chance.
+	Broad
+	// Stepwise runs read a little in each of many turns.
+	Stepwise
+	// Repairing runs keep their work after a conflict.
+	Repairing
+)
+
+const (
+	// A broad run reads manyReads keys, readsPerWrite for each that it writes, and broadRatio times as many as the usual commit.
+	manyReads, readsPerWrite, broadRatio = 128, 8, 8
+	// usualOver is about how many commits the usual one is the mean of.
+	usualOver = 1024
+)
+
+// KindOf returns the kind of a run that asks for its next attempt.
+func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
+	reads, writes := len(retry.Footprint.GetReads()), len(retry.Footprint.GetWrites())
+	switch {
+	case retry.Repair:
+		return Repairing
+	case p.AllByAge:
+		return Stepwise
+	case reads >= max(manyReads, readsPerWrite*writes, int(broadRatio*usual.mean)):
+		return Broad
+	case retry.Footprint.GetStepwise():
+		return Stepwise
+	}
+	return Ordinary
+}
+
+// HoldsByAge reports whether such a run does so at the level All.
+func (k Kind) HoldsByAge() bool { return k == Stepwise || k == Repairing }
+
+// InSteps reports whether an attempt found its keys a few at a time, given its longest pause between two, if it had any.
+func InSteps(longestPause, length time.Duration) bool {
+	return longestPause > 0 && 3*longestPause < length
+}
+
+// UsualReads follows how many keys a commit has read. The zero value has seen none.
+type UsualReads struct{ commits, mean float64 }
+
+// Landed counts a commit.
+func (u *UsualReads) Landed(reads int) {
+	u.commits = min(u.commits+1, usualOver)
+	u.mean += (float64(reads) - u.mean) / u.commits
+}
