@@ -59,4 +59,5 @@ func TestBenchAgentsUseTheirMount(t *testing.T) {
 	c.bench("--trace", everyStep, "--agents", "mount")
 	c.bench("scramble", "--duration", "3s", "--rate", "15", "--agents", "mount")
 	c.bench("scramble", "--duration", "2s", "--rate", "10", "--agents", "mount", "--repair", "0.1", "--seed", "2")
+	c.bench("scramble", "--duration", "2s", "--rate", "10", "--agents", "mount", "--refresh", "--seed", "3")
 }

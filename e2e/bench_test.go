@@ -44,6 +44,11 @@ func TestBenchReplaysTracesOneAfterAnother(t *testing.T) {
 	c.bench("scramble", "--duration", "3s", "--agents", "inline")
 	c.bench("scramble", "--duration", "3s", "--agents", "inline", "--repair", "0.1", "--seed", "2")
 	c.bench("scramble", "--duration", "2s", "--rate", "10", "--repair", "0.1", "--seed", "3")
+	c.bench("--trace", everyStep, "--agents", "inline", "--refresh")
+	c.bench("scramble", "--duration", "3s", "--agents", "inline", "--refresh", "--seed", "4")
+	coding := []string{"coding-agents", "--scale", "0.0003", "--pace", "0.002", "--duration", "1s", "--rate", "10", "--agents"}
+	c.bench(append(coding, "inline", "--variant", "drift")...)
+	c.bench(append(coding, "process", "--variant", "search", "--refresh")...)
 	c.bench("hot-files", "--duration", "1s", "--agents", "inline", "--variant", "both", "--hot-only")
 	c.bench("commit-path", "--duration", "1s", "--scale", "0.01", "--concurrency", "4")
 	c.ok("verify")

@@ -79,7 +79,7 @@ type Group struct {
 
 func summarize(records []*checker.Record, durationUs int64) Group {
 	g := Group{Offered: len(records)}
-	var inTime, attempts, conflicts, parked, levelled, paidUs, landedUs int
+	var inTime, attempts, conflicts, parked, levelled, paid, landedUs int
 	latencies, waits := make([]Milliseconds, 0, len(records)), make([]Milliseconds, 0, len(records))
 	outcomes := map[string]*int{api.Committed: &g.Committed, api.Aborted: &g.Aborted, api.Killed: &g.Killed, checker.Refused: &g.Refused}
 	for _, r := range records {
@@ -92,9 +92,7 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 		g.OughtToCommit++
 		attempts, conflicts = attempts+int(r.Attempts), conflicts+int(r.ConflictAborts)
 		g.addBacklog(r.ArrivalUs, r.EndedUs-r.OwnUs, durationUs)
-		if r.Attempts > 0 {
-			paidUs += int(r.OwnUs + r.RepeatedUs)
-		}
+		paid += int(paidUs(r))
 		wait := Milliseconds(math.Inf(1))
 		if r.Outcome == api.Committed {
 			landedUs += int(r.OwnUs)
@@ -117,7 +115,7 @@ func summarize(records []*checker.Record, durationUs int64) Group {
 	}
 	g.CommitsPerS = 1e6 * ratio(inTime, int(durationUs))
 	g.AttemptsPerCommit, g.ConflictShare, g.ParkedShare = ratio(attempts, g.Committed), ratio(conflicts, attempts), ratio(parked, g.Committed)
-	g.LevelledShare, g.PaidPasses = ratio(levelled, g.Committed), ratio(paidUs, landedUs)
+	g.LevelledShare, g.PaidPasses = ratio(levelled, g.Committed), ratio(paid, landedUs)
 	var sorting sync.WaitGroup
 	sorting.Go(func() { g.CommitLatency = QuantilesOf(latencies) })
 	g.AddedWait = QuantilesOf(waits)

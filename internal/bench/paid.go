@@ -8,25 +8,29 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
-// repeatedUs returns the think and burn time that a run's agent spent on anything but one pass, given all that it printed.
-//
-// An agent that keeps its work prints what it has spent, and any other shows a whole pass by its witness. An attempt
-// that was stopped prints nothing. Those are charged the part of the run's life that nothing else explains, up to a pass each.
-// That includes their overhead, so the result errs on the high side.
-func repeatedUs(record *checker.Record, stdout []byte) int64 {
-	var reported, passes int64
+// countPasses notes how many passes a run's agent finished, and the time that it said they took, given all that it printed.
+func countPasses(record *checker.Record, stdout []byte) {
+	record.Passes, record.PaidUs = 0, 0
 	for line := range bytes.Lines(stdout) {
 		if text, isTime := bytes.CutPrefix(bytes.TrimSpace(line), []byte(script.PaidPrefix)); isTime {
 			us, _ := strconv.ParseInt(string(text), 10, 64) // a line that was cut short counts as nothing
-			reported += us
+			record.PaidUs += us
 		} else {
-			passes++
+			record.Passes++
 		}
 	}
-	if !record.KeepsWork {
-		reported = passes * record.OwnUs
+}
+
+// paidUs returns the think and burn time that a run's agent spent in all its attempts.
+//
+// An attempt that was stopped prints nothing. Those are charged the part of the run's life that nothing else explains,
+// up to a pass each. That includes their overhead, so the result errs on the high side.
+func paidUs(r *checker.Record) int64 {
+	finished := r.PaidUs
+	if !r.KeepsWork {
+		finished = int64(r.Passes) * r.OwnUs
 	}
-	unexplained := record.EndedUs - record.SentUs - record.WaitedUs - max(record.CommitUs-record.ParkedUs, 0) - reported
-	stopped := max(int64(record.Attempts)-passes, 0)
-	return reported + min(max(unexplained, 0), stopped*record.OwnUs) - record.OwnUs
+	unexplained := r.EndedUs - r.SentUs - r.WaitedUs - r.CommitUs - finished
+	stopped := max(int64(r.Attempts)-int64(r.Passes), 0)
+	return finished + min(max(unexplained, 0), stopped*r.OwnUs)
 }

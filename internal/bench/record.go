@@ -136,7 +136,7 @@ func readOutput(record *checker.Record, frames []*api.OutputFrame) {
 			record.Detail += " " + string(frame.Data)
 		}
 	}
-	record.RepeatedUs = repeatedUs(record, stdout)
+	countPasses(record, stdout)
 	stdout = bytes.TrimSuffix(stdout, []byte("\n"))
 	witness, err := strconv.ParseUint(string(stdout[bytes.LastIndexByte(stdout, '\n')+1:]), 16, 64)
 	record.Witness, record.Witnessed = witness, err == nil

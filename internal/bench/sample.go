@@ -80,7 +80,8 @@ func (b *Bench) writtenPath(record *checker.Record) (string, error) {
 		return "", err
 	}
 	writes := slices.DeleteFunc(run.Steps, func(step script.Step) bool {
-		return step.Path == "" || strings.Contains(step.Path, "{") || step.Op == script.Read || step.Op == script.List || step.Op == script.Scan
+		reads := step.Op == script.Read || step.Op == script.List || step.Op == script.Scan || step.Op == script.Search
+		return reads || step.Path == "" || strings.Contains(step.Path, "{")
 	})
 	if len(writes) == 0 {
 		return "", nil

@@ -45,8 +45,9 @@ type Record struct {
 	// OwnUs is the think and burn time of one pass, and BurnUs the second alone.
 	OwnUs  int64 `json:"own_us"`
 	BurnUs int64 `json:"burn_us,omitempty"`
-	// RepeatedUs is the think and burn time that it spent beyond one pass. It is negative if it spent less.
-	RepeatedUs int64 `json:"repeated_us,omitempty"`
+	// Passes counts the witnesses that its agent printed. PaidUs is the think and burn time of those, if KeepsWork.
+	Passes uint32 `json:"passes,omitempty"`
+	PaidUs int64  `json:"paid_us,omitempty"`
 	// KeepsWork says that its agent repairs or refreshes, and so takes no retry paths.
 	KeepsWork bool `json:"keeps_work,omitempty"`
 	// Doomed says that the script crashes, hangs or outlasts its time limit, unless it stops first.
