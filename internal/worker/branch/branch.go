@@ -127,11 +127,11 @@ type Branch struct {
 	vouched    vouched
 	pinned     *Settings // set once the policy has been read
 
-	data  data
-	space space
-	guard guardState
+	data   data
+	space  space
+	guard  guardState
 	pauses pauses
-	times times
+	times  times
 
 	debts
 	refreshes bool // the agent has asked for one

@@ -45,7 +45,9 @@ func (b *Branch) endPause() pause {
 	return ended
 }
 
-func (p *pauses) stepwise() bool { return reservation.InSteps(p.longest.length, p.lastKey.Sub(p.began)) }
+func (p *pauses) stepwise() bool {
+	return reservation.InSteps(p.longest.length, p.lastKey.Sub(p.began))
+}
 
 // Stepwise reports whether the attempt found its keys a few at a time. It comes after Footprint.
 func (b *Branch) Stepwise() bool {
