@@ -19,29 +19,10 @@ import (
 // historyFrom returns a client of one store that only tells history.
 func historyFrom(t *testing.T, tell func(context.Context, *pb.HistoryRequest) (*pb.HistoryReply, error)) *storeclient.Client {
 	t.Helper()
-	check := func(err error) {
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	authority, err := pki.NewAuthority()
-	check(err)
-	as := func(role string) *tls.Config {
-		credentials, err := authority.Issue(role, role, "127.0.0.1")
-		check(err)
-		config, err := credentials.Mutual()
-		check(err)
-		return config
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(err)
-	server, peers := rpc.NewServer(as(identity.Store)), rpc.NewPool(as(identity.Gateway), nil)
-	t.Cleanup(peers.Close)
-	storeapi.History.Handle(server, tell)
-	go server.Serve(t.Context(), listener)
+	peers, address := serveOnLoopback(t, identity.Store, func(server *rpc.Server) { storeapi.History.Handle(server, tell) })
 	config := &pb.Config{
 		Epoch: 1, Shards: []*pb.Shard{{Replicas: []string{identity.Store}}},
-		Nodes: []*pb.Node{{Name: identity.Store, Role: identity.Store, Address: listener.Addr().String()}},
+		Nodes: []*pb.Node{{Name: identity.Store, Role: identity.Store, Address: address}},
 	}
 	return storeclient.New(peers, func() *pb.Config { return config }, 1<<20)
 }
@@ -72,4 +53,29 @@ func TestNoRunIsListedTwiceWhenHistoryGoesBetweenPages(t *testing.T) {
 	if err != nil || fmt.Sprint(ids) != "[8 7 6 5]" {
 		t.Errorf("it lists %v, and %v", ids, err)
 	}
+}
+
+// serveOnLoopback starts a node with some handlers, and returns a gateway's way to it.
+func serveOnLoopback(t *testing.T, role string, handle func(*rpc.Server)) (_ *rpc.Pool, address string) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	authority, err := pki.NewAuthority()
+	check(err)
+	as := func(role string) *tls.Config {
+		credentials, err := authority.Issue(role, role, "127.0.0.1")
+		check(err)
+		config, err := credentials.Mutual()
+		check(err)
+		return config
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(err)
+	server, peers := rpc.NewServer(as(role)), rpc.NewPool(as(identity.Gateway), nil)
+	t.Cleanup(peers.Close)
+	handle(server)
+	go server.Serve(t.Context(), listener)
+	return peers, listener.Addr().String()
 }

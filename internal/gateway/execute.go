@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/api"
@@ -32,6 +33,8 @@ type execution struct {
 	quotas *tenantQuotas
 	// The last that was given the run.
 	worker *rpc.Client
+	// The same, for other threads, while its answer is awaited.
+	executing atomic.Pointer[rpc.Client]
 	// Set if the gateway refused the request itself.
 	doubt *doubt
 	// The result has all of the run's output.
@@ -199,7 +202,9 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 		}
 	}
 	e.worker = target.client
+	e.executing.Store(target.client)
 	executed, err := workerapi.Execute.Call(ctx, target.client, request)
+	e.executing.Store(nil)
 	g.placer.release(time.Now(), target, tenant, executed.GetBehind())
 	if _, remote := errors.AsType[rpc.RemoteError](err); remote || errors.Is(err, rpc.ErrUnreachable) {
 		executed, err = &pb.Executed{Status: pb.Response_FENCED}, nil

@@ -2,25 +2,28 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
 const (
 	// Most runs that end sooner than this bring their output with them, and are never tailed.
-	tailDelay = 50 * time.Millisecond
+	tailDelay      = 50 * time.Millisecond
+	restartedFrame = 1 << 31
 )
 
 // firstFrame is the position of a run's first frame. A restart loses the earlier ones, of which a client may have seen any number.
 func firstFrame(lostWorker string) uint32 {
 	if lostWorker != "" {
-		return 1 << 31
+		return restartedFrame
 	}
 	return 0
 }
@@ -32,6 +35,8 @@ type outputStream struct {
 	stream  *connect.ServerStream[api.RunEvent]
 	id      string
 	next    uint32
+	// placed has the worker to which this call has given the run, if any. It is nil for a call that only reads.
+	placed *atomic.Pointer[rpc.Client]
 }
 
 func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stream *connect.ServerStream[api.RunEvent]) error {
@@ -40,7 +45,7 @@ func (g *gateway) RunAttached(ctx context.Context, request *api.RunRequest, stre
 		return err
 	}
 	e.Index = e.caller.position.Index // or a run that has just ended could wait in a queue, only to find its receipt
-	output := &outputStream{gateway: g, caller: e.caller, stream: stream, id: request.Spec.Id}
+	output := &outputStream{gateway: g, caller: e.caller, stream: stream, id: request.Spec.Id, placed: &e.executing}
 	var result *api.RunResult
 	output.followDuring(ctx, tailDelay, func() { result, err = e.run(ctx) })
 	if err != nil {
@@ -97,7 +102,11 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	go func() {
 		defer close(stopped)
 		for ; sleep.For(ctx, delay); delay = min(2*delay+retryDelay, time.Second) {
-			if live, _, _ := o.gateway.LiveRun(ctx, o.caller.tenant, o.id, false); live != nil && o.caller.owns(live.Owner()) {
+			if o.tailPlaced(ctx) {
+				continue
+			}
+			live, _, _ := o.gateway.LiveRun(ctx, o.caller.tenant, o.id, false)
+			if live != nil && o.caller.owns(live.Owner()) {
 				_ = o.tail(ctx, live, false)
 			}
 		}
@@ -105,6 +114,29 @@ func (o *outputStream) followDuring(ctx context.Context, delay time.Duration, wa
 	wait()
 	cancel()
 	<-stopped
+}
+
+// tailPlaced is tail for the worker that was given the run, and spares the leader a call.
+// It returns false if the leader must be asked where the run is, or whose it is.
+func (o *outputStream) tailPlaced(ctx context.Context) bool {
+	if o.placed == nil || o.next >= restartedFrame {
+		return false
+	}
+	worker := o.placed.Load()
+	for worker != nil {
+		output, err := workerapi.Tail.Call(ctx, worker, &pb.Tail{Run: o.id, FromFrame: o.next})
+		switch {
+		case err != nil || output.Unknown: // it may still be in the worker's queue
+			return true
+		case output.Tenant == "" || !o.caller.owns(output.Tenant):
+			return false
+		}
+		err = o.send(publicFrames(output.Frames))
+		if err != nil || output.Done || len(output.Frames) == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // tail sends a live run's output until the run ends, or only as far as it has got. Only a run on a worker has any.

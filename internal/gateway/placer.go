@@ -56,9 +56,13 @@ func (p *placer) update(config *pb.Config) {
 	for _, w := range p.workers {
 		known[w.name] = w.load
 	}
+	wasUp := map[string]bool{}
+	for _, n := range p.config.GetNodes() {
+		wasUp[n.Name] = n.Role == identity.Worker && !n.Lost
+	}
 	p.config, p.workers = config, nil
 	for _, n := range config.Nodes {
-		if n.Lost && known[n.Name] != nil {
+		if n.Lost && wasUp[n.Name] {
 			p.peers.To(n.Address).Reset() // it may still answer pings, and its runs would wait there for ever
 		}
 		if n.Role != identity.Worker || n.Lost || n.Draining || n.Excluded {

@@ -3,6 +3,8 @@ package gateway
 import (
 	"context"
 
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/workerapi"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -27,4 +29,13 @@ func (p ports) StoredEnds(tenant string, ids []string) ([]string, uint64, error)
 		return nil, 0, unavailable("%s cannot reach the stores that hold receipts: %v", p.g.node.Name, err)
 	}
 	return ended, absentAt, nil
+}
+
+func (p ports) AwaitWorker(ctx context.Context, name, id string) {
+	for _, n := range p.g.link.Config().Nodes {
+		// The placer fails this call if the worker is lost later.
+		if n.Name == name && n.Role == identity.Worker && !n.Lost {
+			_, _ = workerapi.Await.Call(ctx, p.g.node.Peers.To(n.Address), &pb.Await{Run: id}) // the leader has the answer
+		}
+	}
 }

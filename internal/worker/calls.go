@@ -24,6 +24,7 @@ const leasePatience = time.Second
 type liveRun struct {
 	*lifecycle.Run
 	spec      *api.RunSpec
+	shownTo   string // see pb.Output.Tenant
 	admission *admission.Ticket
 	open      *openbranch.Branch // nil unless it is driven from outside
 
@@ -102,6 +103,9 @@ func (w *worker) needsSandbox(request *pb.Execute) bool {
 
 func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited time.Duration, accepted func()) *pb.Executed {
 	run := &liveRun{spec: request.Spec, admission: admission}
+	if !request.Operator && !request.Restart {
+		run.shownTo = request.Spec.GetTenant()
+	}
 	if request.Spec.GetOpen() {
 		run.open = openbranch.New(request.Spec)
 		defer run.open.End()
@@ -207,6 +211,7 @@ func (w *worker) tail(ctx context.Context, request *pb.Tail) (*pb.Output, error)
 		more := run.more
 		w.mu.Unlock()
 		if output := run.Output.Frames(int(request.FromFrame), wake); output != nil {
+			output.Tenant = run.shownTo
 			return output, nil
 		}
 		select {

@@ -115,3 +115,12 @@ func (n *gatewayNode) StoredEnds(_ string, ids []string) ([]string, uint64, erro
 	reply, err := ask(n.soon(), n.link.at(0), shard, (*replica.Replica).Ended, &pb.EndedRequest{Runs: ids})
 	return reply.GetRuns(), reply.GetIndex(), err
 }
+
+// AwaitWorker implements dispatch.Cluster.
+func (n *gatewayNode) AwaitWorker(_ context.Context, name, id string) {
+	i := slices.IndexFunc(n.sim.workers, func(w *workerNode) bool { return w.Name == name })
+	lost := func(node *pb.Node) bool { return node.Name == name && node.Lost }
+	for i >= 0 && n.sim.workers[i].Up() && n.sim.workers[i].carrying[id] > 0 && !slices.ContainsFunc(n.link.config.Nodes, lost) {
+		n.sim.Sleep(250 * time.Millisecond)
+	}
+}

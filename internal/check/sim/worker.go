@@ -32,6 +32,7 @@ type workerNode struct {
 	admission *admission.Controller
 	link      *link
 	settings  *branch.Settings
+	carrying  map[string]int // by run
 }
 
 func (s *simulation) addWorker() {
@@ -42,12 +43,16 @@ func (s *simulation) addWorker() {
 
 func (n *workerNode) boot() error {
 	n.startAdmission()
+	n.carrying = map[string]int{}
 	n.link, n.settings = n.sim.startLink(n.Machine, identity.Worker, n.report), nil
 	return nil
 }
 
 func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.Executed, error) {
 	defer ticket.Done()
+	carrying := n.carrying
+	carrying[request.Spec.Id]++
+	defer func() { carrying[request.Spec.Id]-- }()
 	if !n.link.serves() {
 		return &pb.Executed{Status: pb.Response_FENCED}, nil
 	}

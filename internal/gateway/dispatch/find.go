@@ -14,7 +14,7 @@ import (
 // ErrNoReceipt means that a run has ended, and the stores do not say how.
 var ErrNoReceipt = errors.New("its receipt is no longer kept")
 
-// Cluster is the leader and the stores. Each call gives up after a while, and is charged to the tenant that it names.
+// Cluster is the leader, the stores and the workers. Each call that returns something gives up after a while, and is charged to the tenant that it names.
 type Cluster interface {
 	// Ask calls the leader. A refused or invalid call is an error.
 	Ask(ctx context.Context, request *pb.Request) (*pb.Response, error)
@@ -22,6 +22,8 @@ type Cluster interface {
 	StoredEnd(tenant, id string, index uint64) (*pb.End, uint64, error)
 	// StoredEnds returns the ids that have receipts, and an index at which the others had none.
 	StoredEnds(tenant string, ids []string) (ended []string, absentAt uint64, err error)
+	// AwaitWorker returns once a worker is done with a run, is lost or cannot be reached. It may return sooner.
+	AwaitWorker(ctx context.Context, worker, id string)
 }
 
 // A Finder looks runs up by their ids.
@@ -29,17 +31,33 @@ type Finder struct{ Cluster }
 
 // LiveRun returns a run if it is live, or else an index at which the stores have its receipt, if it has one.
 func (f Finder) LiveRun(ctx context.Context, tenant, id string, waitForEnd bool) (*api.LiveRun, uint64, error) {
+	request := &pb.Request{Tenant: tenant, Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: id, Wait: waitForEnd}}}
 	for {
-		response, err := f.Ask(ctx, &pb.Request{Tenant: tenant, Call: &pb.Request_GetRun{GetRun: &pb.GetRun{Run: id, Wait: waitForEnd}}})
+		response, err := f.Ask(ctx, request)
 		switch {
 		case err != nil:
 			return nil, 0, err
 		case response.Status == pb.Response_ENDED:
 			return nil, response.Index, nil
-		case !waitForEnd && len(response.Runs) > 0:
+		case waitForEnd:
+			err = f.waitAtWorker(ctx, tenant, id)
+		case len(response.Runs) > 0:
 			return response.Runs[0], 0, nil
 		}
+		if err != nil {
+			return nil, 0, err
+		}
 	}
+}
+
+// waitAtWorker follows a call that the leader held for as long as it would. It returns once the call is worth repeating.
+// A run may last for hours, and asking the leader every few seconds about each of a million would fill it.
+func (f Finder) waitAtWorker(ctx context.Context, tenant, id string) error {
+	live, _, err := f.LiveRun(ctx, tenant, id, false)
+	if live.GetWorker() != "" {
+		f.AwaitWorker(ctx, live.Worker, id)
+	}
+	return err
 }
 
 // AnyRun returns a run's end, or else its live state, whoever owns it. The owner is empty if there is no such run.

@@ -38,6 +38,9 @@ func (r *Run) StandBy(ctx context.Context) (*pb.Executed, error) {
 		if err != nil || response.Status == pb.Response_ENDED || response.Status == pb.Response_DUPLICATE {
 			return nil, err
 		} else if response.Status != pb.Response_OK {
+			if err := r.waitAtWorker(ctx, spec.Tenant, spec.Id); err != nil {
+				return nil, err
+			}
 			continue
 		}
 		// The leader ends a run that nobody takes, so whatever fails here is tried again.
