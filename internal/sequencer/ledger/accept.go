@@ -26,7 +26,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 		case r.Nonce == accept.Nonce && r.Incarnation == accept.Incarnation && !r.orphaned:
 			return l.started(r)
 		case r.orphaned && accept.Restart && accept.Digest == r.Digest:
-			return l.restart(r, accept)
+			return l.restart(r, c)
 		}
 		return &pb.Response{Status: pb.Response_DUPLICATE, Runs: []*api.LiveRun{describe(r)}}
 	}
@@ -42,7 +42,7 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	if s.mayHaveEnded(&c.asks) {
 		return &pb.Response{Status: pb.Response_LOOK_AGAIN}
 	}
-	if fenced := l.checkLease(accept); fenced != nil {
+	if fenced := l.checkLease(c); fenced != nil {
 		return fenced
 	}
 	t := s.tenants[cmp.Or(c.request.Tenant, api.DefaultTenant)]
@@ -86,8 +86,9 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 }
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
-func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
-	if l.state.leases[leaseOf(accept.Node, accept.Incarnation)] {
+func (l *Leader) checkLease(c *call) *pb.Response {
+	accept := c.request.GetAccept()
+	if l.state.leases[leaseOf(c.newRun.nodeHash, accept.Incarnation)] {
 		return nil
 	}
 	l.refusals.add(accept, nil, l.state.index)
@@ -95,7 +96,7 @@ func (l *Leader) checkLease(accept *pb.Accept) *pb.Response {
 }
 
 // leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
-func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
+func leaseOf(nodeHash, incarnation uint64) uint64 { return nodeHash ^ incarnation }
 
 // endedSince asks whether an id has ended after an index at which it had no receipt.
 func endedSince(id string, absentAt uint64) question {

@@ -47,7 +47,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		lines = prefetch.AddSlice(prefetch.AddSlice(lines, c.lines), c.reserved)
 		lines = prefetch.AddSlice(lines, firstFew(c.asks.keys, keysAhead))
 		lines = prefetch.Add(lines, s.runs.place(c.serial))
-		if c.idHash != 0 {
+		if c.newRun != nil || c.commit != nil {
 			lines = prefetch.Add(lines, s.runs.chain(c.idHash))
 		}
 	}
@@ -55,7 +55,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		c.lines.Load()
 		lines = prefetch.Add(lines, s.runs.bySerial(c.serial))
 		lines = s.reservations.Lines(lines, c.reserved)
-		if c.idHash != 0 {
+		if c.newRun != nil || c.commit != nil {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
 		}
 	}
@@ -64,11 +64,6 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
 		}
 		lines = s.reservations.LockLines(lines, c.reserved)
-	}
-	if next >= -1 && next+1 < len(calls) {
-		if r := s.runs.bySerial(calls[next+1].serial); r != nil {
-			lines = prefetch.AddString(lines, r.Run)
-		}
 	}
 	lines.Load()
 	l.lines = lines
@@ -103,12 +98,10 @@ func linesOf(c *call) prefetch.List {
 	request := c.request
 	var room [64]uintptr
 	lines := prefetch.Add(prefetch.Add(room[:0], request), request.Attempt)
-	lines = prefetch.AddString(lines, request.Attempt.GetRun())
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Accept)
 		lines = prefetch.Add(prefetch.Add(lines, c.newRun), c.newRun.Accepted)
-		lines = prefetch.AddString(prefetch.AddString(lines, kind.Accept.GetRun()), kind.Accept.GetNode())
 	case *pb.Request_Check:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Check)
 	case *pb.Request_Reserve:

@@ -37,7 +37,7 @@ type call struct {
 	lines    prefetch.List
 	reserved []keys.Key // some that it looks up among the reservations
 	serial   uint64
-	idHash   uint64 // of its run's id, if it starts or ends the run
+	idHash   uint64 // of its run's id
 
 	overdue bool          // it is a new run, and has waited for too long
 	due     time.Duration // when it is answered WAITING
@@ -50,7 +50,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 		request.Tenant = intern(request.Tenant)
 		at.lane = request.Tenant
 	}
-	id := ""
+	id := request.Attempt.GetRun()
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(acceptedOf(kind.Accept)), !kind.Accept.Restart && !kind.Accept.Killed
@@ -64,8 +64,9 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 		c.asks, c.reserved = question{keys: read, since: kind.Reserve.GetSince()}, wanted.GetReads()
 	case *pb.Request_Submit:
 		if c.malformed = checkSubmit(c.serial, kind.Submit); c.malformed == nil {
+			kind.Submit.Commit = submitted(kind.Submit.Commit)
 			commit := prepare(kind.Submit.Commit)
-			id, c.commit, c.reserved = request.Attempt.GetRun(), &commit, commit.changed
+			c.commit, c.reserved = &commit, commit.changed
 			c.asks = question{keys: kind.Submit.Commit.Reads, since: kind.Submit.Commit.Fork}
 			if kind.Submit.Receipt == nil {
 				kind.Submit.Receipt = &api.Receipt{}
@@ -79,10 +80,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 			use.Tenant = intern(use.Tenant)
 		}
 	}
-	if id != "" {
-		c.idHash = hashID(id)
-	}
-	c.reserved = firstFew(c.reserved, keysAhead)
+	c.idHash, c.reserved = hashID(id), firstFew(c.reserved, keysAhead)
 	c.lines = linesOf(c)
 	return Call{c, at}
 }

@@ -19,11 +19,25 @@ type effects struct {
 // effectsOf appends the changed keys to room.
 func effectsOf(mutations []*pb.Mutation, room []keys.Key) effects {
 	e := effects{changed: appendChanged(room, mutations), plain: true}
+	if len(e.changed) <= keysAhead { // every file's ancestors include the root
+		e.changed = withoutRepeats(e.changed)
+	}
 	for _, m := range mutations {
 		e.storedBytes += cost.StoredBytes(m)
 		e.plain = e.plain && m.Op != pb.Mutation_EDIT_FILE && childGain(m) == 0
 	}
 	return e
+}
+
+// withoutRepeats keeps the first of each key in a short list, in place.
+func withoutRepeats(list []keys.Key) []keys.Key {
+	kept := list[:0]
+	for _, key := range list {
+		if !slices.Contains(kept, key) {
+			kept = append(kept, key)
+		}
+	}
+	return kept
 }
 
 // A prepared commit has all that its leader can work out without the ledger, and so on another thread.
@@ -33,6 +47,11 @@ type prepared struct {
 	loggedBytes int
 	cost        uint32
 	staged      bool // some body is
+}
+
+// submitted returns the parts of a commit that a caller may set.
+func submitted(c *pb.Commit) *pb.Commit {
+	return &pb.Commit{Fork: c.Fork, Reads: c.Reads, Mutations: c.Mutations, Chunks: c.Chunks, Policy: c.Policy, Searches: c.Searches}
 }
 
 func prepare(commit *pb.Commit) prepared {
@@ -53,7 +72,7 @@ func (p *prepared) completed(commit *pb.Commit) *prepared {
 
 // measure sets what depends on the mutations' final form.
 func (p *prepared) measure(commit *pb.Commit) {
-	p.effects = effectsOf(commit.Mutations, make([]keys.Key, 0, 4*len(commit.Mutations)))
+	p.effects = effectsOf(commit.Mutations, make([]keys.Key, 0, 8*len(commit.Mutations)))
 	p.loggedBytes = searchBytes(commit) + 8*len(commit.Reads) + len(commit.GetPolicy())
 	for _, m := range commit.Mutations {
 		p.loggedBytes += len(m.Key) + len(m.Value) + len(m.Body.GetInline()) + len(m.Body.GetDelta()) + m.Edit.SizeVT()

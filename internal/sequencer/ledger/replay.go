@@ -26,7 +26,7 @@ type step struct {
 
 // NewReplay takes over a batch. Any thread may call it, and so spare the one that applies.
 func NewReplay(index uint64, batch *pb.Batch) Replay {
-	steps, room := make([]step, len(batch.Records)), make([]keys.Key, 0, 4*len(batch.Records))
+	steps, room := make([]step, len(batch.Records)), make([]keys.Key, 0, 8*len(batch.Records))
 	for i, record := range batch.Records {
 		next := &steps[i]
 		next.record, next.end = record, record.GetEnd()

@@ -75,8 +75,9 @@ func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
 }
 
 // restart gives an orphan to another worker. It was admitted once, so no quota stands in its way.
-func (l *Leader) restart(r *run, accept *pb.Accept) *pb.Response {
-	if denial := cmp.Or(l.checkLease(accept), l.refusals.doubt(accept)); denial != nil {
+func (l *Leader) restart(r *run, c *call) *pb.Response {
+	accept := c.request.GetAccept()
+	if denial := cmp.Or(l.checkLease(c), l.refusals.doubt(accept)); denial != nil {
 		return denial
 	}
 	accepted := r.CloneVT()

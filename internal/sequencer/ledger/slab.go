@@ -22,5 +22,4 @@ type slabs struct {
 	acceptedKinds slab[pb.Record_Accepted]
 	endKinds      slab[pb.Record_End]
 	ends          slab[pb.End]
-	commits       slab[pb.Commit]
 }
