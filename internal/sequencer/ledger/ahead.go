@@ -33,6 +33,12 @@ func (l *Leader) loadFirst(calls []*call) {
 	}
 }
 
+// loadChains is called before a long batch is decided, which would miss the cache on nearly every line of them.
+func (l *Leader) loadChains() {
+	l.lines = prefetch.Add(l.lines[:0], &l.state.changed.chains)
+	l.lines.Load()
+}
+
 // loadAhead is called before calls[next] is decided.
 func (l *Leader) loadAhead(calls []*call, next int) {
 	s, lines := l.state, l.lines[:0]
@@ -55,6 +61,9 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 		c.lines.Load()
 		lines = prefetch.Add(lines, s.runs.bySerial(c.serial))
 		lines = s.reservations.Lines(lines, c.reserved)
+		if c.newRun != nil {
+			lines = s.ended.line(lines, c.asks.keys[0])
+		}
 		if c.newRun != nil || c.commit != nil {
 			lines = prefetch.Add(lines, *s.runs.chain(c.idHash))
 		}
@@ -62,6 +71,7 @@ func (l *Leader) loadAhead(calls []*call, next int) {
 	if c := after(1); c != nil {
 		if r := s.runs.bySerial(c.serial); r != nil {
 			lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, r.Accepted), r.owner), r.began)
+			lines = s.ended.line(lines, r.endedKey)
 		}
 		lines = s.reservations.LockLines(lines, c.reserved)
 	}

@@ -13,6 +13,7 @@ const rememberedRemovals = maxNodes
 
 type tenant struct {
 	*api.Tenant
+	number               int // from 0, in this State only. No tenant is ever removed
 	live                 int
 	commits, cost, bytes uint64
 	attached             attached
@@ -47,7 +48,7 @@ func (s *State) setConfig(config *pb.Config) {
 	}
 	for _, settings := range config.Tenants {
 		if s.tenants[settings.Name] == nil {
-			s.tenants[settings.Name] = &tenant{}
+			s.tenants[settings.Name] = &tenant{number: len(s.tenants)}
 		}
 		s.tenants[settings.Name].Tenant = settings
 	}

@@ -36,9 +36,9 @@ const (
 type member struct {
 	heard        time.Duration
 	heardAtIndex uint64
-	heartbeat    *pb.Heartbeat     // nil until the first of this term
-	cpuUs        map[string]uint64 // a worker's totals, by tenant
-	knowsUse     bool              // none is missing from those
+	heartbeat    *pb.Heartbeat // nil until the first of this term
+	cpuUs        []uint64      // a worker's totals, by tenant's number
+	knowsUse     bool          // none is missing from those
 }
 
 func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
@@ -183,12 +183,15 @@ func (l *Leader) loseRunsOf(node *pb.Node, what string) bool {
 
 // countCPU adds what a worker has used since its last heartbeat, or since it started.
 func (l *Leader) countCPU(m *member, beat *pb.Heartbeat) {
-	if m.knowsUse = m.knowsUse || beat.WholeUse; m.cpuUs == nil {
-		m.cpuUs = map[string]uint64{}
+	m.knowsUse = m.knowsUse || beat.WholeUse
+	if len(beat.Use) > 0 {
+		m.cpuUs = append(m.cpuUs, make([]uint64, len(l.state.tenants)-len(m.cpuUs))...)
 	}
 	for _, use := range beat.Use {
-		if t, before := l.state.tenants[use.GetTenant()], m.cpuUs[use.GetTenant()]; t != nil && use.GetCpuUs() > before {
-			t.cpuUs, m.cpuUs[t.Name] = t.cpuUs+use.CpuUs-before, use.CpuUs
+		t := l.state.tenants[use.GetTenant()]
+		if t != nil && use.GetCpuUs() > m.cpuUs[t.number] {
+			t.cpuUs += use.CpuUs - m.cpuUs[t.number]
+			m.cpuUs[t.number] = use.CpuUs
 		}
 	}
 }

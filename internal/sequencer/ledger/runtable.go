@@ -17,6 +17,7 @@ const pageRuns, idPartBits = 1024, 6
 // Here a run is one load from its serial or from the hash of its id, so prefetch can make those loads overlap.
 type runTable struct {
 	pages      []*runPage // nil where no run is live, except the first
+	counts     []int      // of each page's runs. In the page, a count would cost a miss of the cache
 	firstPage  uint64
 	ids        [1 << idPartBits]idPart
 	count      int
@@ -32,7 +33,6 @@ type idPart struct {
 type runPage struct {
 	runs  [pageRuns]*run
 	nodes [pageRuns]uint32 // part of each run's nodeHash, so that finding a node's runs touches few others
-	count int
 }
 
 var idSeed = maphash.MakeSeed()
@@ -84,13 +84,14 @@ func (t *runTable) add(r *run) {
 	}
 	number := int(r.Serial/pageRuns - t.firstPage)
 	t.pages = append(t.pages, make([]*runPage, max(0, number+1-len(t.pages)))...)
+	t.counts = append(t.counts, make([]int, len(t.pages)-len(t.counts))...)
 	if t.pages[number] == nil {
 		t.pages[number] = &runPage{}
 	}
 	page := t.pages[number]
 	page.runs[r.Serial%pageRuns], page.nodes[r.Serial%pageRuns] = r, uint32(r.nodeHash)
 	t.part(r.idHash).add(r)
-	page.count, t.count, t.nextSerial = page.count+1, t.count+1, r.Serial+1
+	t.counts[number], t.count, t.nextSerial = t.counts[number]+1, t.count+1, r.Serial+1
 }
 
 func (p *idPart) add(r *run) {
@@ -127,13 +128,12 @@ func (t *runTable) remove(r *run) {
 	*at, r.nextByID = r.nextByID, nil
 	t.part(r.idHash).count--
 	number := r.Serial/pageRuns - t.firstPage
-	page := t.pages[number]
-	page.runs[r.Serial%pageRuns], page.count, t.count = nil, page.count-1, t.count-1
-	if page.count == 0 {
+	*t.place(r.Serial), t.counts[number], t.count = nil, t.counts[number]-1, t.count-1
+	if t.counts[number] == 0 {
 		t.pages[number] = nil
 	}
 	for len(t.pages) > 0 && t.pages[0] == nil {
-		t.pages, t.firstPage = t.pages[1:], t.firstPage+1
+		t.pages, t.counts, t.firstPage = t.pages[1:], t.counts[1:], t.firstPage+1
 	}
 }
 
@@ -153,17 +153,17 @@ func (t *runTable) all() iter.Seq[*run] { return t.from(0) }
 // from is all, but may leave out those below a serial.
 func (t *runTable) from(serial uint64) iter.Seq[*run] {
 	return func(yield func(*run) bool) {
-		var room [pageRuns]uintptr
-		for _, page := range t.pages[min(max(serial/pageRuns, t.firstPage)-t.firstPage, uint64(len(t.pages))):] {
-			if page == nil {
-				continue
-			}
-			lines := prefetch.List(room[:0])
-			for _, r := range &page.runs {
-				lines = prefetch.AddStart(lines, r)
-			}
-			lines.Load()
-			for i := range pageRuns {
+		var room [runsAhead]uintptr
+		first := max(serial/pageRuns, t.firstPage) - t.firstPage
+		for _, page := range t.pages[min(first, uint64(len(t.pages))):] {
+			for i := 0; page != nil && i < pageRuns; i++ {
+				if i%runsAhead == 0 {
+					lines := prefetch.List(room[:0])
+					for _, r := range page.runs[i : i+runsAhead] {
+						lines = prefetch.AddStart(lines, r)
+					}
+					lines.Load()
+				}
 				if r := page.runs[i]; r != nil && !yield(r) {
 					return
 				}

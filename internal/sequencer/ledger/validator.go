@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/base/prefetch"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -27,7 +28,7 @@ type validator struct {
 
 	count      uint64                 // of changes
 	ring       []change               // a power of two of them, by number
-	chains     [1 << chainBits]uint64 // the number of the newest change in each
+	chains     [1 << chainBits]uint32 // the number of the newest change in each, cut to 32 bits
 	dropped    uint64                 // no change up to this number is in the ring, whatever its size
 	limit      uint64                 // changes up to this number overwrite none that the table lacks
 	handedOver uint64                 // the table has a job for changes up to this number
@@ -37,7 +38,7 @@ type validator struct {
 
 type change struct {
 	entry
-	previous uint64 // in its chain
+	previous uint32 // in its chain
 }
 
 func newValidator() *validator { return &validator{table: &versionTable{}} }
@@ -52,13 +53,14 @@ func (v *validator) add(position uint64, changed ...uint64) {
 	if end := v.count + uint64(len(changed)); end > v.limit {
 		v.makeRoom(end)
 	}
-	mask := uint64(len(v.ring) - 1)
+	ring, count := v.ring, v.count
 	for _, key := range changed {
 		chain := &v.chains[chainOf(key)]
-		v.count++
-		v.ring[v.count&mask] = change{entry{key, position}, *chain}
-		*chain = v.count
+		count++
+		ring[count&uint64(len(ring)-1)] = change{entry{key, position}, *chain}
+		*chain = uint32(count)
 	}
+	v.count = count
 }
 
 // makeRoom lets changes up to a number be added. The ring starts small, and is large only while the table lags.
@@ -84,14 +86,24 @@ func (v *validator) hasAfter(through uint64) bool {
 
 // recent returns the position of a key's last change, if that is not among the first so many, and otherwise 0.
 func (v *validator) recent(key, through uint64) uint64 {
-	for number := v.chains[chainOf(key)]; number > through; {
-		c := &v.ring[number&uint64(len(v.ring)-1)]
+	// A link that is 2^32 changes old may lead into another chain. That lacks the key, and only costs time.
+	count, window := uint32(v.count), uint32(v.count-through)
+	for age := count - v.chains[chainOf(key)]; age < window; {
+		c := &v.ring[(v.count-uint64(age))&uint64(len(v.ring)-1)]
 		if c.key == key {
 			return c.version
 		}
-		number = c.previous
+		if count-c.previous <= age {
+			break
+		}
+		age = count - c.previous
 	}
 	return 0
+}
+
+// line adds the one at which recent and add begin for a key.
+func (v *validator) line(lines prefetch.List, key uint64) prefetch.List {
+	return prefetch.Add(lines, &v.chains[chainOf(key)])
 }
 
 // A question asks which of some keys changed after a position. Any thread may look them up ahead of time.

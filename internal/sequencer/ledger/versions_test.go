@@ -21,7 +21,11 @@ type validatorModel struct {
 }
 
 func newValidatorModel(seed uint64) *validatorModel {
-	return &validatorModel{validator: newValidator(), want: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0))}
+	const start = 1<<32 - 50_000 // the chains' numbers soon wrap round
+	v := newValidator()
+	v.count, v.dropped, v.handedOver = start, start, start
+	v.table.through.Store(start)
+	return &validatorModel{validator: v, want: map[uint64]uint64{}, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // someKeys are hot, warm and cold.
