@@ -49,6 +49,8 @@ type Tenant struct {
 	MemoryBytes  uint64 `protobuf:"varint,14,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	MaxProcesses uint32 `protobuf:"varint,15,opt,name=max_processes,json=maxProcesses,proto3" json:"max_processes,omitempty"`
 	ScratchBytes uint64 `protobuf:"varint,16,opt,name=scratch_bytes,json=scratchBytes,proto3" json:"scratch_bytes,omitempty"`
+	// The size of its agents' build cache on each worker. Its checks have as much again.
+	CacheBytes   uint64 `protobuf:"varint,85,opt,name=cache_bytes,json=cacheBytes,proto3" json:"cache_bytes,omitempty"`
 	MaxTimeoutMs uint32 `protobuf:"varint,17,opt,name=max_timeout_ms,json=maxTimeoutMs,proto3" json:"max_timeout_ms,omitempty"`
 	// SHA-256 of each valid token. Listings leave them out.
 	TokenHashes [][]byte `protobuf:"bytes,18,rep,name=token_hashes,json=tokenHashes,proto3" json:"token_hashes,omitempty"`
@@ -204,6 +206,13 @@ func (x *Tenant) GetScratchBytes() uint64 {
 	return 0
 }
 
+func (x *Tenant) GetCacheBytes() uint64 {
+	if x != nil {
+		return x.CacheBytes
+	}
+	return 0
+}
+
 func (x *Tenant) GetMaxTimeoutMs() uint32 {
 	if x != nil {
 		return x.MaxTimeoutMs
@@ -243,7 +252,7 @@ var File_branchyard_v1_tenant_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\n" +
-	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xb6\x05\n" +
+	"\x1abranchyard/v1/tenant.proto\x12\rbranchyard.v1\"\xd7\x05\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\rR\x06weight\x12\x16\n" +
@@ -263,7 +272,9 @@ const file_branchyard_v1_tenant_proto_rawDesc = "" +
 	"\x06rootfs\x18\r \x01(\tR\x06rootfs\x12!\n" +
 	"\fmemory_bytes\x18\x0e \x01(\x04R\vmemoryBytes\x12#\n" +
 	"\rmax_processes\x18\x0f \x01(\rR\fmaxProcesses\x12#\n" +
-	"\rscratch_bytes\x18\x10 \x01(\x04R\fscratchBytes\x12$\n" +
+	"\rscratch_bytes\x18\x10 \x01(\x04R\fscratchBytes\x12\x1f\n" +
+	"\vcache_bytes\x18U \x01(\x04R\n" +
+	"cacheBytes\x12$\n" +
 	"\x0emax_timeout_ms\x18\x11 \x01(\rR\fmaxTimeoutMs\x12!\n" +
 	"\ftoken_hashes\x18\x12 \x03(\fR\vtokenHashes\x12\"\n" +
 	"\rdry_runs_only\x18\x18 \x01(\bR\vdryRunsOnly\x12!\n" +

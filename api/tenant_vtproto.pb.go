@@ -36,6 +36,7 @@ func (m *Tenant) CloneVT() *Tenant {
 	r.MemoryBytes = m.MemoryBytes
 	r.MaxProcesses = m.MaxProcesses
 	r.ScratchBytes = m.ScratchBytes
+	r.CacheBytes = m.CacheBytes
 	r.MaxTimeoutMs = m.MaxTimeoutMs
 	r.DryRunsOnly = m.DryRunsOnly
 	r.MaxQueuedRuns = m.MaxQueuedRuns
@@ -200,6 +201,9 @@ func (this *Tenant) EqualVT(that *Tenant) bool {
 	if this.MaxQueuedRuns != that.MaxQueuedRuns {
 		return false
 	}
+	if this.CacheBytes != that.CacheBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -239,6 +243,13 @@ func (m *Tenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CacheBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CacheBytes))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.MaxQueuedRuns != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxQueuedRuns))
@@ -498,6 +509,9 @@ func (m *Tenant) SizeVT() (n int) {
 	}
 	if m.MaxQueuedRuns != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxQueuedRuns))
+	}
+	if m.CacheBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CacheBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1047,6 +1061,25 @@ func (m *Tenant) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxQueuedRuns |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheBytes", wireType)
+			}
+			m.CacheBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1648,6 +1681,25 @@ func (m *Tenant) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxQueuedRuns |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 85:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CacheBytes", wireType)
+			}
+			m.CacheBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CacheBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -52,7 +52,7 @@ func newTenant() *cobra.Command {
 // tenantFields maps the flags whose names are not simply those of their fields.
 var tenantFields = map[string]string{
 	"read-prefix": "read_prefixes", "write-prefix": "write_prefixes", "allow-host": "allow_hosts", "secret": "secrets",
-	"memory": "memory_bytes", "scratch": "scratch_bytes", "max-timeout": "max_timeout_ms",
+	"memory": "memory_bytes", "scratch": "scratch_bytes", "cache": "cache_bytes", "max-timeout": "max_timeout_ms",
 }
 
 func newTenantSet() *cobra.Command {
@@ -77,6 +77,8 @@ A repeatable flag replaces the whole list, and an empty value clears it.`,
 	flags.Var((*byteSize)(&tenant.MemoryBytes), "memory", fmt.Sprintf("memory of one run (default %s)", humanize.IBytes(limits.DefaultMemoryBytes)))
 	flags.Var((*byteSize)(&tenant.ScratchBytes), "scratch", fmt.Sprintf("temporary files of one run (default %s), and as much again in its branch (default %s)",
 		humanize.IBytes(limits.DefaultScratchBytes), humanize.IBytes(limits.CommitBytes)))
+	flags.Var((*byteSize)(&tenant.CacheBytes), "cache", fmt.Sprintf(
+		"its build cache on each worker (default %s), and as much again for its checks", humanize.IBytes(limits.DefaultCacheBytes)))
 	flags.Uint32Var(&tenant.MaxProcesses, "max-processes", 0, fmt.Sprintf("processes and threads of one run (default %d)", limits.DefaultProcesses))
 	flags.StringArrayVar(&tenant.ReadPrefixes, "read-prefix", nil, "let it read only under this path (repeatable)")
 	flags.StringArrayVar(&tenant.WritePrefixes, "write-prefix", nil, "let it write only under this path (repeatable)")

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
 	"github.com/branchyard/branchyard/internal/worker/meter"
 	"github.com/branchyard/branchyard/internal/worker/sandbox"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/agentserver"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/egress"
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
@@ -46,6 +48,8 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		Tenant: c.Tenant.Name, Weight: c.Tenant.Weight, Rootfs: c.Tenant.Rootfs, Metered: c.Metered, Limited: c.Limited,
 		Limits: sandbox.Limits{MemoryBytes: c.Tenant.MemoryBytes, Processes: c.Tenant.MaxProcesses, ScratchBytes: c.Tenant.ScratchBytes},
 	}
+	command.CacheBytes = c.Tenant.CacheBytes
+	command.Layer, _ = c.Cache.(*buildcache.Layer)
 	if len(c.Tenant.AllowHosts) > 0 {
 		allowed, err := egress.New(c.Tenant.AllowHosts)
 		if err != nil {
@@ -67,6 +71,10 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		err = cannotStart{err}
 	}
 	return lifecycle.Exit{Code: result.ExitCode, OutOfMemory: result.OutOfMemory, Evicted: result.Evicted, CPU: result.CPU}, err
+}
+
+func (m machine) NewCheckCache(tenant *api.Tenant, key string) (lifecycle.CheckCache, error) {
+	return m.runner.Caches().NewLayer(tenant.Name, tenant.CacheBytes, key)
 }
 
 // cannotStart marks an error as lifecycle.ErrCannotStart, and keeps its words.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/admission"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/worker/lifecycle"
@@ -88,6 +89,10 @@ func (m runMachine) Enter(ctx context.Context, urgent bool) (leave func(), err e
 
 func (runMachine) Run(context.Context, *lifecycle.Command) (lifecycle.Exit, error) {
 	return lifecycle.Exit{}, errNotSimulated
+}
+
+func (runMachine) NewCheckCache(*api.Tenant, string) (lifecycle.CheckCache, error) {
+	return nil, errNotSimulated
 }
 
 func (runMachine) NewSpill() (branch.Spill, error) { return nil, errNotSimulated }

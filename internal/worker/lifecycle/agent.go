@@ -57,7 +57,7 @@ func (s *session) agentFailed(err error) error {
 // runCommand runs a program in a sandbox, and returns its exit code.
 func (s *session) runCommand(argv, env []string, stdin []byte, isAgent bool) (int, error) {
 	command := &Command{
-		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Socket: socket{s.branch, s},
+		Argv: argv, Stdin: stdin, Tenant: s.tenant, Mount: s.branch, Cache: s.cache, Socket: socket{s.branch, s},
 		Stdout: s.Output.stream(false), Stderr: s.Output.stream(true),
 		Env: slices.Concat(env, s.tenant.Secrets, []string{
 			agent.RunVariable + "=" + s.spec.Id,

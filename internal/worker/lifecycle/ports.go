@@ -79,6 +79,8 @@ type Machine interface {
 	// Run runs a command in a sandbox. It returns once the command has ended and its calls have returned.
 	// Ending ctx kills it.
 	Run(ctx context.Context, command *Command) (Exit, error)
+	// NewCheckCache returns a build cache for a check. It holds what a landed check with the same key left.
+	NewCheckCache(tenant *api.Tenant, key string) (CheckCache, error)
 	// ScriptClock passes time for an inline script.
 	ScriptClock(ctx context.Context) script.Clock
 	// NewSpill returns an empty temporary file.
@@ -98,6 +100,8 @@ type Command struct {
 	// Mount is nil if the program needs only the socket.
 	Mount  *branch.Branch
 	Socket Socket
+	// Cache is set for a check.
+	Cache CheckCache
 	// Open is set if the program is the supervisor of an open branch.
 	Open *Open
 	// Metered is given, before the first call on the socket, a way to ask for the CPU time used so far.

@@ -32,6 +32,8 @@ type session struct {
 	checked *branch.Branch
 	watch   watch
 	leave   func() // gives the slot back
+	// cache is set if the session runs a check.
+	cache CheckCache
 
 	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
 	stopAgent context.CancelFunc

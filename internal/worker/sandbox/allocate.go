@@ -126,3 +126,9 @@ func control[T any](fd, request uintptr, argument *T) error {
 		}
 	}
 }
+
+// pace returns the pace that all of a tenant's sandboxes share.
+func (r *Runner) pace(tenant string) *allocationPace {
+	pace, _ := r.paces.LoadOrStore(tenant, new(allocationPace))
+	return pace.(*allocationPace)
+}

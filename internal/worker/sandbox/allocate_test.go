@@ -26,7 +26,7 @@ func TestFallocate(t *testing.T) {
 	if content, err := command.Branch.ReadFile("f"); err != nil || len(content) != 1049576 {
 		t.Errorf("the branch has %d bytes (%v)", len(content), err)
 	}
-	pace := runner.caches.pace("test")
+	pace := runner.pace("test")
 	pace.admit(0, func() error {
 		if pace.next.IsZero() {
 			t.Error("the allocations were not paced")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 )
 
 // Command is one program to run, and everything that it may reach.
@@ -46,6 +47,10 @@ type Command struct {
 	// Rootfs is a folder on the host to take the system folders from. Empty means the host's own.
 	Rootfs string
 	Limits Limits
+	// CacheBytes bounds the build cache. Zero means the default.
+	CacheBytes uint64
+	// Layer, if set, is mounted in place of the cache that the tenant's agents share.
+	Layer *buildcache.Layer
 }
 
 // Limits bounds one command. A zero field means its default in package limits.

@@ -108,7 +108,7 @@ func TestProgramsHaveNoPrivileges(t *testing.T) {
 	runner := newRunner(t, Options{})
 	expect(t, runner, shell(privileges), noPrivileges)
 	expect(t, runner, shell(`touch /cache/mine; ls /proc/self/fd | tr -d '\n'`), "0123")
-	folder, err := runner.caches.folder("test")
+	folder, err := runner.caches.Shared("test")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -119,7 +119,7 @@ func TestProgramsHaveNoPrivileges(t *testing.T) {
 
 func TestHostFilesAreOutOfReach(t *testing.T) {
 	runner := newRunner(t, Options{})
-	secret := filepath.Join(filepath.Dir(runner.caches.dir), "node.key")
+	secret := filepath.Join(filepath.Dir(runner.caches.Dir), "node.key")
 	if err := os.WriteFile(secret, []byte("secret"), 0o644); err != nil {
 		t.Fatal(err)
 	}

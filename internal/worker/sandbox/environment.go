@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -16,7 +17,7 @@ var defaultEnvironment = []string{
 	"LANG=C.UTF-8",
 	agent.SocketVariable + "=" + confine.SocketPath,
 	"XDG_CACHE_HOME=" + confine.Cache,
-	"GOCACHE=" + confine.Cache + "/go-build",
+	"GOCACHE=" + confine.Cache + "/" + buildcache.GoBuild,
 	"GOMODCACHE=" + confine.Cache + "/go-mod",
 	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.

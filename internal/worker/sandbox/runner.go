@@ -21,6 +21,7 @@ import (
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
 	"github.com/branchyard/branchyard/internal/base/sleep"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
@@ -34,8 +35,6 @@ const (
 type Options struct {
 	// Dir is a folder of the worker's own, for the tenants' build caches.
 	Dir string
-	// CacheBytes bounds each tenant's build cache. Zero means DefaultCacheBytes.
-	CacheBytes int64
 	// NoCgroups leaves CPU unweighted, and memory and processes bounded only by rlimits.
 	NoCgroups bool
 	Log       *slog.Logger
@@ -46,7 +45,8 @@ type Runner struct {
 	log      *slog.Logger
 	spare    string
 	groups   *cgroup.Tree
-	caches   *caches
+	caches   *buildcache.Caches
+	paces    sync.Map // of *allocationPace, by tenant
 	launcher launcher
 	pool     pool
 
@@ -63,14 +63,14 @@ type Runner struct {
 func NewRunner(options Options) (*Runner, error) {
 	r := &Runner{log: cmp.Or(options.Log, slog.Default()), groups: &cgroup.Tree{}}
 	var err error
-	r.caches, err = openCaches(filepath.Join(options.Dir, "caches"), cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	r.caches, err = buildcache.Open(filepath.Join(options.Dir, "caches"), r.log)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPrivate(r.caches.dir, confine.SystemFolders...); err != nil {
+	if err := checkPrivate(r.caches.Dir, confine.SystemFolders...); err != nil {
 		return nil, err
 	}
-	r.spare = filepath.Join(filepath.Dir(r.caches.dir), "launcher")
+	r.spare = filepath.Join(filepath.Dir(r.caches.Dir), "launcher")
 	if err := os.MkdirAll(r.spare, 0o700); err != nil {
 		return nil, err
 	}
@@ -83,7 +83,8 @@ func NewRunner(options Options) (*Runner, error) {
 	}
 	r.pool.create, r.pool.discard, r.pool.queues, r.pool.borrowed = r.create, r.discard, map[shape]*queue{}, map[string]int{}
 	r.ctx, r.close = context.WithCancel(context.Background())
-	r.sweeper.Go(r.sweep)
+	r.sweeper.Go(func() { r.repeat(r.sweepPool) })
+	r.sweeper.Go(func() { r.repeat(r.maintainCaches) })
 	return r, nil
 }
 
@@ -97,10 +98,10 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if ctx.Err() != nil {
 		return killed, nil
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(r.ctx, cancel)()
-	s, err := r.acquire(ctx, command)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(r.ctx, func() { cancel(nil) })()
+	s, leaveCache, err := r.acquire(ctx, command, &buildcache.User{Stop: cancel})
 	switch {
 	case errors.Is(err, context.Canceled), errors.Is(err, context.DeadlineExceeded):
 		return killed, nil
@@ -123,9 +124,16 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	if !r.groups.Enabled() {
 		s.tenant.Charge(result.CPU)
 	}
-	go r.release(s, err == nil && !result.OutOfMemory)
+	leaveCache()
+	go r.release(s, err == nil && !result.OutOfMemory && command.Layer == nil)
+	if cause := context.Cause(ctx); result.Killed && errors.Is(cause, buildcache.ErrFull) {
+		return result, cause
+	}
 	return result, err
 }
+
+// Caches returns the tenants' build caches.
+func (r *Runner) Caches() *buildcache.Caches { return r.caches }
 
 // Groups returns the tenants' CPU groups, for weights and usage.
 func (r *Runner) Groups() *cgroup.Tree { return r.groups }
@@ -139,15 +147,16 @@ func (r *Runner) Close() error {
 	r.pool.busy.Wait()
 	r.pool.evict(func(*sandbox) bool { return true })
 	r.launcher.stop()
+	r.caches.Close()
 	return r.groups.Close()
 }
 
-// acquire returns a sandbox that is ready for a command. The caller must release it.
-func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error) {
+// acquire returns a sandbox that is ready for a command. The caller must release it, and call leaveCache.
+func (r *Runner) acquire(ctx context.Context, command *Command, user *buildcache.User) (*sandbox, func(), error) {
 	r.mu.Lock()
 	if r.ctx.Err() != nil {
 		r.mu.Unlock()
-		return nil, errors.New("the worker is stopping")
+		return nil, nil, errors.New("the worker is stopping")
 	}
 	r.pool.busy.Add(1)
 	r.mu.Unlock()
@@ -157,13 +166,25 @@ func (r *Runner) acquire(ctx context.Context, command *Command) (*sandbox, error
 			continue // others' connections have the descriptors for now
 		} else if err != nil {
 			r.pool.busy.Done()
-			return nil, err
+			return nil, nil, err
 		}
-		if s.alive() {
-			return s, nil
+		if leaveCache := r.useCache(s, command, user); leaveCache != nil {
+			return s, leaveCache, nil
 		}
 		r.pool.giveBack(s, func() bool { return false })
 	}
+}
+
+// useCache returns nil if a sandbox is of no use any more, since it has died or its cache has been replaced.
+func (r *Runner) useCache(s *sandbox, command *Command, user *buildcache.User) (leave func()) {
+	if !s.alive() {
+		return nil
+	}
+	if command.Layer != nil {
+		command.Layer.Use(user)
+		return func() {}
+	}
+	return r.caches.Use(command.Tenant, command.CacheBytes, s.cache, user)
 }
 
 // release puts a sandbox back in the pool once it is clean.
@@ -180,8 +201,8 @@ func (r *Runner) discard(s *sandbox) {
 	}
 }
 
-// sweep keeps the pool and the build caches small.
-func (r *Runner) sweep() {
+// repeat calls do at each sweepInterval, until the runner is closed.
+func (r *Runner) repeat(do func(now time.Time)) {
 	ticker := time.NewTicker(sweepInterval)
 	defer ticker.Stop()
 	for {
@@ -189,11 +210,18 @@ func (r *Runner) sweep() {
 		case <-r.ctx.Done():
 			return
 		case now := <-ticker.C:
-			r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
-			r.pool.fade()
-			if err := r.caches.trimIfGrown(now); err != nil {
-				r.log.Warn("cannot trim a build cache", "error", err)
-			}
+			do(now)
 		}
+	}
+}
+
+func (r *Runner) sweepPool(now time.Time) {
+	r.pool.evict(func(s *sandbox) bool { return s.expired(now) })
+	r.pool.fade()
+}
+
+func (r *Runner) maintainCaches(now time.Time) {
+	if err := r.caches.Maintain(now); err != nil {
+		r.log.Warn("cannot trim a build cache", "error", err)
 	}
 }

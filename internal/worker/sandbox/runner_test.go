@@ -10,7 +10,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -210,60 +209,6 @@ func TestTenantRootfs(t *testing.T) {
 		if _, err := runner.Run(t.Context(), &Command{Argv: []string{"true"}, Rootfs: rootfs}); err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("the root %s gives %v, want %q", rootfs, err, reason)
 		}
-	}
-}
-
-func TestCacheIsKeptPerTenantAndBounded(t *testing.T) {
-	outside := filepath.Join(t.TempDir(), "outside")
-	if err := os.WriteFile(outside, nil, 0o644); err != nil {
-		t.Fatal(err)
-	}
-	runner := newRunner(t, Options{CacheBytes: 1 << 20})
-	trim := func() {
-		if err := runner.caches.trim(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	expect(t, runner, shell(`cd "$XDG_CACHE_HOME"; mkdir d; echo kept >d/f; chmod 500 d; mkfifo pipe; ln -s "$1" out`, filepath.Dir(outside)), "")
-	trim()
-	expect(t, runner, shell(`cat /cache/d/f`), "kept")
-	other := shell("ls -A /cache")
-	other.Tenant = "../test"
-	expect(t, runner, other, "")
-
-	expect(t, runner, shell(`head -c 2000000 /dev/zero >/cache/big`), "")
-	trim()
-	expect(t, runner, shell("ls -A /cache"), "")
-	if _, err := os.Stat(outside); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestAVeryDeepCacheCostsTheWorkerLittle(t *testing.T) {
-	const depth = 2000
-	runner := newRunner(t, Options{})
-	runner.close() // it would trim too
-	runner.sweeper.Wait()
-	folder, err := runner.caches.folder("test")
-	if err != nil {
-		t.Fatal(err)
-	}
-	dir, err := unix.Open(folder, unix.O_CLOEXEC, 0)
-	for name, level := strings.Repeat("d", 255), 0; level < depth && err == nil; level++ {
-		parent := dir
-		if err = unix.Mkdirat(parent, name, 0o700); err == nil {
-			dir, err = unix.Openat(parent, name, unix.O_CLOEXEC, 0)
-			unix.Close(parent)
-		}
-	}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	if err := errors.Join(err, unix.Close(dir), runner.caches.trim()); err != nil {
-		t.Fatal(err)
-	}
-	runtime.ReadMemStats(&after)
-	if left, err := os.ReadDir(folder); len(left) > 0 || after.TotalAlloc-before.TotalAlloc > depth*100<<10 {
-		t.Errorf("%d entries are left (%v), after %d MiB were allocated", len(left), err, (after.TotalAlloc-before.TotalAlloc)>>20)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/mount"
@@ -23,11 +24,14 @@ type shape struct {
 	tenant, rootfs string
 	limits         Limits
 	mount, proxy   bool
+	// layer is set for a sandbox that serves one check.
+	layer *buildcache.Layer
 }
 
 func shapeOf(command *Command) shape {
 	return shape{
 		tenant: command.Tenant, rootfs: command.Rootfs, mount: command.Branch != nil, proxy: command.Proxy != nil,
+		layer: command.Layer,
 		limits: Limits{
 			MemoryBytes:  cmp.Or(command.Limits.MemoryBytes, limits.DefaultMemoryBytes),
 			Processes:    cmp.Or(command.Limits.Processes, limits.DefaultProcesses),
@@ -80,10 +84,12 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 			return nil, fmt.Errorf("the tenant's root file system: %w", err)
 		}
 	}
-	if setup.Cache, err = r.caches.folder(shape.tenant); err != nil {
+	if layer := shape.layer; layer != nil {
+		setup.Cache, setup.CacheLower, setup.CacheWork = layer.Upper, layer.Lower, layer.Work
+	} else if setup.Cache, err = r.caches.Shared(shape.tenant); err != nil {
 		return nil, err
 	}
-	s := &sandbox{shape: shape, setup: setup, pace: r.caches.pace(shape.tenant), createdAt: time.Now(), files: &r.pool}
+	s := &sandbox{shape: shape, setup: setup, pace: r.pace(shape.tenant), createdAt: time.Now(), files: &r.pool}
 	if s.cache, err = os.Stat(setup.Cache); err != nil {
 		return nil, err
 	}
@@ -124,7 +130,7 @@ func (r *Runner) resolveRootfs(rootfs string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return resolved, checkPrivate(r.caches.dir, resolved)
+	return resolved, checkPrivate(r.caches.Dir, resolved)
 }
 
 // checkPrivate fails if one of the folders that sandboxes see holds the worker's own.
@@ -226,11 +232,10 @@ func (s *sandbox) closeSockets() {
 
 func (s *sandbox) expired(now time.Time) bool { return now.Sub(s.createdAt) > lifetime }
 
-// alive reports whether an idle sandbox's init is still there, and its cache, which an operator may have removed.
+// alive reports whether an idle sandbox's init is still there.
 func (s *sandbox) alive() bool {
 	ended, err := s.init.poll(0)
-	cache, cacheErr := os.Stat(s.setup.Cache)
-	return !ended && err == nil && cacheErr == nil && os.SameFile(cache, s.cache)
+	return !ended && err == nil
 }
 
 // program names a process, given its id in the sandbox.

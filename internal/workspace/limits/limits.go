@@ -38,6 +38,7 @@ const (
 	DefaultMemoryBytes  = 4 << 30
 	DefaultProcesses    = 1024
 	DefaultScratchBytes = 2 << 30
+	DefaultCacheBytes   = 4 << 30
 )
 
 // Time limits of one attempt.

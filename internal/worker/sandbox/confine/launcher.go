@@ -42,7 +42,10 @@ func StartLauncher(socket *os.File) (*os.Process, error) {
 	} else {
 		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: AgentID, HostID: os.Getegid(), Size: 1}}
-		attributes.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_SYS_PTRACE}
+		// An overlay works on its layers with the rights of whoever mounted it, which takes the last two.
+		attributes.AmbientCaps = []uintptr{
+			unix.CAP_SYS_ADMIN, unix.CAP_SYS_CHROOT, unix.CAP_SYS_PTRACE, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER,
+		}
 	}
 	connections, err := openConnections()
 	if err != nil {
@@ -182,14 +185,8 @@ func (i *inheritance) open(setup *Setup) (err error) {
 	if err := i.openGroups(setup); err != nil {
 		return fmt.Errorf("open a sandbox's cgroup: %w", err)
 	}
-	if i.cache, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_RECURSIVE); err == nil {
-		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
-		err = unix.MountSetattr(i.cache, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, restrictions)
-	}
-	if err != nil {
-		return fmt.Errorf("mount %s (this needs Linux 5.14 or later): %w", setup.Cache, err)
-	}
-	return nil
+	i.cache, err = openCache(setup)
+	return err
 }
 
 func (i *inheritance) openGroups(setup *Setup) (err error) {

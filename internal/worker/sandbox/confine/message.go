@@ -15,7 +15,8 @@ import (
 type Setup struct {
 	// Rootfs replaces the host's system folders, if it is not empty.
 	Rootfs string
-	Cache  string
+	// Cache takes the writes to /cache. If CacheLower is not empty, it is the upper layer of an overlay.
+	Cache, CacheLower, CacheWork string
 	// Spare is an empty folder that the launcher may mount on, the same for all of its sandboxes.
 	Spare string
 	// JoinFiles are the cgroup files into which a thread writes 0 to join.

@@ -1,0 +1,195 @@
+// Package buildcache keeps the folders that sandboxes have at /cache.
+//
+// A tenant's agents share one folder. Checks never see that. Each gets a private layer over what an earlier check of
+// the same command left, and only a check whose run lands passes its layer on.
+//
+// Nothing is ever removed from a folder that a program uses. To trim a cache or to add a layer, the files that stay are
+// hard-linked into a new folder, which later programs get. The old one is deleted when its last user has ended.
+package buildcache
+
+import (
+	"cmp"
+	"crypto/rand"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// GoBuild is the name of Go's build cache in a folder.
+const GoBuild = "go-build"
+
+// temporary holds every folder but the agents' current ones. None of them outlives the worker's process.
+const temporary = "tmp"
+
+// Caches holds the build caches of one worker. It is safe for concurrent use.
+type Caches struct {
+	// Dir is absolute, and has no symbolic links.
+	Dir string
+	log *slog.Logger
+	// layered is false if the file system cannot hold an overlay's upper layer. Every check then starts empty.
+	layered bool
+	// publishing counts the layers that are being passed on.
+	publishing sync.WaitGroup
+
+	mu      sync.Mutex
+	tenants map[string]*tenant
+	unused  []string // folders to delete
+}
+
+// tenant holds one tenant's folders.
+type tenant struct {
+	limit  int64
+	shared *folder
+	// detached has the folders that only live programs write to: former shared ones, and the layers of checks.
+	detached map[*folder]bool
+	checks   map[string]*lineage
+	schedule schedule
+}
+
+// A folder is a tree of files, with the programs that write to it.
+type folder struct {
+	path string
+	// info tells it from another that has taken its place.
+	info  fs.FileInfo
+	users map[*User]bool
+}
+
+// A User is one running program.
+type User struct {
+	// Stop ends it, because its folder has to go.
+	Stop func(why error)
+}
+
+// Open returns the caches in a folder of the worker's own.
+func Open(dir string, log *slog.Logger) (*Caches, error) {
+	if err := os.MkdirAll(filepath.Join(dir, temporary), 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(dir)
+	if err == nil {
+		dir, err = filepath.EvalSymlinks(dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return nil, os.NewSyscallError("statfs", err)
+	}
+	c := &Caches{Dir: dir, log: log, layered: holdsLayers(&disk), tenants: map[string]*tenant{}}
+	if !c.layered {
+		log.Warn("checks build with an empty cache, since the worker's folder is not on a local file system", "dir", dir)
+	}
+	left, err := os.ReadDir(filepath.Join(dir, temporary))
+	for _, entry := range left {
+		c.unused = append(c.unused, filepath.Join(dir, temporary, entry.Name()))
+	}
+	return c, err
+}
+
+func holdsLayers(disk *unix.Statfs_t) bool {
+	switch uint32(disk.Type) {
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC:
+		return true
+	}
+	return false
+}
+
+// Close waits for the work that is under way.
+func (c *Caches) Close() { c.publishing.Wait() }
+
+// tenant returns a tenant's state, with its limit brought up to date. The caller holds the lock.
+func (c *Caches) tenant(name string, limit uint64) *tenant {
+	t := c.tenants[name]
+	if t == nil {
+		t = &tenant{detached: map[*folder]bool{}, checks: map[string]*lineage{}}
+		c.tenants[name] = t
+	}
+	t.limit = int64(min(cmp.Or(limit, limits.DefaultCacheBytes), 1<<56))
+	t.schedule.used = true
+	return t
+}
+
+func (c *Caches) sharedPath(tenant string) string {
+	return filepath.Join(c.Dir, cgroup.FolderName(tenant))
+}
+
+func (c *Caches) temporaryPath() string { return filepath.Join(c.Dir, temporary, rand.Text()) }
+
+// Shared returns the path of the folder that a tenant's agents share, which it makes if need be.
+func (c *Caches) Shared(tenant string) (string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	path := c.sharedPath(tenant)
+	return path, makeForAgents(path)
+}
+
+func makeForAgents(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil || os.Geteuid() != 0 {
+		return err
+	}
+	return os.Chown(path, confine.NobodyID, confine.NobodyID)
+}
+
+// Use keeps a tenant's shared folder whole until done is called. mounted describes what was at its path before the
+// user's sandbox was made. The result is nil if a trim or an operator has replaced that since. A limit of 0 means
+// the default.
+func (c *Caches) Use(tenant string, limit uint64, mounted fs.FileInfo, user *User) (done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	path := c.sharedPath(tenant)
+	if info, err := os.Stat(path); err != nil || !os.SameFile(info, mounted) {
+		return nil
+	}
+	t := c.tenant(tenant, limit)
+	if t.shared == nil || !os.SameFile(t.shared.info, mounted) {
+		t.shared = &folder{path: path, info: mounted, users: map[*User]bool{}}
+	}
+	f := t.shared
+	f.users[user] = true
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(f.users, user)
+		t.schedule.used = true
+		if len(f.users) == 0 && t.detached[f] {
+			delete(t.detached, f)
+			c.unused = append(c.unused, f.path)
+		}
+	}
+}
+
+// replaceShared puts a trimmed folder in the place of a tenant's shared one, whose users keep it. If there is no
+// trimmed one, as on a disk with no room for it, the cache starts empty.
+func (c *Caches) replaceShared(t *tenant, old *folder, trimmed string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if trimmed != "" {
+		c.unused = append(c.unused, trimmed) // nothing is there once it has been renamed
+	}
+	if t.shared != old { // an operator has removed it
+		return nil
+	}
+	path, aside := old.path, c.temporaryPath()
+	if err := os.Rename(path, aside); err != nil {
+		return err
+	}
+	t.shared, old.path = nil, aside
+	if len(old.users) > 0 {
+		t.detached[old] = true
+	} else {
+		c.unused = append(c.unused, aside)
+	}
+	if trimmed == "" {
+		return nil
+	}
+	return os.Rename(trimmed, path)
+}

@@ -1,0 +1,56 @@
+package confine
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// openCache returns a sandbox's cache as a mount that is not attached anywhere.
+func openCache(setup *Setup) (fd int, err error) {
+	if setup.CacheLower != "" {
+		if fd, err = openOverlay(setup); err != nil {
+			return 0, fmt.Errorf("mount an overlay for a check's cache (this needs the overlay module): %w", err)
+		}
+		return fd, nil
+	}
+	const flags = unix.OPEN_TREE_CLONE | unix.OPEN_TREE_CLOEXEC | unix.AT_RECURSIVE
+	if fd, err = unix.OpenTree(unix.AT_FDCWD, setup.Cache, flags); err == nil {
+		restrictions := &unix.MountAttr{Attr_set: readOnly &^ unix.MOUNT_ATTR_RDONLY, Propagation: unix.MS_PRIVATE}
+		err = unix.MountSetattr(fd, "", unix.AT_EMPTY_PATH|unix.AT_RECURSIVE, restrictions)
+	}
+	if err != nil {
+		return fd, fmt.Errorf("mount %s (this needs Linux 5.14 or later): %w", setup.Cache, err)
+	}
+	return fd, nil
+}
+
+func openOverlay(setup *Setup) (int, error) {
+	context, err := unix.Fsopen("overlay", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return 0, err
+	}
+	defer CloseAll(context)
+	folders := [][2]string{{"lowerdir", setup.CacheLower}, {"upperdir", setup.Cache}, {"workdir", setup.CacheWork}}
+	for _, folder := range folders {
+		// A path may be too long for an option, or have characters that mean something in one.
+		fd, err := unix.Open(folder[1], unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return 0, err
+		}
+		defer CloseAll(fd)
+		if err := unix.FsconfigSetString(context, folder[0], fmt.Sprint("/proc/self/fd/", fd)); err != nil {
+			return 0, err
+		}
+	}
+	// Without volatile, unmounting would sync the whole of the worker's disk.
+	for _, flag := range []string{"userxattr", "volatile"} {
+		if err := unix.FsconfigSetFlag(context, flag); err != nil {
+			return 0, err
+		}
+	}
+	if err := unix.FsconfigCreate(context); err != nil {
+		return 0, err
+	}
+	return unix.Fsmount(context, unix.FSMOUNT_CLOEXEC, readOnly&^unix.MOUNT_ATTR_RDONLY)
+}
