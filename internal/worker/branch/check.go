@@ -16,14 +16,13 @@ import (
 // new branch, so if that commits, whatever ran on it has seen exactly what lands.
 //
 // This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
-// if this branch's own reads are stale. The guard needs a Judge. Files that changed after one of the builds,
-// which are those in the check's cache, are newer than it.
-func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard, builds []filetime.Build) (*Branch, error) {
+// if this branch's own reads are stale. The guard needs a Judge. Every file is shown as newer than cachedNs.
+func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard, cachedNs int64) (*Branch, error) {
 	options := b.options
 	options.Guard = guard
 	c := New(ctx, world, options)
 	c.mu.Lock()
-	c.times.Follow(builds)
+	c.times.View = filetime.Checkout(c.started, cachedNs, b.Version())
 	err := c.inherit(b)
 	if err == nil {
 		err = c.catchUp()

@@ -88,13 +88,12 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 	guard.Judge = judge{c}
 	c.watch.start(c)
 	defer c.watch.end()
-	// The cache comes first, so that it was built from no later version than the check's.
 	var err error
 	if c.cache, err = s.machine.NewCheckCache(s.tenant, checks[0].cacheKey(s.tenant)); err != nil {
 		return err
 	}
-	defer func() { c.cache.Close(s.landedAt()) }()
-	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard, c.cache.Builds()); err != nil {
+	defer func() { c.cache.Close(s.landed()) }()
+	if c.branch, err = before.branch.ForCheck(c.ctx, world{s.Run, c.stop}, guard, c.cache.WrittenNs()); err != nil {
 		return c.because(err)
 	}
 	defer c.branch.Close()

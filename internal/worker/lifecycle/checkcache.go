@@ -5,15 +5,14 @@ import (
 	"fmt"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/workspace/filetime"
 )
 
 // A CheckCache is the private build cache of one check.
 type CheckCache interface {
-	// Builds says what it was built from. They all landed before it was made.
-	Builds() []filetime.Build
-	// Close takes the version at which the run committed, or 0. Only a check that lands passes its cache on.
-	Close(landed uint64)
+	// WrittenNs is no earlier than the time of any file in it.
+	WrittenNs() int64
+	// Close passes what the check left on to later checks, if its run has landed.
+	Close(landed bool)
 }
 
 // cacheKey is the same for checks that may build on each other's cache.
@@ -22,10 +21,5 @@ func (c check) cacheKey(tenant *api.Tenant) string {
 	return string(digest[:])
 }
 
-// landedAt returns the version of the run's commit, or 0 if none is known.
-func (r *Run) landedAt() uint64 {
-	if r.end == nil || r.end.receipt.GetOutcome() != api.Committed {
-		return 0
-	}
-	return r.end.receipt.Version
-}
+// landed reports whether the run is known to have committed.
+func (r *Run) landed() bool { return r.end != nil && r.end.receipt.GetOutcome() == api.Committed }

@@ -281,8 +281,8 @@ func TestNothingPassesToTheNextCommand(t *testing.T) {
 	}
 }
 
-// startWorker runs a script under a worker that is another process. It returns the sandbox's init and output.
-func startWorker(t *testing.T, user *syscall.Credential, script string) (*exec.Cmd, int, *bufio.Reader) {
+// asUser returns the test binary in a role, whose first argument is a folder of its own.
+func asUser(t *testing.T, user *syscall.Credential, role string, args ...string) *exec.Cmd {
 	t.Helper()
 	hosttest.NeedSandboxAs(t, user)
 	// The folder and the binary must be open to that user.
@@ -295,8 +295,15 @@ func startWorker(t *testing.T, user *syscall.Credential, script string) (*exec.C
 	if err := errors.Join(err, os.Chmod(dir, 0o777), os.WriteFile(dir+"/worker", binary, 0o755)); err != nil {
 		t.Fatal(err)
 	}
-	worker := exec.Command(dir+"/worker", "worker", dir, script)
+	worker := exec.Command(dir+"/worker", append([]string{role, dir}, args...)...)
 	worker.SysProcAttr = &syscall.SysProcAttr{Credential: user}
+	return worker
+}
+
+// startWorker runs a script under a worker that is another process. It returns the sandbox's init and output.
+func startWorker(t *testing.T, user *syscall.Credential, script string) (*exec.Cmd, int, *bufio.Reader) {
+	t.Helper()
+	worker := asUser(t, user, "worker", script)
 	pipe, err := worker.StdoutPipe()
 	if err := errors.Join(err, worker.Start()); err != nil {
 		t.Fatal(err)

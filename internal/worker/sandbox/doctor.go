@@ -25,15 +25,17 @@ const (
 	CheckSandbox = "sandbox"
 	CheckMount   = "workspace mount"
 	CheckPause   = "pausing"
+	CheckOverlay = "caches for checks"
 	CheckCgroups = "cgroups"
 )
 
 // Doctor tries everything that a worker needs, by making real sandboxes and cgroups.
 func Doctor(context.Context) []Check {
 	return []Check{
-		newCheck(CheckSandbox, true, trySandbox(false, nil)),
-		newCheck(CheckMount, false, trySandbox(true, nil)),
-		newCheck(CheckPause, false, trySandbox(false, tryPause)),
+		newCheck(CheckSandbox, true, trySandbox(nil, nil)),
+		newCheck(CheckMount, false, trySandbox(withMount, nil)),
+		newCheck(CheckPause, false, trySandbox(nil, tryPause)),
+		newCheck(CheckOverlay, false, trySandbox(withOverlay, nil)),
 		newCheck(CheckCgroups, false, tryCgroups()),
 	}
 }
@@ -46,8 +48,20 @@ func newCheck(name string, required bool, problem error) Check {
 	return check
 }
 
-// trySandbox makes a sandbox, and passes its init to inspect unless that is nil.
-func trySandbox(mount bool, inspect func(init int) error) error {
+func withMount(_ *Runner, s *shape) error {
+	s.mount = true
+	return nil
+}
+
+func withOverlay(r *Runner, s *shape) (err error) {
+	if s.layer, err = r.caches.NewLayer("", 0, ""); err == nil {
+		s.layer.Lower, err = r.caches.Shared("")
+	}
+	return err
+}
+
+// trySandbox makes a sandbox of a shape that adjust has changed, and passes its init to inspect. Either may be nil.
+func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error) error {
 	dir, err := os.MkdirTemp("", "branchyard-doctor-")
 	if err != nil {
 		return err
@@ -58,8 +72,13 @@ func trySandbox(mount bool, inspect func(init int) error) error {
 		return err
 	}
 	shape := shapeOf(&Command{})
-	shape.mount = mount
-	s, err := runner.create(shape)
+	if adjust != nil {
+		err = adjust(runner, &shape)
+	}
+	var s *sandbox
+	if err == nil {
+		s, err = runner.create(shape)
+	}
 	if err != nil {
 		return errors.Join(err, runner.Close())
 	}

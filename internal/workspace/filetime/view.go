@@ -15,12 +15,6 @@ const (
 	lateCommits = 10_000
 )
 
-// A Build says that a cache holds outputs from no later than a time, which were made from files of before a version.
-type Build struct {
-	Version uint64
-	EndedNs int64
-}
-
 // A View gives the times that one branch shows. A file of a later commit has a later time, and the branch's own writes
 // come after them all, in their order, as they will when it commits.
 //
@@ -28,36 +22,32 @@ type Build struct {
 // differed, if its commit was overtaken on the way to the log, or if quick rewrites put a file ahead of the clock. It
 // is then moved, in this view only. The zero View is ready to use.
 type View struct {
-	// spans has what was shown of each commit, under twice its version. A Build is under the odd number before that.
+	// spans has what was shown of each commit, by version.
 	spans btree.Map[uint64, span]
 	// latest is the latest time so far, and lead how far the branch's writes are ahead of the clock.
 	latest, lead int64
 	// firstWrite is zero until there is one, and writtenAt is the branch's version then.
 	firstWrite int64
 	writtenAt  uint64
+	// checkout is set if the files are shown as just checked out.
+	checkout *checkout
 }
 
 // A span holds the times that were shown for the files of one commit.
 type span struct{ first, last, shift int64 }
 
-// Follow puts the files of each build's version, and of all later ones, after its end. It must be the first call.
-func (v *View) Follow(builds []Build) {
-	for _, build := range builds {
-		v.latest = max(build.EndedNs, v.latest+1)
-		v.spans.Set(2*build.Version-1, span{first: v.latest, last: v.latest})
-	}
-}
-
 // Committed returns the time to show for a file that was stored at a version. The caller must keep the answer,
 // since a second call may give another.
 func (v *View) Committed(version uint64, storedNs int64) int64 {
-	key := 2 * version
-	own, known := v.spans.Get(key)
+	if v.checkout != nil {
+		return v.checkout.timeOf(version)
+	}
+	own, known := v.spans.Get(version)
 	wanted := storedNs + own.shift
 	if known && own.first <= wanted && wanted <= own.last {
 		return wanted
 	}
-	before, behind := v.neighbours(key)
+	before, behind := v.neighbours(version)
 	var shown int64
 	if known {
 		shown = min(max(wanted, min(before.ns+before.room/2, own.first)), max(behind.ns-behind.room/2, own.last))
@@ -66,7 +56,7 @@ func (v *View) Committed(version uint64, storedNs int64) int64 {
 		shown = min(max(wanted, before.ns+before.room), behind.ns-behind.room)
 		own = span{shown, shown, shown - storedNs}
 	}
-	v.spans.Set(key, own)
+	v.spans.Set(version, own)
 	v.latest = max(v.latest, shown)
 	return shown
 }
@@ -74,20 +64,20 @@ func (v *View) Committed(version uint64, storedNs int64) int64 {
 // A neighbour is the nearest time that was shown on one side of a commit, and the room to leave for those in between.
 type neighbour struct{ ns, room int64 }
 
-func (v *View) neighbours(key uint64) (before, behind neighbour) {
+func (v *View) neighbours(version uint64) (before, behind neighbour) {
 	const far = 1 << 62
-	position := v.position(key)
+	position := v.position(version)
 	before.ns, behind.ns = -far, far
 	if v.firstWrite != 0 {
-		behind = neighbour{v.firstWrite, max(1, v.position(2*v.writtenAt)+lateRoom-position)}
+		behind = neighbour{v.firstWrite, max(1, v.position(v.writtenAt)+lateRoom-position)}
 	}
-	v.spans.Descend(key-min(key, 1), func(other uint64, s span) bool {
-		if other < key {
+	v.spans.Descend(version-min(version, 1), func(other uint64, s span) bool {
+		if other < version {
 			before = neighbour{s.last, max(1, position-v.position(other))}
 		}
 		return false
 	})
-	v.spans.Ascend(key+1, func(other uint64, s span) bool {
+	v.spans.Ascend(version+1, func(other uint64, s span) bool {
 		behind = neighbour{s.first, max(1, v.position(other)-position)}
 		return false
 	})
@@ -100,12 +90,12 @@ func (v *View) neighbours(key uint64) (before, behind neighbour) {
 }
 
 // position returns where a commit would lie if all were as close together as they may be.
-func (v *View) position(key uint64) int64 {
-	if v.firstWrite == 0 || key <= 2*v.writtenAt {
-		return int64(key) * spacing / 2
+func (v *View) position(version uint64) int64 {
+	if v.firstWrite == 0 || version <= v.writtenAt {
+		return int64(version) * spacing
 	}
-	late := int64(key - 2*v.writtenAt)
-	return int64(v.writtenAt)*spacing + lateRoom*late/(late+2*lateCommits)
+	late := int64(version - v.writtenAt)
+	return int64(v.writtenAt)*spacing + lateRoom*late/(late+lateCommits)
 }
 
 // Write returns the time of a write that a branch makes now, at a version. It is later than every time so far.
@@ -114,8 +104,8 @@ func (v *View) Write(now int64, version uint64) int64 {
 		return v.Advance(now, after(now+v.lead, v.latest))
 	}
 	// The commits that have not been shown yet need room before it.
-	key, _, _ := v.spans.Max()
-	room := lateRoom + min(lateRoom, max(0, v.position(2*version)-v.position(key)))
+	last, _, _ := v.spans.Max()
+	room := lateRoom + min(lateRoom, max(0, v.position(version)-v.position(last)))
 	v.firstWrite, v.writtenAt = after(now, v.latest+room), version
 	return v.Advance(now, v.firstWrite)
 }

@@ -1,7 +1,6 @@
 package filetime
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -75,24 +74,17 @@ func TestTimesThatAgreeWithTheOrderAreShownAsStored(t *testing.T) {
 	}
 }
 
-func TestAFileThatChangedAfterABuildIsNewerThanIt(t *testing.T) {
-	for seed := range uint64(100) {
-		random := rand.New(rand.NewPCG(seed, 1))
-		files, now := history(random, 200, 1e6, 5*second)
-		builds := []Build{{50, start + 60e6}, {120, start + 130e6}, {121, start + 131e6}}
-		var view View
-		view.Follow(builds)
-		view.Write(now, 200)
-		for _, i := range random.Perm(len(files)) {
-			files[i].shown = view.Committed(files[i].version, files[i].stored)
-			for _, build := range builds {
-				if changed := files[i].version >= build.Version; changed != (files[i].shown > build.EndedNs) {
-					t.Fatalf("seed %d: %+v against %+v", seed, files[i], build)
-				}
-			}
+func TestACheckoutIsNewerThanItsCacheAndOlderThanItsWrites(t *testing.T) {
+	const fork = 1 << 40
+	for _, cached := range []int64{0, start - 1, start + second} {
+		view := Checkout(start, cached, fork)
+		times := []int64{cached}
+		for _, version := range []uint64{1, fork - 1e9, fork - 2, fork - 1, fork, fork + 1, fork + 1e6, 1 << 62} {
+			times = append(times, view.Committed(version, start+int64(version%7)*maxLead))
 		}
-		if !slices.IsSortedFunc(files, func(a, b testFile) int { return cmp.Compare(a.shown, b.shown) }) {
-			t.Fatalf("seed %d: the files are out of order", seed)
+		times = append(times, view.Write(start, fork))
+		if !slices.IsSorted(times) || len(slices.Compact(slices.Clone(times))) != len(times) {
+			t.Errorf("these do not rise: %d", times)
 		}
 	}
 }

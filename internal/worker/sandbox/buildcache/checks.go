@@ -10,16 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
-
-	"github.com/branchyard/branchyard/internal/workspace/filetime"
 )
 
-const (
-	// maxBuilds is how many of its ancestors a generation remembers.
-	maxBuilds = 1024
-	// maxLineages is how many of a tenant's check commands have a cache.
-	maxLineages = 64
-)
+// maxLineages is how many of a tenant's check commands have a cache.
+const maxLineages = 64
 
 // A lineage is the cache of one check command.
 type lineage struct {
@@ -32,9 +26,9 @@ type lineage struct {
 
 // A generation is exactly what one landed check left in /cache. It never changes.
 type generation struct {
-	path   string
-	bytes  int64
-	builds []filetime.Build
+	path    string
+	bytes   int64
+	written time.Time
 	// holders counts its lineage and its layers.
 	holders int
 }
@@ -60,7 +54,7 @@ func (c *Caches) NewLayer(tenant string, limit uint64, key string) (*Layer, erro
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.tenant, l.folder = c.tenant(tenant, limit), &folder{path: path, users: map[*User]bool{}}
+	l.tenant, l.folder = c.tenant(tenant, limit), &folder{path: l.Upper, users: map[*User]bool{}}
 	l.tenant.detached[l.folder] = true
 	if l.tenant.checks[key] == nil {
 		l.tenant.checks[key] = &lineage{}
@@ -77,12 +71,12 @@ func (c *Caches) NewLayer(tenant string, limit uint64, key string) (*Layer, erro
 	return l, nil
 }
 
-// Builds says what the cache was built from.
-func (l *Layer) Builds() []filetime.Build {
+// WrittenNs is no earlier than the time of any file that the layer starts with.
+func (l *Layer) WrittenNs() int64 {
 	if l.base == nil {
-		return nil
+		return 0
 	}
-	return l.base.builds
+	return l.base.written.UnixNano()
 }
 
 // Use names the program that writes to the layer.
@@ -92,13 +86,12 @@ func (l *Layer) Use(user *User) {
 	l.folder.users[user] = true
 }
 
-// Close ends the use of a layer. landed is the version at which the check's run committed, or 0 if it did not.
-// Only then may later checks get what it left.
-func (l *Layer) Close(landed uint64) {
+// Close ends the use of a layer. Later checks may get what it holds only if the check's run has landed.
+func (l *Layer) Close(landed bool) {
 	c := l.caches
 	c.mu.Lock()
 	delete(l.tenant.detached, l.folder)
-	add := landed != 0 && c.layered && !l.lineage.adding && !time.Now().Before(l.lineage.next)
+	add := landed && c.layered && !l.lineage.adding && !time.Now().Before(l.lineage.next)
 	if add {
 		l.lineage.adding = true
 	} else {
@@ -106,15 +99,15 @@ func (l *Layer) Close(landed uint64) {
 	}
 	c.mu.Unlock()
 	if add && l.base == nil {
-		l.add(landed) // the next check would otherwise start empty too
+		l.add() // the next check would otherwise start empty too
 	} else if add {
-		c.publishing.Go(func() { l.add(landed) })
+		c.publishing.Go(l.add)
 	}
 }
 
 // discard needs the lock.
 func (l *Layer) discard() {
-	l.caches.unused = append(l.caches.unused, l.folder.path)
+	l.caches.unused = append(l.caches.unused, filepath.Dir(l.Upper))
 	l.caches.release(l.base)
 }
 
@@ -129,7 +122,7 @@ func (c *Caches) release(g *generation) {
 }
 
 // add makes the layer, with what lies under it, its lineage's current generation.
-func (l *Layer) add(landed uint64) {
+func (l *Layer) add() {
 	const pausePerWork = 10
 	c, start := l.caches, time.Now()
 	c.mu.Lock()
@@ -148,9 +141,6 @@ func (l *Layer) add(landed uint64) {
 		c.log.Warn("a check's build cache was not kept", "error", err)
 		return
 	}
-	builds := l.Builds()
-	builds = builds[max(0, len(builds)+1-maxBuilds):]
-	g.builds = slices.Concat(builds, []filetime.Build{{Version: landed, EndedNs: start.UnixNano()}})
 	if !slices.Contains(slices.Collect(maps.Values(l.tenant.checks)), l.lineage) {
 		c.release(g)
 		return
@@ -186,7 +176,7 @@ func (l *Layer) flatten(limit int64, now time.Time) (*generation, error) {
 	if err = cmp.Or(err, expireGoTests(path, now)); err != nil {
 		return nil, errors.Join(err, remove(path))
 	}
-	return &generation{path: path, bytes: bytes, holders: 1}, nil
+	return &generation{path: path, bytes: bytes, written: now, holders: 1}, nil
 }
 
 // expireGoTests does what `go clean -testcache` does. Go would otherwise repeat a test's verdict although a file has

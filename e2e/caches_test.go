@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/branchyard/branchyard/api"
+)
+
+// The Makefile names no header, and cannot notice that a source is gone.
+const cachingMakefile = `/cache/out: $(wildcard *.src)
+	cat $^ header >/tmp/all; grep -q needed /tmp/all && ! grep -q broken /tmp/all && cp /tmp/all $@
+`
+
+func TestNoCacheChangesAChecksVerdict(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.put("Makefile", cachingMakefile, "a.src", "needed\n", "b.src", "b\n", "header", "h\n")
+	c.ok("tenant", "set", "default", "--required-check", "ls /cache; test ! -e /cache/poison && sh -c \"$(cat extra)\" && make")
+	slow := c.open()
+	slow.exec("echo broken >b.src")
+	c.sh("touch /cache/poison extra")
+	contains(t, c.sh("echo >notes"), "out") // the check is warm
+
+	ended(t, slow.commit(1), api.Aborted, api.ReasonCheckFailed)
+	for _, script := range []string{"echo broken >header", "rm a.src", "echo 'touch /cache/poison; false' >extra"} {
+		ended(t, c.run(script), api.Aborted, api.ReasonCheckFailed)
+	}
+	c.sh("echo 'touch /cache/poison' >extra", "--dry-run")
+	c.sh("echo more >notes")
+}
+
+func TestACheckRepeatsNoGoTestsVerdict(t *testing.T) {
+	c := up(t, "--workers", "1")
+	// A compiler is too slow to run from an empty cache here, so this shows only that the results are expired.
+	c.ok("tenant", "set", "default", "--required-check", "mkdir -p $GOCACHE; cat $GOCACHE/testexpire.txt; true")
+	c.sh("echo 1 >f")
+	if got := c.sh("echo 2 >f"); len(got) != len("1800000000000000000\n") {
+		t.Errorf("the second check found %q", got)
+	}
+}
+
+func TestTheCacheHasItsTenantsSize(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.ok("tenant", "set", "default", "--cache", "1MiB")
+	live := c.open()
+	live.exec("mkdir -p $GOCACHE/00; echo warm >$GOCACHE/00/a; head -c 2000000 /dev/zero >/cache/large")
+	eventually(t, "the cache is trimmed", func() bool { return c.sh("ls /cache") == "go-build\n" })
+	c.prints("warm\n", "run", "--", "cat", "/cache/go-build/00/a")
+	live.exec("test -s /cache/large")
+}

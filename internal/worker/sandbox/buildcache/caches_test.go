@@ -1,0 +1,191 @@
+package buildcache
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const limit = 4 << 20
+
+type fixture struct {
+	*testing.T
+	*Caches
+	shared string
+	now    time.Time
+}
+
+func (f *fixture) must(err error) {
+	f.Helper()
+	if err != nil {
+		f.Fatal(err)
+	}
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{T: t, now: time.Now()}
+	var err error
+	f.Caches, err = Open(t.TempDir(), slog.New(slog.NewTextHandler(t.Output(), nil)))
+	f.must(err)
+	f.shared, err = f.Shared("test")
+	f.must(err)
+	t.Cleanup(func() { f.must(remove(f.Dir)) })
+	return f
+}
+
+func (f *fixture) use(user *User) (done func()) {
+	info, err := os.Stat(f.shared)
+	f.must(err)
+	return f.Use("test", limit, info, user)
+}
+
+func (f *fixture) maintain() {
+	f.Helper()
+	f.now = f.now.Add(time.Minute)
+	f.must(f.Maintain(f.now))
+}
+
+// write makes a file that was written an hour before it was last read, so long ago.
+func (f *fixture) write(path string, kibibytes int, age time.Duration) {
+	path = filepath.Join(f.shared, path)
+	f.must(os.MkdirAll(filepath.Dir(path), 0o755))
+	f.must(os.WriteFile(path, make([]byte, kibibytes<<10), 0o644))
+	f.must(os.Chtimes(path, f.now.Add(-age), f.now.Add(-age-time.Hour)))
+}
+
+func (f *fixture) count(pattern string) int {
+	matches, err := filepath.Glob(filepath.Join(f.Dir, pattern))
+	f.must(err)
+	return len(matches)
+}
+
+func (f *fixture) keeps(pattern string, least, most int) {
+	f.Helper()
+	if got := f.count("tenant-test/" + pattern); got < least || got > most {
+		f.Errorf("%d of %s are left, want %d to %d", got, pattern, least, most)
+	}
+}
+
+func TestATrimKeepsWhatWasUsedLatelyAndLeavesNoHoles(t *testing.T) {
+	f := newFixture(t)
+	for n := range 100 {
+		f.write(fmt.Sprintf("go-build/%02d/old", n%16+n/16*100), 32, time.Hour+time.Duration(n))
+	}
+	for n := range 16 {
+		f.write(fmt.Sprintf("go-build/%02d/new", n), 32, 0)
+		f.write(fmt.Sprintf("venv/lib/%d", n), 16, time.Duration(n*n)*time.Hour)
+		f.write(fmt.Sprintf("forgotten/%d", n), 64, 48*time.Hour)
+	}
+	f.use(&User{})()
+	f.maintain()
+	f.keeps("go-build/*/new", 16, 16)
+	f.keeps("go-build/*/old", 30, 70)
+	f.keeps("venv/lib/*", 16, 16)
+	f.keeps("forgotten", 0, 0)
+	if size := measureFolder(f.shared, limit).bytes; size > limit*3/4 || f.count("tmp/*") > 0 {
+		t.Errorf("%d bytes and %d other folders are left", size, f.count("tmp/*"))
+	}
+}
+
+func TestOneToolDoesNotPushTheOthersOut(t *testing.T) {
+	f := newFixture(t)
+	for n := range 16 {
+		f.write(fmt.Sprintf("go-build/%02d/a", n), 32, 2*time.Hour)
+		for module := range 4 {
+			f.write(fmt.Sprintf("go-mod/host/m%d/%d", module, n), 64, time.Duration(module*n)*time.Minute)
+		}
+		f.must(os.WriteFile(filepath.Join(f.shared, fmt.Sprint("unread", n)), make([]byte, 200<<10), 0o644))
+	}
+	f.use(&User{})()
+	f.maintain()
+	f.keeps("go-build/*/a", 16, 16)
+	f.keeps("go-mod/host/*", 2, 2)
+	f.keeps("go-mod/host/*/*", 32, 32)
+}
+
+func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {
+	f := newFixture(t)
+	f.write("large", 2*limit>>10, 0)
+	before, err := os.Stat(f.shared)
+	f.must(err)
+	var stopped error
+	done := f.use(&User{Stop: func(why error) { stopped = why }})
+	f.maintain()
+	f.keeps("large", 0, 0)
+	if f.count("tmp/*/large") != 1 || f.Use("test", limit, before, &User{}) != nil {
+		t.Fatal("the old folder must stay, and get no new user")
+	}
+
+	var detached []*folder
+	for folder := range f.tenants["test"].detached {
+		detached = append(detached, folder)
+	}
+	if f.boundDetached(detached, limit, lowDiskBytes); stopped != nil {
+		t.Errorf("its user was stopped on a disk with room: %v", stopped)
+	}
+	if f.boundDetached(detached, limit, lowDiskBytes-1); !errors.Is(stopped, ErrFull) {
+		t.Errorf("on a full disk its user got %v", stopped)
+	}
+	done()
+	if f.maintain(); f.count("tmp/*") != 0 {
+		t.Error("the old folder outlived its user")
+	}
+}
+
+func TestTheCachesOfATenantsChecksShareOneLimit(t *testing.T) {
+	f := newFixture(t)
+	f.layered = true // nothing is mounted
+	for _, key := range []string{"a", "b", "a", "c"} {
+		layer, err := f.NewLayer("test", limit, key)
+		f.must(err)
+		f.must(os.WriteFile(filepath.Join(layer.Upper, key), make([]byte, limit*2/5), 0o644))
+		layer.Close(true)
+		f.Close()
+	}
+	if f.maintain(); f.count("tmp/*") != 2 || f.count("tmp/*/[ac]") != 2 {
+		t.Errorf("%d folders are left, want those of a and c", f.count("tmp/*"))
+	}
+}
+
+func TestACacheIsMeasuredOnlyAsFarAsItsLimit(t *testing.T) {
+	const names = 5000
+	f := newFixture(t)
+	for n := range names {
+		f.must(os.WriteFile(filepath.Join(f.shared, fmt.Sprint(n)), nil, 0o600))
+	}
+	var size int64
+	allocations := testing.AllocsPerRun(1, func() { size = measureFolder(f.shared, entryBytes).bytes })
+	if size <= entryBytes || allocations > names {
+		t.Errorf("it measured %d bytes with %v allocations", size, allocations)
+	}
+}
+
+func TestAVeryDeepCacheCostsTheWorkerLittle(t *testing.T) {
+	const depth = 2000
+	f := newFixture(t)
+	dir, err := unix.Open(f.shared, unix.O_CLOEXEC, 0)
+	for name, level := strings.Repeat("d", 255), 0; level < depth && err == nil; level++ {
+		parent := dir
+		if err = unix.Mkdirat(parent, name, 0o700); err == nil {
+			dir, err = unix.Openat(parent, name, unix.O_CLOEXEC, 0)
+			unix.Close(parent)
+		}
+	}
+	f.must(errors.Join(err, unix.Close(dir)))
+	f.use(&User{})()
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	f.maintain()
+	runtime.ReadMemStats(&after)
+	if left := f.count("*/*"); left > 0 || after.TotalAlloc-before.TotalAlloc > depth*100<<10 {
+		t.Errorf("%d entries are left, after %d MiB were allocated", left, (after.TotalAlloc-before.TotalAlloc)>>20)
+	}
+}
