@@ -22,6 +22,7 @@ func (c *cluster) race(id, script, rival string, flags ...string) *api.Receipt {
 	c.awaitOutput(id, "ready")
 	c.sh(rival, "--id", id+"-rival")
 	c.sh(`touch "$GOCACHE.` + id + `"`)
+	defer c.tellChecks(id)()
 	return c.receipt(id)
 }
 

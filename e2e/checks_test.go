@@ -1,13 +1,42 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/sleep"
 )
+
+// checkAwaitsRival is awaitRival for a check, whose cache no other run can write to.
+const checkAwaitsRival = `: >"$GOCACHE.$BRANCHYARD_RUN"; echo ready; until [ -s "$GOCACHE.$BRANCHYARD_RUN" ]; do sleep 0.02; done`
+
+// tellChecks lets each of a run's checks pass checkAwaitsRival, until stop is called.
+func (c *cluster) tellChecks(id string) (stop func()) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var teller sync.WaitGroup
+	for _, worker := range c.withRole("worker") {
+		teller.Go(func() {
+			for sleep.For(ctx, 20*time.Millisecond) {
+				files, _ := filepath.Glob(filepath.Join(worker.Dir, "sandbox/caches/tmp/*/upper/go-build."+id))
+				for _, file := range files {
+					_ = os.Truncate(file, 1) // the check may have ended
+				}
+			}
+		})
+	}
+	return func() {
+		cancel()
+		teller.Wait()
+	}
+}
 
 // agentRuns counts how often a run's agent started, if it begins by printing "agent".
 func (c *cluster) agentRuns(id string) int {
@@ -28,6 +57,7 @@ func TestACheckPassesOnWhatLands(t *testing.T) {
 		c.awaitOutput(id, "ready")
 		c.sh(rival)
 		c.sh(`touch "$GOCACHE.`+id+`"`, "--tenant", "red", "--id", "tell-"+id)
+		defer c.tellChecks(id)()
 		return c.receipt(id)
 	}
 	wantRuns := func(receipt *api.Receipt, attempts uint32, agents, repairs int) {
@@ -38,12 +68,12 @@ func TestACheckPassesOnWhatLands(t *testing.T) {
 	}
 
 	// Each edit passes by itself, and they merge, but the result does not pass.
-	gate(`if grep -q A list && grep -q E list; then exit 1; fi; ` + awaitRival)
+	gate(`if grep -q A list && grep -q E list; then exit 1; fi; ` + checkAwaitsRival)
 	ended(t, race("clash", "sed -i s/a/A/ list", "sed -i s/e/E/ list"), api.Aborted, api.ReasonCheckFailed)
 	c.prints("a\nb\nc\nd\nE\n", "cat", "list")
 
 	// What the first check wrote is gone, and what the second wrote lands.
-	gate(`cat NEWS list n > seen; echo x >> "check$BRANCHYARD_ATTEMPT"; branchyard counter add checks 1; ` + awaitRival)
+	gate(`cat NEWS list n > seen; echo x >> "check$BRANCHYARD_ATTEMPT"; branchyard counter add checks 1; ` + checkAwaitsRival)
 	wantRuns(race("again", "echo ours >> NEWS; sed -i s/b/B/ list; mkdir d; echo x > d/x; branchyard counter add agents 1",
 		"echo rival >> NEWS; sed -i s/d/D/ list; echo 1 > n"), 2, 1, 0)
 	c.prints("old\nrival\nours\na\nB\nc\nD\nE\n1\n", "cat", "seen")
@@ -55,7 +85,7 @@ func TestACheckPassesOnWhatLands(t *testing.T) {
 	c.prints(c.ok("cat", "NEWS"), "cat", "seen")
 
 	// If the agent's reads are stale too, it runs again or is repaired.
-	gate("cat n; " + awaitRival)
+	gate("cat n; " + checkAwaitsRival)
 	wantRuns(race("both", "cp m copy", "echo 2 > n; echo 2 > m"), 2, 2, 0)
 	c.prints("2\n", "cat", "copy")
 	wantRuns(race("repaired", "cp m copy; echo x > other", "echo 3 > n; echo 3 > m", "--repair", "cp m copy"), 2, 1, 1)

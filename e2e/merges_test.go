@@ -37,7 +37,7 @@ func TestRequirementsMergeOnlyUnderACheckThatPasses(t *testing.T) {
 	want(c.race("unchecked", agent("b", "c")+awaitRival, require("c")), 2, 2)
 
 	// The check lets no module be beside its x, and holds a run called "late" until its rival has committed.
-	c.setPolicy(rule + `check = '''[ "$(cut -d' ' -f1 go.mod | tr -d x | grep '^	' | sort | uniq -d)" = "" ] && { [ $BRANCHYARD_RUN != late ] || { ` + awaitRival + "; }; }'''\n")
+	c.setPolicy(rule + `check = '''[ "$(cut -d' ' -f1 go.mod | tr -d x | grep '^	' | sort | uniq -d)" = "" ] && { [ $BRANCHYARD_RUN != late ] || { ` + checkAwaitsRival + "; }; }'''\n")
 	passed := c.race("passes", agent("d", "e")+awaitRival, require("e"))
 	if want(passed, 1, 1); !slices.Contains(passed.Merged, "go.mod") {
 		t.Fatalf("nothing was merged: %v", passed)
