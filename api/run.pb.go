@@ -116,13 +116,16 @@ type RunSpec struct {
 	// Patterns of paths to reserve before the first attempt.
 	Reserve []string `protobuf:"bytes,13,rep,name=reserve,proto3" json:"reserve,omitempty"`
 	// Runs on the newer snapshot after a conflict, in place of the whole command.
+	// In an apply, it runs when some of the changes no longer fit.
 	RepairCommand []string `protobuf:"bytes,14,rep,name=repair_command,json=repairCommand,proto3" json:"repair_command,omitempty"`
 	// Keep the changes and commit nothing.
 	DryRun bool `protobuf:"varint,15,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The agent uses only its socket, so it needs no mount.
 	SocketOnly bool `protobuf:"varint,16,opt,name=socket_only,json=socketOnly,proto3" json:"socket_only,omitempty"`
 	// Six optimistic tries with no early stop, advancing snapshot or reservation: the yardstick for benchmarks.
-	PlainRetry    bool `protobuf:"varint,17,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
+	PlainRetry bool `protobuf:"varint,17,opt,name=plain_retry,json=plainRetry,proto3" json:"plain_retry,omitempty"`
+	// Run the command as a dry run, and then apply its changes, all as this one run. Its run is left empty.
+	AutoApply     *Apply `protobuf:"bytes,85,opt,name=auto_apply,json=autoApply,proto3" json:"auto_apply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +284,13 @@ func (x *RunSpec) GetPlainRetry() bool {
 		return x.PlainRetry
 	}
 	return false
+}
+
+func (x *RunSpec) GetAutoApply() *Apply {
+	if x != nil {
+		return x.AutoApply
+	}
+	return nil
 }
 
 // Apply lands the kept changes of an ended run.
@@ -1159,7 +1169,7 @@ var File_branchyard_v1_run_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\n" +
-	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xbf\x04\n" +
+	"\x17branchyard/v1/run.proto\x12\rbranchyard.v1\"\xf4\x04\n" +
 	"\aRunSpec\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1182,7 +1192,9 @@ const file_branchyard_v1_run_proto_rawDesc = "" +
 	"\vsocket_only\x18\x10 \x01(\bR\n" +
 	"socketOnly\x12\x1f\n" +
 	"\vplain_retry\x18\x11 \x01(\bR\n" +
-	"plainRetryB\b\n" +
+	"plainRetry\x123\n" +
+	"\n" +
+	"auto_apply\x18U \x01(\v2\x14.branchyard.v1.ApplyR\tautoApplyB\b\n" +
 	"\x06_stdin\"e\n" +
 	"\x05Apply\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x18\n" +
@@ -1307,14 +1319,15 @@ var file_branchyard_v1_run_proto_depIdxs = []int32{
 	2, // 0: branchyard.v1.RunSpec.apply:type_name -> branchyard.v1.Apply
 	3, // 1: branchyard.v1.RunSpec.revert:type_name -> branchyard.v1.Revert
 	4, // 2: branchyard.v1.RunSpec.effects:type_name -> branchyard.v1.Effect
-	0, // 3: branchyard.v1.Effect.kind:type_name -> branchyard.v1.Effect.Kind
-	6, // 4: branchyard.v1.Receipt.conflicts:type_name -> branchyard.v1.Conflict
-	6, // 5: branchyard.v1.LiveRun.conflicts:type_name -> branchyard.v1.Conflict
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	2, // 3: branchyard.v1.RunSpec.auto_apply:type_name -> branchyard.v1.Apply
+	0, // 4: branchyard.v1.Effect.kind:type_name -> branchyard.v1.Effect.Kind
+	6, // 5: branchyard.v1.Receipt.conflicts:type_name -> branchyard.v1.Conflict
+	6, // 6: branchyard.v1.LiveRun.conflicts:type_name -> branchyard.v1.Conflict
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_run_proto_init() }

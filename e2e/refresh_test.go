@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
 )
 
 // refresh asks an open branch to refresh, and returns what it prints.
@@ -135,8 +136,68 @@ func TestRefresh(t *testing.T) {
 		b.commit(0)
 	})
 
+	t.Run("as a hook", func(t *testing.T) {
+		c := c.with(t)
+		b := c.open()
+		b.exec("test ! -e hooked")
+		c.put("hooked", "news\n")
+		hook := func(event string) string {
+			return c.ok(b.script("echo '" + event + "' | branchyard refresh --hook")...)
+		}
+		const event = `{"hook_event_name": "PostToolUse"}`
+		if got := hook(`{"hook_event_name": "PostToolUse", "agent_id": "helper"}`); got != "" {
+			t.Errorf("a subagent was given %q", got)
+		}
+		contains(t, hook(event), `{"hookSpecificOutput":{"additionalContext":"Other`, `+news\n`, `"hookEventName":"PostToolUse"`)
+		if got := hook(event); got != "" {
+			t.Errorf("it printed %q", got)
+		}
+		b.commit(0)
+	})
+
 	contains(t, c.exits(2, "refresh").stderr, "branch refresh")
 	c.ok("tenant", "set", "checked", "--required-check", "branchyard refresh")
 	contains(t, c.exits(1, "run", "--tenant", "checked", "--", "touch", "x").stderr, "a check cannot refresh")
 	c.ok("verify")
+}
+
+func TestRefreshFromGoAndPython(t *testing.T) {
+	c := up(t)
+	c.put("n", "0\n")
+	c.python(`
+from branchyard.cluster import Cluster
+cluster = Cluster.from_environment()
+with cluster.open() as branch:
+    branch.exec("echo ours > n")
+    assert not branch.refresh()
+    cluster.start("echo theirs > n", id="rival").wait()
+    (change,), summary = branch.refresh()
+    assert (change.path, change.run, change.dropped) == ("n", "rival", True) and "+ours" in change.own_diff, change
+    assert "+theirs" in summary and branch.commit().refreshes == 1`)
+
+	gate := newGate()
+	c.ok("run", "--detach", "--id", "typed", "--", "python3", "-c", `
+import branchyard, os
+branch = branchyard.Branch()
+assert not branch.refresh()
+branch.read("n")
+os.system("`+gate.script()+`")
+(change,), summary = branch.refresh()
+assert "+again" in change.diff and change.diff in summary and not change.dropped
+branch.write("copy", branch.read("n"))
+branch.submit_or_refresh()`)
+	gate.await(t)
+	c.put("n", "again\n")
+	gate.open(t)
+	if receipt := c.receipt("typed"); receipt.Version == 0 || receipt.Attempts != 1 {
+		t.Errorf("got %v: %s", receipt, c.ok("logs", "typed"))
+	}
+
+	b := c.open()
+	b.exec("cat n")
+	c.put("n", "last\n")
+	refreshed := succeeds(c.client(func(*client.Options) {}).Branch(b.id).Refresh(t.Context()))(t)
+	contains(t, refreshed.Summary, "-again\n+last\n")
+	contains(t, refreshed.Stale[0].Diff, "-again\n+last\n")
+	b.commit(0)
 }

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Runs Codex on a task. See docs/coding-agents.md.
+# Runs Codex on a task, and keeps it up to date with other runs' commits. See docs/coding-agents.md.
 #
 #   branchyard run --tenant coders -- sh -c "$(cat codex.sh)" codex 'Fix the parser, and commit.'
 set -e
@@ -15,5 +15,34 @@ feedback.enabled = false
 features = { plugins = false, apps = false, shell_snapshot = false }
 model_provider = "api"
 model_providers.api = { name = "api", base_url = "${OPENAI_BASE_URL:-https://api.openai.com/v1}", env_key = "OPENAI_API_KEY" }
+hooks.PostToolUse = [{ hooks = [{ type = "command", command = "branchyard refresh --hook", timeout = 3600 }] }]
 END
-exec /usr/local/lib/coding-agents/bin/codex exec --skip-git-repo-check --dangerously-bypass-approvals-and-sandbox -- "$1"
+
+codex() {
+	/usr/local/lib/coding-agents/bin/codex exec --skip-git-repo-check --dangerously-bypass-approvals-and-sandbox \
+		--dangerously-bypass-hook-trust "$@"
+}
+start() { codex -- "$1"; }
+resume() { printf '%s\n' "$1" | codex resume --last -; }
+
+# A check ends the sandbox, so the conversation is kept where a repair finds it: new files under .git never land.
+saved=/workspace/.git/conversation.tar
+preface='Other agents have committed these changes. Check that your work still holds, and commit again.
+'
+news=$(branchyard refresh)
+if [ -z "$BRANCHYARD_STALE" ]; then
+	start "$1"
+elif [ -f $saved ]; then
+	tar -xf $saved -C ~
+	resume "$preface$news"
+else
+	start "$preface$news" # it is repairing an apply, which keeps no scratch
+fi
+mkdir -p "${saved%/*}"
+while true; do
+	tar -cf $saved -C ~ .codex/sessions
+	status=0
+	news=$(branchyard submit) || status=$?
+	[ $status = 6 ] || exit $status
+	resume "$preface$news"
+done

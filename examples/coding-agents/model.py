@@ -1,5 +1,6 @@
-"""A mock model for Claude Code and Codex. Given "Resolve TASK_N", it has them search, edit a file and commit."""
+"""A mock model for Claude Code and Codex. A function decides each turn of a task "Resolve TASK_N"."""
 
+import itertools
 import json
 import re
 import ssl
@@ -7,37 +8,20 @@ import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 Json = dict[str, Any]
 # A tool's name and its arguments.
 Call = tuple[str, Json]
 
 
-def commit(task: str, path: str) -> str:
-    return f"git status --short && git diff && git add {path} && git commit -m 'Resolve {task}'"
+class Turn(NamedTuple):
+    """One request to the model."""
 
-
-def claude_calls(task: str, path: str) -> list[Call]:
-    return [
-        ("Bash", {"command": "ls && find . -name '*_test.go' | head"}),
-        ("Bash", {"command": f"grep -rn {task} ."}),
-        ("Bash", {"command": f"rg -n {task}"}),
-        ("Glob", {"pattern": "**/file1?.go"}),
-        ("Grep", {"pattern": task}),
-        ("Grep", {"pattern": task, "output_mode": "content", "-n": True, "-C": 2, "glob": "*.go"}),
-        ("Grep", {"pattern": task.lower(), "output_mode": "count", "-i": True, "type": "go"}),
-        ("Read", {"file_path": f"/workspace/{path}"}),
-        ("Edit", {"file_path": f"/workspace/{path}", "old_string": f"TODO {task}", "new_string": f"Done {task}"}),
-        ("Bash", {"command": commit(task, path)}),
-    ]
-
-
-def codex_calls(task: str, path: str) -> list[Call]:
-    patch = f"*** Begin Patch\n*** Update File: {path}\n@@\n-// TODO {task}\n+// Done {task}\n*** End Patch"
-    return [("exec_command", {"cmd": command}) for command in (
-        " ls && rg --files -g '*_test.go' | head", f"rg -n {task}", f"sed -n 1,80p {path}",
-        f"apply_patch <<'END'\n{patch}\nEND", commit(task, path))]
+    program: str  # "claude" or "codex"
+    task: str
+    results: list[Any]  # of the conversation's tool calls so far
+    body: str  # the whole request, as JSON
 
 
 def messages_events(call: Call | None, turn: int) -> Iterator[Json]:
@@ -74,14 +58,15 @@ def tool_results(request: Json) -> list[Any]:
 
 
 class Model(ThreadingHTTPServer):
-    """Serves on loopback. `before_done` is called with a task before the agent is told that it has finished."""
+    """Serves on loopback. `decide` returns the tool to call, or None to say that the task is done."""
 
-    def __init__(self, folder: Path, before_done: Callable[[str], object]) -> None:
+    def __init__(self, folder: Path, decide: Callable[[Turn], Call | None]) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(folder / "model.pem", folder / "model.key")
         self.socket = context.wrap_socket(self.socket, server_side=True, do_handshake_on_connect=False)
-        self.before_done = before_done
+        self.decide = decide
+        self.numbers = itertools.count()  # agents take two replies with one id for parts of one
         self.turns: list[str] = []  # the task of each request that a real model would charge for
         self.failures: set[str] = set()  # what tools said when they failed
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -94,20 +79,15 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"])).decode()
         request, asked = json.loads(body), re.search(r"Resolve (TASK_\d+)", body)
         results, call = tool_results(request), None
-        calls, events = (claude_calls, messages_events) if "messages" in request else (codex_calls, responses_events)
+        program, events = ("claude", messages_events) if "messages" in request else ("codex", responses_events)
         self.server.failures.update(str(result["content"]) for result in results if result.get("is_error"))
         if asked:
-            self.server.turns.append(task := asked[1])
-            # It learns which file to edit only from the agent's search.
-            found = re.search(rf"(src/[\w/.]+):\d+:// TODO {task}\b", json.dumps(results))
-            if rest := calls(task, found[1] if found else "not-found")[len(results):]:
-                call = rest[0]
-            else:
-                self.server.before_done(task)
+            self.server.turns.append(asked[1])
+            call = self.server.decide(Turn(program, asked[1], results, body))
         self.send_response(200)
         self.send_header("Content-Type", "text/event-stream")
         self.end_headers()
-        for event in events(call, len(results)):
+        for event in events(call, next(self.server.numbers)):
             self.wfile.write(f"event: {event['type']}\ndata: {json.dumps(event)}\n\n".encode())
 
     def log_message(self, format: str, *args: Any) -> None:

@@ -7,8 +7,9 @@ The agents must be installed as that page says, and the cluster local and empty.
 """
 
 import argparse
+import json
+import re
 import secrets
-import subprocess
 import sys
 import tempfile
 import threading
@@ -16,24 +17,34 @@ import time
 from pathlib import Path
 
 from branchyard.cluster import Cluster
-from model import Model
-
-# The mock's certificate, and its address: a sandbox reaches 127.0.0.1 through its proxy only without NO_PROXY.
-PRELUDE = """printf %s "$AUTHORITY" >/tmp/authority.pem
-export NODE_EXTRA_CA_CERTS=/tmp/authority.pem SSL_CERT_FILE=/tmp/authority.pem
-unset NO_PROXY no_proxy
-"""
+from launch import Launcher, shell
+from model import Call, Turn
 
 
-def shell(script: str, folder: Path) -> None:
-    subprocess.run(["sh", "-ec", script], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+def commit(task: str, path: str) -> str:
+    return f"git status --short && git diff && git add {path} && git commit -m 'Resolve {task}'"
 
 
-def make_certificate(folder: Path) -> None:
-    shell("""exec 2>/dev/null; new='openssl req -x509 -newkey rsa:2048 -noenc -days 1'
-        $new -subj /CN=trial -keyout authority.key -out authority.pem
-        $new -subj /CN=model -keyout model.key -out model.pem -CA authority.pem -CAkey authority.key \\
-            -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE""", folder)
+def claude_calls(task: str, path: str) -> list[Call]:
+    return [
+        ("Bash", {"command": "ls && find . -name '*_test.go' | head"}),
+        ("Bash", {"command": f"grep -rn {task} ."}),
+        ("Bash", {"command": f"rg -n {task}"}),
+        ("Glob", {"pattern": "**/file1?.go"}),
+        ("Grep", {"pattern": task}),
+        ("Grep", {"pattern": task, "output_mode": "content", "-n": True, "-C": 2, "glob": "*.go"}),
+        ("Grep", {"pattern": task.lower(), "output_mode": "count", "-i": True, "type": "go"}),
+        ("Read", {"file_path": f"/workspace/{path}"}),
+        ("Edit", {"file_path": f"/workspace/{path}", "old_string": f"TODO {task}", "new_string": f"Done {task}"}),
+        ("Bash", {"command": commit(task, path)}),
+    ]
+
+
+def codex_calls(task: str, path: str) -> list[Call]:
+    patch = f"*** Begin Patch\n*** Update File: {path}\n@@\n-// TODO {task}\n+// Done {task}\n*** End Patch"
+    return [("exec_command", {"cmd": command}) for command in (
+        " ls && rg --files -g '*_test.go' | head", f"rg -n {task}", f"sed -n 1,80p {path}",
+        f"apply_patch <<'END'\n{patch}\nEND", commit(task, path))]
 
 
 def make_tree(root: Path, files: int, tasks: list[str]) -> dict[str, str]:
@@ -65,28 +76,27 @@ def main() -> int:
     together = threading.Barrier(len(tasks), change_readme)
     arrived: set[str] = set()
 
-    def before_done(task: str) -> None:
-        if task not in arrived:
-            arrived.add(task)
+    def decide(turn: Turn) -> Call | None:
+        # It learns which file to edit only from the agent's search.
+        found = re.search(rf"(src/[\w/.]+):\d+:// TODO {turn.task}\b", json.dumps(turn.results))
+        calls = claude_calls if turn.program == "claude" else codex_calls
+        if rest := calls(turn.task, found[1] if found else "not-found")[len(turn.results):]:
+            return rest[0]
+        if turn.task not in arrived:
+            arrived.add(turn.task)
             together.wait(timeout=300)
+        return None
 
     with tempfile.TemporaryDirectory() as name:
-        folder = Path(name)
-        make_certificate(folder)
-        model, places = Model(folder, before_done), make_tree(folder / "tree", options.files, tasks)
-        address = f"127.0.0.1:{model.server_port}"
-        shell(f"""branchyard import tree
-            branchyard tenant set coders --weight 1 --allow-host {address} \\
-                --secret ANTHROPIC_API_KEY=mock-key --secret OPENAI_API_KEY=mock-key""", folder)
-        env = {"AUTHORITY": (folder / "authority.pem").read_text(),
-               "ANTHROPIC_BASE_URL": f"https://{address}", "OPENAI_BASE_URL": f"https://{address}/v1"}
+        places = make_tree(Path(name, "tree"), options.files, tasks)
+        shell("branchyard import tree", Path(name))
+    launcher = Launcher(cluster, decide)
+    model = launcher.model
 
     began, runs = time.monotonic(), []
     for n, task in enumerate(tasks):
         program = options.programs[n % len(options.programs)]
-        script = PRELUDE + Path(__file__).with_name(program + ".sh").read_text()
-        runs.append((program, cluster.start(["sh", "-c", script, program, f"Resolve {task}, and commit."],
-                                            tenant="coders", env=env)))
+        runs.append((program, launcher.start(program, task)))
     attempts, landed = 0, 0
     for task, (program, run) in zip(tasks, runs):
         receipt = run.wait()

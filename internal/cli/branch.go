@@ -33,7 +33,9 @@ between commands. If it is neither committed nor closed within --timeout, it is 
 		Args: cobra.NoArgs,
 	}
 	s, repair := newAgentSubmission(command)
-	command.Flag("detach").Hidden = true // it always does
+	for _, name := range []string{"detach", "auto-apply", "check", "depends"} { // it always detaches, and has no command
+		command.Flag(name).Hidden = true
+	}
 	command.Flag("repair").Usage = "after a conflict, run this shell command on the newer snapshot instead of exiting 6"
 	command.RunE = Connected(func(c Call) error {
 		s.spec.Open, s.spec.RepairCommand, s.detach = true, shell(*repair), true

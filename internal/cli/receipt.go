@@ -101,7 +101,9 @@ func printReceipt(out io.Writer, receipt *api.Receipt) {
 	if receipt.Refreshes > 0 {
 		fmt.Fprintf(out, "  refreshed %s, and kept earlier writes on the agent's own word\n", Count(receipt.Refreshes, "time"))
 	}
-	if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
+	if receipt.AppliedFrom == receipt.Id && receipt.Outcome == api.Committed {
+		fmt.Fprintln(out, "  it applied its own changes, so the agent's reads were not validated")
+	} else if receipt.AppliedFrom != "" && receipt.Outcome == api.Committed {
 		fmt.Fprintf(out, "  the changes are those of run %s, whose reads were not validated\n", Inert(receipt.AppliedFrom))
 	}
 	if waited := time.Duration(receipt.WaitedUs+receipt.ParkedUs) * time.Microsecond; waited >= 100*time.Millisecond {

@@ -21,6 +21,8 @@ That counts as reading them again, so show the output to whatever decides the ne
 scratch files and edits. An edit that another run's change displaces is dropped and printed, which counts as one abort.
 Every path is named, and diffs are left out once they come to --size. With --last, it prints an earlier result again.`
 
+const refreshOutside = "`branchyard branch refresh ID` refreshes an open branch"
+
 type refreshFlags struct {
 	last bool
 	size int
@@ -53,15 +55,20 @@ func newRefresh() *cobra.Command {
 		Example: "  branchyard refresh\n  branchyard refresh --last src/parser.go",
 	}
 	flags := addRefreshFlags(command)
+	hook := command.Flags().Bool("hook", false, "act as a hook of Claude Code or Codex, which give the output to the model")
+	command.MarkFlagsMutuallyExclusive("hook", "last")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if err := flags.check(paths); err != nil {
 			return err
+		}
+		if *hook {
+			return refreshAsHook(command, flags.size)
 		}
 		call := (*agent.Client).Refresh
 		if flags.last {
 			call = (*agent.Client).LastRefresh
 		}
-		stale, err := callOwnBranch(command, "`branchyard branch refresh ID` refreshes an open branch", call)
+		stale, err := callOwnBranch(command, refreshOutside, call)
 		if err != nil {
 			return err
 		}

@@ -28,6 +28,9 @@ type submission struct {
 	timeout time.Duration
 	detach  bool
 	queue   bool
+
+	autoApply bool
+	apply     applyFlags
 }
 
 func newSubmission(command *cobra.Command) *submission {
@@ -49,6 +52,8 @@ func newAgentSubmission(command *cobra.Command) (s *submission, repair *string) 
 	s, flags := newSubmission(command), command.Flags()
 	flags.BoolVar(&s.spec.DryRun, "dry-run", false, "commit nothing, and keep the changes for diff and apply")
 	flags.BoolVar(&s.spec.SocketOnly, "socket-only", false, "give the agent only the socket, and no mount")
+	flags.BoolVar(&s.autoApply, "auto-apply", false, "make a dry run, and then apply its changes; --check and --depends are apply's")
+	s.apply.add(command)
 	return s, flags.String("repair", "", "after a conflict, run this shell command on the newer snapshot instead of starting over")
 }
 
@@ -63,6 +68,7 @@ Interrupting this command kills the run.
 ` + runExitCodes,
 		Example: `  branchyard run -- sh -c 'n=$(cat n); echo $((n+1)) > n'
   branchyard run --dry-run --id explore-1 -- ./agent.sh
+  branchyard run --auto-apply --check 'go test ./...' -- ./agent.sh
   branchyard run --repair 'go mod tidy' -- go get golang.org/x/text`,
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -85,9 +91,22 @@ Interrupting this command kills the run.
 	return command
 }
 
+// applyFlags are what apply and --auto-apply share.
+type applyFlags struct {
+	depends []string
+	check   string
+}
+
+func (f *applyFlags) add(command *cobra.Command) {
+	command.Flags().StringArrayVar(&f.depends, "depends", nil, "paths that must be unchanged since the agent's fork (repeatable)")
+	command.Flags().StringVar(&f.check, "check", "", "a shell command that must pass on the result")
+}
+
+func (f *applyFlags) of(run string) *api.Apply {
+	return &api.Apply{Run: run, Depends: f.depends, Check: shell(f.check)}
+}
+
 func newApply() *cobra.Command {
-	var check string
-	apply := &api.Apply{}
 	command := &cobra.Command{
 		Use:   "apply ID",
 		Short: "Land the changes that an ended run kept",
@@ -99,10 +118,11 @@ or merge under its rule. What else it read is checked only through --depends. Th
 		Args:    cobra.ExactArgs(1),
 	}
 	s := newSubmission(command)
-	command.Flags().StringArrayVar(&apply.Depends, "depends", nil, "paths that must be unchanged since that run's fork (repeatable)")
-	command.Flags().StringVar(&check, "check", "", "a shell command that must pass on the result")
+	var flags applyFlags
+	flags.add(command)
+	repair := command.Flags().String("repair", "", "a shell command that redoes the changes that no longer fit")
 	command.RunE = Connected(func(c Call) error {
-		apply.Run, apply.Check, s.spec.Apply = c.Operands[0], shell(check), apply
+		s.spec.Apply, s.spec.RepairCommand = flags.of(c.Operands[0]), shell(*repair)
 		return s.submit(c)
 	})
 	return command
@@ -152,6 +172,11 @@ func (s *submission) complete(c Call) error {
 	}
 	if s.spec.MaxAttempts < 1 || s.spec.MaxAttempts > limits.Attempts {
 		return UsageError("--max-attempts must be from 1 to %d, since no run needs more", limits.Attempts)
+	}
+	if s.autoApply {
+		s.spec.AutoApply = s.apply.of("")
+	} else if len(s.apply.depends) > 0 || s.apply.check != "" {
+		return UsageError("--check and --depends go with --auto-apply")
 	}
 	s.spec.TimeoutMs = uint32(math.Ceil(s.timeout.Seconds() * 1000))
 	if s.spec.Id == "" {

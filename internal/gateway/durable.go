@@ -116,6 +116,9 @@ func (g *gateway) checkQueueing(who *caller, tenant *api.Tenant, spec *api.RunSp
 	if err := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant})); err != nil {
 		return err
 	}
+	if spec.AutoApply != nil && !tenant.AllowApply {
+		return invalid("tenant %s may not apply; the operator can allow it with `branchyard tenant set %[1]s --allow-apply`", tenant.Name)
+	}
 	if tenant.Paused {
 		detail := "tenant " + tenant.Name + " is paused until the operator resumes it"
 		return refused{&api.Refusal{Quota: api.QuotaPaused, RetryAfterMs: 10_000, Detail: detail}}

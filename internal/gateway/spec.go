@@ -49,6 +49,10 @@ func checkSpec(spec *api.RunSpec, allowInline bool) error {
 		return invalid("a run needs exactly one of command, inline_script, apply, revert, effects and open")
 	case spec.Open && spec.Stdin != nil:
 		return invalid("an open branch has no input: give it to each command")
+	case spec.AutoApply != nil && (len(spec.Command) == 0 || spec.AutoApply.Run != ""):
+		return invalid("auto_apply goes with a command, and names no run")
+	case spec.AutoApply != nil && (spec.DryRun || len(spec.Reserve) > 0):
+		return invalid("a run that applies its own changes cannot also be a dry run, or reserve files")
 	case len(spec.InlineScript) > 0 && !allowInline:
 		return invalid("inline agents need a cluster that was started with --allow-inline")
 	case spec.MaxAttempts > limits.Attempts:

@@ -35,6 +35,27 @@ class Stale(NamedTuple):
     diff: str  # for a text file, a unified diff from what the agent saw to what is there now
 
 
+class Change(NamedTuple):
+    """What a refresh says of one thing that was stale."""
+
+    path: str
+    version: int
+    run: str
+    diff: str
+    dropped: bool  # the branch had changed it too, and that change has been dropped
+    own_diff: str  # that change, unless it was not text
+
+
+class Refreshed(NamedTuple):
+    """The result of a refresh. It is false if nothing had changed."""
+
+    changes: list[Change]
+    summary: str  # the same as text of a size that suits a model. It names every path
+
+    def __bool__(self) -> bool:
+        return bool(self.changes)
+
+
 class Line(NamedTuple):
     """A line that a search found, or its context."""
 
@@ -207,6 +228,18 @@ class Branch:
         """List a mailbox, oldest first, and take nothing."""
         return self._call("messages", mailbox)
 
+    def refresh(self) -> Refreshed:
+        """Move the branch to the head, and return the change to everything that the agent had read.
+
+        That counts as reading it again. The branch keeps its writes, but for those that are marked as dropped.
+        Call it first, and then between turns: an agent that has called it is not stopped early.
+        """
+        return self._refreshed("refresh")
+
+    def submit_or_refresh(self) -> Refreshed:
+        """Declare the work done. If the commit is turned back, this is a refresh; otherwise the program is stopped."""
+        return self._refreshed("submit_or_refresh")
+
     def expect_repair(self) -> None:
         """Say that the agent will call submit, so that it is not stopped early and run again. Call it first."""
         self._call("expect_repair")
@@ -230,6 +263,11 @@ class Branch:
     def _stale(self, verb: str) -> list[Stale]:
         return [Stale(_text(path), int(version), _text(run), _text(diff))
                 for path, version, run, diff in _records(self._call(verb), 4)]
+
+    def _refreshed(self, verb: str) -> Refreshed:
+        summary, *fields = map(_text, self._call(verb) or [b""])
+        return Refreshed([Change(path, int(version), run, diff, dropped == "1", own_diff)
+                          for path, version, run, diff, dropped, own_diff in zip(*[iter(fields)] * 6)], summary)
 
     def _connection(self) -> _Connection:
         pid = os.getpid()

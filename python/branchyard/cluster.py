@@ -10,7 +10,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from .branch import Stale
+from .branch import Change, Refreshed, Stale
 from .campaign import Campaign, CampaignRun, CampaignStatus, encode_runs
 from .errors import BranchEnded, ClusterError, NeedsRepair, OutcomeUnknown, Refused
 from .execution import Completed, Execution, Listener
@@ -55,6 +55,18 @@ class OpenBranch(Run):
         Raises `BranchEnded` if the run ends first. After any other exception, the command is killed.
         """
         return Execution(self._cluster.call, self.id).run(_argv(command), stdin, on_stdout, on_stderr)
+
+    def refresh(self) -> Refreshed:
+        """Move the branch to the head, and return the change to everything that its commands had read.
+
+        That counts as reading it again. The branch keeps its writes, but for those that are marked as dropped.
+        """
+        done = self.exec(["/.branchyard/bin/branchyard", "refresh", "--json"])
+        if done.exit_code != 0:
+            raise ClusterError("failed_precondition", done.stderr.decode(errors="replace").strip())
+        result = json.loads(done.stdout)
+        return Refreshed([Change(*(item[name] for name in Change._fields)) for item in result["stale"]],
+                         result["summary"])
 
     def commit(self, message: str = "") -> Receipt:
         """Return the receipt, whatever the outcome, or raise `NeedsRepair` and stay open."""
@@ -110,9 +122,11 @@ class Cluster:
     def start(self, command: Command, *, id: str = "", tenant: str = "", message: str = "",
               env: Mapping[str, str] | None = None, stdin: bytes | None = None, timeout: float = 0,
               max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
-              socket_only: bool = False, queue: bool = False) -> Run:
+              socket_only: bool = False, queue: bool = False, auto_apply: bool = False,
+              depends: Sequence[str] = (), check: Command = ()) -> Run:
         """Start an agent. The options are those of `branchyard run`, and starting an id again starts nothing."""
         return self._start(_agent(id, tenant, message, env, timeout, max_attempts, reserve, repair, dry_run) | {
+            "autoApply": _auto_apply(auto_apply, depends, check),
             "command": _argv(command), "socketOnly": socket_only,
             "stdin": None if stdin is None else base64.b64encode(stdin).decode(),
         }, queue)
@@ -120,12 +134,14 @@ class Cluster:
     def start_campaign(self, name: str, runs: Iterable[CampaignRun], *, parallel: int | None = None, tenant: str = "",
                        message: str = "", env: Mapping[str, str] | None = None, timeout: float = 0,
                        max_attempts: int = 0, reserve: Sequence[str] = (), repair: Command = (), dry_run: bool = False,
-                       socket_only: bool = False) -> Campaign:
+                       socket_only: bool = False, auto_apply: bool = False, depends: Sequence[str] = (),
+                       check: Command = ()) -> Campaign:
         """Queue those of some runs that a campaign does not have yet: all of them, or none. It is safe to repeat.
 
         The options apply to each run. An error about one run gives its position, counted from 1, as a line number.
         """
         defaults = _agent("", tenant, message, env, timeout, max_attempts, reserve, repair, dry_run)
+        defaults["autoApply"] = _auto_apply(auto_apply, depends, check)
         self.call("StartCampaign", {"name": name, "defaults": defaults | {"socketOnly": socket_only},
                                     "linesGzip": encode_runs(runs), "parallel": parallel})
         return self.campaign(name, tenant=tenant)
@@ -147,9 +163,11 @@ class Cluster:
         return OpenBranch(self, self._start(spec | {"open": True}).id)
 
     def apply(self, run: str, *, id: str = "", tenant: str = "", message: str = "",
-              depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = ()) -> Run:
+              depends: Sequence[str] = (), check: Command = (), reserve: Sequence[str] = (),
+              repair: Command = ()) -> Run:
         """Start a run that lands the changes that an ended run kept."""
         return self._start({"id": id, "tenant": tenant, "message": message, "reserve": _patterns(reserve),
+                            "repairCommand": _argv(repair),
                             "apply": {"run": run, "depends": _patterns(depends), "check": _argv(check)}})
 
     def revert(self, run: str, *, id: str = "", message: str = "") -> Run:
@@ -192,6 +210,12 @@ def _agent(id: str, tenant: str, message: str, env: Mapping[str, str] | None, ti
     return {"id": id, "tenant": tenant, "message": message, "timeoutMs": round(timeout * 1000),
             "env": [f"{name}={value}" for name, value in (env or {}).items()], "maxAttempts": max_attempts,
             "reserve": _patterns(reserve), "repairCommand": _argv(repair), "dryRun": dry_run}
+
+
+def _auto_apply(wanted: bool, depends: Sequence[str], check: Command) -> dict[str, Any] | None:
+    if (depends or check) and not wanted:
+        raise ValueError("check and depends go with auto_apply")
+    return {"depends": _patterns(depends), "check": _argv(check)} if wanted else None
 
 
 def _argv(command: Command) -> list[str]:

@@ -90,13 +90,18 @@ func (b *Branch) paySearch(spec *pb.Search) {
 func writtenNames(mutations []*pb.Mutation) map[string]bool {
 	names := make(map[string]bool, len(mutations))
 	for _, m := range mutations {
-		if m.Op <= pb.Mutation_DELETE_FILE {
-			names[m.Key] = true
-		} else if m.Op != pb.Mutation_RECEIVE {
-			names[kindOf(m)+m.Key] = true
+		if m.Op != pb.Mutation_RECEIVE {
+			names[nameOf(m)] = true
 		}
 	}
 	return names
+}
+
+func nameOf(m *pb.Mutation) string {
+	if m.Op <= pb.Mutation_DELETE_FILE {
+		return m.Key
+	}
+	return kindOf(m) + m.Key
 }
 
 // Unwritten returns the names whose writes the last repair dropped, and that the sealed branch has not written again.

@@ -16,15 +16,23 @@ import (
 // KeptFormat is the version of pb.Kept that this build writes and reads.
 const KeptFormat = 1
 
+// CheckMayApply accepts a tenant that may land changes whose reads were not validated.
+func CheckMayApply(tenant *api.Tenant) error {
+	if tenant.AllowApply {
+		return nil
+	}
+	return fmt.Errorf("%w: apply lands changes whose reads were not validated, and tenant %s may not; "+
+		"the operator can allow it with `branchyard tenant set %[2]s --allow-apply`", branch.ErrForbidden, tenant.Name)
+}
+
 // Apply makes the changes that an ended run kept. Each file must be as that run found it, or merge under
 // its rule, and whatever matches the patterns in Depends must not have changed since that run's fork.
 func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 	if len(apply.Imported) > 0 {
 		return j.applyImport(ctx, apply.Imported)
 	}
-	if !j.Tenant.AllowApply && !j.Operator {
-		return fmt.Errorf("%w: apply lands changes whose reads were not validated, and tenant %s may not; "+
-			"the operator can allow it with `branchyard tenant set %[2]s --allow-apply`", branch.ErrForbidden, j.Tenant.Name)
+	if err := CheckMayApply(j.Tenant); err != nil && !j.Operator {
+		return err
 	}
 	end, err := j.ended(ctx, apply.Run)
 	if err != nil {
@@ -44,23 +52,37 @@ func (j *Job) Apply(ctx context.Context, apply *api.Apply) error {
 		return err
 	}
 	j.Message, j.Author = end.Receipt.Message, end.Receipt.Author
+	return j.redoUnlessChanged(ctx, kept, apply.Depends)
+}
+
+// ApplyOwn is Apply for the encoded changes of the run itself, which can commit only once.
+func (j *Job) ApplyOwn(ctx context.Context, encoded []byte, depends []string) error {
+	kept := &pb.Kept{}
+	if err := kept.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	return j.redoUnlessChanged(ctx, kept, depends)
+}
+
+// redoUnlessChanged is redo, for changes that depend on the files that match some patterns.
+func (j *Job) redoUnlessChanged(ctx context.Context, kept *pb.Kept, depends []string) error {
 	j.Branch.KeepOwnMailboxes(kept.OwnMailboxes)
 	then := j.Fork(kept.Fork)
 	defer then.Close()
 
-	var diverged Diverged
-	for _, pattern := range apply.Depends {
+	var depended []string
+	for _, pattern := range depends {
 		changed, err := changedMatches(then, j.Branch, pattern)
 		if err != nil {
 			return err
 		}
-		diverged.Names = append(diverged.Names, changed...)
+		depended = append(depended, changed...)
 	}
-	return j.redo(ctx, kept, diverged)
+	return j.redo(ctx, kept, depended)
 }
 
-// redo makes kept changes on the branch. It fails if any does not fit, or if something has diverged already.
-func (j *Job) redo(ctx context.Context, kept *pb.Kept, diverged Diverged) error {
+// redo makes kept changes on the branch. It fails if any does not fit, or if they depended on names that have changed.
+func (j *Job) redo(ctx context.Context, kept *pb.Kept, depended []string) error {
 	fork := j.History.At(j.Tenant.Name, kept.Fork)
 	files := slices.DeleteFunc(slices.Clone(kept.Mutations), func(m *pb.Mutation) bool { return !changesFile(m) })
 	// They are written in the order of their times, on which build tools rely. Removals have none, and stay first.
@@ -69,9 +91,11 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, diverged Diverged) error 
 	for _, m := range files {
 		projects.add(m, func(base []byte) ([]byte, error) { return contentAfter(m, base) })
 	}
+	var diverged Diverged // the changes that are left out
 	if err := projects.judge(&diverged); err != nil {
 		return err
 	}
+	files = slices.DeleteFunc(files, func(m *pb.Mutation) bool { return slices.Contains(diverged.Names, m.Key) })
 	for group := range slices.Chunk(files, lookupGroup) {
 		if err := j.redoFiles(ctx, fork, group, &diverged); err != nil {
 			return err
@@ -82,7 +106,24 @@ func (j *Job) redo(ctx context.Context, kept *pb.Kept, diverged Diverged) error 
 			return err
 		}
 	}
+	leftOut := diverged.Names
+	diverged.Names = distinct(slices.Concat(depended, leftOut))
+	if j.Repairs {
+		var err error
+		if diverged.Stale, err = j.Branch.OweMisfits(kept, diverged.Names, leftOut); err != nil {
+			return err
+		}
+	}
 	return diverged.orNil()
+}
+
+func distinct(names []string) []string {
+	seen := make(map[string]bool, len(names))
+	return slices.DeleteFunc(names, func(name string) bool {
+		repeated := seen[name]
+		seen[name] = true
+		return repeated
+	})
 }
 
 // contentAfter returns what a kept change makes of a file, or nil if it removes it.

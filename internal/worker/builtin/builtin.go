@@ -10,6 +10,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -45,6 +46,8 @@ type Job struct {
 	Stdout io.Writer
 	// Borrow takes from the worker's memory until the attempt's agent is done.
 	Borrow func(bytes int64) error
+	// Repairs says that a program will deal with what does not fit, so that an apply leaves it owed.
+	Repairs bool
 	// Message and Author are set to those that the changes came with.
 	Message, Author string
 }
@@ -53,6 +56,8 @@ type Job struct {
 type Diverged struct {
 	// Names holds paths, and keys with their kind.
 	Names []string
+	// Stale describes each, if Job.Repairs is set.
+	Stale []agent.Stale
 }
 
 func (d *Diverged) Error() string {

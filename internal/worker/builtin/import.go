@@ -38,7 +38,7 @@ func (j *Job) applyImport(ctx context.Context, encoded []byte) error {
 			return err
 		}
 	}
-	return j.redo(ctx, kept, diverged)
+	return j.redo(ctx, kept, diverged.Names)
 }
 
 func sameVersion(then, now *branch.Branch, path string) error {

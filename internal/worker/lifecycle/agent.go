@@ -15,6 +15,9 @@ import (
 
 // runAgent returns nil if the agent wants its changes to land, or has landed them.
 func (s *session) runAgent() error {
+	if s.applying() != nil {
+		return s.runApply()
+	}
 	s.ownMessage.Store("")
 	s.author.Store("")
 	switch {
@@ -49,7 +52,7 @@ func (s *session) agentFailed(err error) error {
 		if !s.spec.DryRun && !s.NeedsSandbox() && slices.ContainsFunc(diverged.Names, hasCheck) {
 			return s.againWithRuleChecks() // the file may merge then
 		}
-		return s.diverged(diverged)
+		return s.diverged(diverged, "")
 	}
 	return endingOf(err, &ending{outcome: api.Aborted, reason: api.ReasonExit, exitCode: 1, detail: sentence(err)})
 }

@@ -18,7 +18,11 @@ func (s *session) runBuiltin() error {
 		job.Hold = s.hold
 	}
 	switch {
+	case s.explored.Load() != nil:
+		job.Repairs = len(s.spec.RepairCommand) > 0
+		return job.ApplyOwn(s.ctx, s.explored.Load().kept, s.spec.AutoApply.Depends)
 	case s.spec.Apply != nil:
+		job.Repairs = len(s.spec.RepairCommand) > 0
 		defer func() {
 			s.inheritedMessage = job.Message
 			s.author.Store(job.Author)

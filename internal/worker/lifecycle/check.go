@@ -30,6 +30,9 @@ type check struct {
 
 // checksToRun returns the checks that the branch must pass, in order.
 func (s *session) checksToRun() ([]check, error) {
+	if s.exploring() {
+		return nil, nil
+	}
 	commands, err := s.branch.RuleChecks()
 	var checks []check
 	for _, command := range commands {
@@ -131,7 +134,7 @@ func (s *session) checkAndSubmit(before *session, checks []check, staged func())
 // unless one has been counted since the agent began. An apply or a revert would only make the same merge again.
 func (s *session) blameMerge(merged []*pb.Stale, failed *ending) error {
 	switch attempt := s.attempt.Load(); {
-	case len(merged) == 0 || s.spec.Apply != nil || s.spec.Revert != nil:
+	case len(merged) == 0 || s.applying() != nil || s.spec.Revert != nil:
 		return failed
 	case attempt.Attempt == s.began && !attempt.Token:
 		return &branch.Conflict{Stale: merged}
@@ -150,7 +153,7 @@ func (s *session) resumeAfterCheck() error {
 	switch stale, err := s.repair(); {
 	case err != nil || len(stale) == 0:
 		return err
-	case len(s.spec.RepairCommand) == 0:
+	case !s.repairsByCommand():
 		return s.rerun(fmt.Sprintf("%q has changed as well", stale[0].Path))
 	default:
 		s.repairs++

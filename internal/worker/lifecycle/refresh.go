@@ -100,7 +100,7 @@ func (k socket) SubmitOrRefresh() (stale []agent.Stale, err error) {
 
 // refreshAsAbort is a refresh that drops a write, which counts as an abort. After an error the agent cannot go on.
 func (s *session) refreshAsAbort(conflict *branch.Conflict) ([]agent.Stale, error) {
-	if s.spec.DryRun { // it has no attempts to count
+	if s.dry() { // it has no attempts to count
 		return s.refreshAfterAbort()
 	}
 	defer s.watch.pause()()

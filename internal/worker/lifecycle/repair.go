@@ -23,6 +23,9 @@ const (
 
 // rerun gives a repair up. The attempt has been counted already, so the agent's rerun is that same attempt.
 func (s *session) rerun(why string) error {
+	if s.misfit != nil && s.attempt.Load().Attempt == s.began { // applying the changes again would lead back here
+		return s.diverged(s.misfit, " It was not repaired, because "+why+".")
+	}
 	fmt.Fprintf(s.Output.stream(true), "branchyard: running the agent again from the start, because %s\n", why)
 	return s.again()
 }
@@ -105,10 +108,16 @@ func (s *session) reenterSlot() error {
 	return err
 }
 
+// repairsByCommand reports whether the repair command is to deal with a conflict. An apply is simply made again,
+// unless that would lose what the command has done.
+func (s *session) repairsByCommand() bool {
+	return len(s.spec.RepairCommand) > 0 && (s.applying() == nil || s.misfit != nil)
+}
+
 // repairByCommand is the repairer of a session whose agent has exited. Without a repair command, the session ends.
 func (s *session) repairByCommand(conflict *branch.Conflict) (handOver bool, err error) {
 	s.leaveSlot()
-	repairs := len(s.spec.RepairCommand) > 0 && s.effects != nil && s.ctx.Err() == nil
+	repairs := s.repairsByCommand() && s.effects != nil && s.ctx.Err() == nil
 	if err := s.retry(conflict, repairs); err != nil || !repairs {
 		return true, cmp.Or(err, errAgain)
 	}

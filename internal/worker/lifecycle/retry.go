@@ -19,6 +19,9 @@ const namedConflicts = 16
 
 // prepare readies the first attempt on this worker. An acceptance starts it, unless the run reserves files or restarts.
 func (r *Run) prepare() error {
+	if err := r.mayAutoApply(); err != nil {
+		return err
+	}
 	reserves := len(r.spec.Reserve) > 0 && !r.spec.DryRun
 	if reserves {
 		if err := r.nameReserved(); err != nil {
@@ -150,7 +153,7 @@ func (r *Run) winnerOf(version uint64, known map[uint64]string) (string, error) 
 }
 
 // diverged is the ending of an apply or a revert that no longer fits. Another attempt would fare no better.
-func (s *session) diverged(d *builtin.Diverged) error {
+func (s *session) diverged(d *builtin.Diverged, remark string) error {
 	names := d.Names[:min(len(d.Names), namedConflicts)]
 	found, err := s.host.Stores.At(s.spec.Tenant, s.branch.Version()).Lookup(s.ctx, names, false)
 	if err != nil {
@@ -164,6 +167,6 @@ func (s *session) diverged(d *builtin.Diverged) error {
 	if err != nil {
 		return err
 	}
-	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
-		detail: sentence(d) + " Nothing was committed. Make the change again on the current files."}
+	return s.withExplored(&ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: sentence(d) + remark + " Nothing was committed. Make the change again on the current files."})
 }

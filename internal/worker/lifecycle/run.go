@@ -70,6 +70,8 @@ type Run struct {
 	readHistory      atomic.Bool
 	// A built-in agent has changed a file whose rule has a check.
 	metRuleCheck atomic.Bool
+	// explored is set once the agent of a run that applies its own changes is done.
+	explored atomic.Pointer[explored]
 }
 
 // tally adds up over all attempts.
@@ -281,14 +283,14 @@ func (w world) Settings() *branch.Settings {
 
 func (r *Run) branchOptions(version uint64) branch.Options {
 	options := branch.Options{Version: version, Tenant: r.tenant, Tenants: r.tenants, Operator: r.unbound()}
-	options.RunsChecks = r.NeedsSandbox() && !r.spec.DryRun
+	options.RunsChecks = r.NeedsSandbox() && !r.dry()
 	if len(r.spec.Command) > 0 { // other runs are too short to need it
 		options.UsesMailbox = r.announceMailbox
 	}
-	options.Oversize = r.spec.Revert != nil && !r.spec.DryRun
+	options.Oversize = r.spec.Revert != nil && !r.dry()
 	options.Memory, options.Charge = r.host.Memory.For(r.spec.Tenant), r.host.Charge
 	options.Searches = r.searchSource()
-	if options.DryRun = r.spec.DryRun; !options.DryRun {
+	if options.DryRun = r.dry(); !options.DryRun {
 		options.MaxReads = int(cmp.Or(r.tenant.MaxReads, limits.DefaultReads))
 	}
 	return options

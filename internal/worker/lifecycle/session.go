@@ -12,6 +12,7 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/worker/builtin"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -52,6 +53,8 @@ type session struct {
 	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
 	steering sync.Locker
 
+	misfit *builtin.Diverged // the part of an apply that was left to the repair command
+
 	repairedByCommand bool // another program than the agent has been given the last conflict
 
 	logBulk func(logChunk func(*branch.Effects) error) error // as in builtin.Job
@@ -60,8 +63,11 @@ type session struct {
 // play runs one session. It returns nil if its commit got the run a receipt, errAgain, or else the reason why the run ends.
 func (r *Run) play() error {
 	s := &session{Run: r, began: r.attempt.Load().Attempt, steering: r.host.Clock.NewLock()}
-	r.readHistory.Store(false)
-	r.repairs, r.refreshed = 0, 0 // nothing that an earlier session kept is in this one
+	r.repairs = 0 // nothing that an earlier session kept is in this one, unless it is to be applied
+	if r.explored.Load() == nil {
+		r.readHistory.Store(false)
+		r.refreshed = 0
+	}
 	s.ctx, s.stop = context.WithCancelCause(r.ctx)
 	defer s.stop(nil)
 	defer s.leaveSlot()
@@ -170,7 +176,7 @@ func (s *session) leaveSlot() {
 }
 
 // optimized reports whether the run may advance its snapshot and be stopped early.
-func (r *Run) optimized() bool { return !r.spec.PlainRetry && !r.spec.DryRun }
+func (r *Run) optimized() bool { return !r.spec.PlainRetry && !r.dry() }
 
 func (s *session) guard() branch.Guard {
 	attempt := s.attempt.Load()
@@ -178,7 +184,7 @@ func (s *session) guard() branch.Guard {
 		return branch.Guard{}
 	}
 	// Work that will be repaired or kept is worth finishing.
-	kept := s.willRepair.Load() || len(s.spec.RepairCommand) > 0 || s.lastAttempt()
+	kept := s.willRepair.Load() || s.repairsByCommand() || s.lastAttempt()
 	return branch.Guard{
 		Judge: judge{s}, StopEarly: !kept && !s.footprint.OnTrial(attempt.Start), Reserving: attempt.Reserving, Token: attempt.Token,
 		Held: reservation.NewHoldings(attempt.Start, attempt.footprint), Unexplained: s.footprint.Unexplained(attempt.Start), Handed: attempt.handed,

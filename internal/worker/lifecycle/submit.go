@@ -46,6 +46,9 @@ func (s *session) submit(staged func()) error {
 		return err
 	}
 	effects := s.effects
+	if s.exploring() {
+		return s.keepForApply()
+	}
 	if s.spec.DryRun {
 		return s.keeping(&ending{outcome: api.Aborted, reason: api.ReasonDryRun, detail: "It was a dry run. " + s.applyHint()})
 	}
@@ -65,7 +68,7 @@ func (s *session) submit(staged func()) error {
 	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
-	if submit.OwnMailboxes = effects.OwnMailboxes; !s.request.Operator || s.spec.Apply != nil {
+	if submit.OwnMailboxes = effects.OwnMailboxes; !s.request.Operator || s.applying() != nil {
 		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
 	}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))
@@ -161,7 +164,7 @@ func (r *Run) newReceipt() *api.Receipt {
 	author, _ := r.author.Load().(string)
 	return &api.Receipt{
 		Author:  r.Output.secrets.Mask(author),
-		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.spec.Apply.GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
+		Message: r.Output.secrets.Mask(cmp.Or(r.spec.Message, own, r.inheritedMessage)), AppliedFrom: r.applying().GetRun(), Repairs: r.repairs, ReadHistory: r.readHistory.Load(),
 		Refreshes: r.refreshed,
 		WaitedUs:  uint64(time.Duration(r.tally.waited.Load()) / time.Microsecond),
 		CpuUs:     uint64(time.Duration(r.tally.cpu.Load()) / time.Microsecond),

@@ -1,16 +1,21 @@
 package access
 
-import "github.com/branchyard/branchyard/api"
+import (
+	"cmp"
+
+	"github.com/branchyard/branchyard/api"
+)
 
 // Checks returns the commands that must pass in a run's branch before it lands.
 func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 	if spec.GetDryRun() {
 		return nil, nil
 	}
-	if !r.Operator || spec.GetApply() != nil { // applied changes are the tenant's, whoever applies them
+	apply := cmp.Or(spec.GetApply(), spec.GetAutoApply())
+	if !r.Operator || apply != nil { // applied changes are the tenant's, whoever applies them
 		required = r.Tenant.GetRequiredCheck()
 	}
-	return spec.GetApply().GetCheck(), required
+	return apply.GetCheck(), required
 }
 
 // NeedsSandbox reports whether a run starts any program.

@@ -1,0 +1,100 @@
+package branch
+
+import (
+	"strings"
+
+	"github.com/branchyard/branchyard/agent"
+	"github.com/branchyard/branchyard/internal/workspace/edit"
+	"github.com/branchyard/branchyard/internal/workspace/keys"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// OweMisfits leaves the branch as after a repair, for kept changes that it could take only in part. The stale names have
+// changed since those changes' fork, and are owed. Among them, leftOut are those whose changes were not made.
+func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Stale, error) {
+	return call(b, nil, "compare", ".", func() (items []agent.Stale, err error) {
+		defer b.liftQuota()()
+		b.debts = debts{owed: map[string]bool{}, dropped: map[string]bool{}}
+		changes := make(map[string]*pb.Mutation, len(kept.Mutations))
+		for _, m := range kept.Mutations {
+			changes[nameOf(m)] = m
+		}
+		for _, name := range leftOut {
+			if changes[name] != nil {
+				b.dropped[name] = true
+			}
+		}
+		m := misfits{b.world.At(kept.Fork), differ{Branch: b}, differ{Branch: b}}
+		for _, name := range stale {
+			item := agent.Stale{Path: name, Dropped: b.dropped[name]}
+			if change := changes[name]; change != nil && change.Op > pb.Mutation_DELETE_FILE {
+				err = m.describeValue(&item, change)
+			} else {
+				err = m.describeFile(&item, change)
+			}
+			if err != nil {
+				return nil, err
+			}
+			b.owed[name], b.forgotten = true, append(b.forgotten, &debt{Stale: item})
+			items = append(items, item)
+		}
+		return items, nil
+	})
+}
+
+type misfits struct {
+	fork         Snapshot
+	theirs, ours differ
+}
+
+func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
+	b, path := m.theirs.Branch, item.Path
+	e, err := b.resolve(path, strict)
+	if err != nil {
+		return err
+	}
+	found, err := m.fork.Lookup(b.ctx, []string{path}, true)
+	if err != nil {
+		return b.fail(err)
+	}
+	before := origin{m.fork, path, found[0]}
+	item.Version = e.base.GetVersion()
+	if item.Diff, err = m.theirs.paths(before, b.originOf(e)); err != nil || !item.Dropped {
+		return err
+	}
+	var ours Blob
+	switch change.Op {
+	case pb.Mutation_PUT_FILE:
+		ours = Bytes(change.Mode, change.Body.GetInline())
+	case pb.Mutation_EDIT_FILE:
+		if before.size() > diffFileSize {
+			return nil
+		}
+		content, err := b.originRope(before)
+		if err == nil {
+			content, err = edit.Apply(content, change.Edit)
+		}
+		if err != nil {
+			return err
+		}
+		ours = Bytes(found[0].Mode, content.Bytes())
+	}
+	item.OwnDiff, err = m.ours.files(path, before.file(), &ours.file)
+	return err
+}
+
+func (m *misfits) describeValue(item *agent.Stale, change *pb.Mutation) error {
+	b, key := m.theirs.Branch, strings.TrimPrefix(item.Path, contextKind)
+	if !b.rules.CanUseContext(key) { // a marker, which no program can repair
+		return nil
+	}
+	text := b.valueText(keys.Context(key), item.Path)
+	before, err := text(m.fork)
+	if err != nil {
+		return b.fail(err)
+	}
+	now, err := text(b.snapshot)
+	item.Diff = m.theirs.texts(item.Path, before, now)
+	item.OwnDiff = m.ours.texts(item.Path, before, asLine(change.Value, change.Op == pb.Mutation_PUT_CONTEXT))
+	return b.stored(err)
+}
