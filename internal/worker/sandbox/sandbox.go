@@ -111,6 +111,9 @@ func (r *Runner) create(shape shape) (*sandbox, error) {
 		defer r.discard(s)
 		return nil, s.explain(err)
 	}
+	if now, err := os.Stat(setup.Cache); err != nil || !os.SameFile(now, s.cache) {
+		s.cache = nil // it may have mounted either, so no command will take it
+	}
 	return s, nil
 }
 

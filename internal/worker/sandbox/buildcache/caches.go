@@ -10,6 +10,7 @@ package buildcache
 import (
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -169,27 +170,25 @@ func (c *Caches) Use(tenant string, limit uint64, mounted fs.FileInfo, user *Use
 
 // replaceShared puts a trimmed folder in the place of a tenant's shared one, whose users keep it. If there is no
 // trimmed one, as on a disk with no room for it, the cache starts empty.
-func (c *Caches) replaceShared(t *tenant, old *folder, trimmed string) error {
+func (c *Caches) replaceShared(t *tenant, old *folder, trimmed string) (err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if trimmed != "" {
-		c.unused = append(c.unused, trimmed) // nothing is there once it has been renamed
+	aside := cmp.Or(trimmed, c.temporaryPath())
+	switch {
+	case t.shared != old:
+		err = errors.New("the cache was removed meanwhile")
+	case trimmed == "":
+		err = os.Rename(old.path, aside)
+	default: // in one step, since a sandbox may be about to mount it
+		err = unix.Renameat2(unix.AT_FDCWD, trimmed, unix.AT_FDCWD, old.path, unix.RENAME_EXCHANGE)
 	}
-	if t.shared != old { // an operator has removed it
-		return nil
+	if err == nil {
+		t.shared, old.path = nil, aside
 	}
-	path, aside := old.path, c.temporaryPath()
-	if err := os.Rename(path, aside); err != nil {
-		return err
-	}
-	t.shared, old.path = nil, aside
-	if len(old.users) > 0 {
+	if err == nil && len(old.users) > 0 {
 		t.detached[old] = true
 	} else {
 		c.unused = append(c.unused, aside)
 	}
-	if trimmed == "" {
-		return nil
-	}
-	return os.Rename(trimmed, path)
+	return err
 }

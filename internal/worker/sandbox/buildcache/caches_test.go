@@ -111,6 +111,35 @@ func TestOneToolDoesNotPushTheOthersOut(t *testing.T) {
 	f.keeps("go-mod/host/*/*", 32, 32)
 }
 
+func TestATrimKeepsNoHalfOfWhatIsBeingUnpacked(t *testing.T) {
+	const files = 300
+	f := newFixture(t)
+	f.write("large", 2*limit>>10, 0)
+	f.write("package/0", 0, 0)
+	unpacking, err := os.OpenRoot(filepath.Join(f.shared, "package"))
+	f.must(err)
+	defer unpacking.Close()
+	done, ended := f.use(&User{Stop: func(error) {}}), make(chan error)
+	var longestPause time.Duration
+	last := time.Now()
+	go func() {
+		var err error
+		for n := range files {
+			time.Sleep(time.Millisecond)
+			err = errors.Join(err, unpacking.WriteFile(fmt.Sprint(n), nil, 0o644))
+			longestPause, last = max(longestPause, time.Since(last)), time.Now()
+		}
+		ended <- err
+	}()
+	f.maintain()
+	f.must(<-ended)
+	done()
+	// A writer that the machine has stalled cannot be told from one that has finished.
+	if got := f.count("tenant-test/package/*"); got != 0 && got != files && longestPause < quiet/4 {
+		t.Errorf("%d of %d files were kept", got, files)
+	}
+}
+
 func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {
 	f := newFixture(t)
 	f.write("large", 2*limit>>10, 0)

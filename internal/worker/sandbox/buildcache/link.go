@@ -5,11 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// quiet is how long a part's names must have stayed as they are, for it to count as complete.
+const quiet = 250 * time.Millisecond
 
 // A source is a folder to link from.
 type source struct {
@@ -20,6 +24,8 @@ type source struct {
 	// latest, if it is set, is the latest time that a file of upper may have.
 	latest time.Time
 	depth  int
+	// retries is how often a part that is being changed may still be linked again.
+	retries *int
 }
 
 // link returns a new folder that has the files of a source, as hard links.
@@ -74,6 +80,8 @@ func (s source) linkLayer(layer, to *os.Root, target *os.File) error {
 		info, err := layer.Lstat(name)
 		switch {
 		case err != nil:
+		case info.IsDir() && selection != nil && selection.parts == nil:
+			err = s.linkWhole(layer, to, info)
 		case info.IsDir():
 			err = s.linkFolder(layer, to, info, selection)
 		case info.Mode()&fs.ModeCharDevice == 0: // which is how an overlay notes a removal
@@ -107,6 +115,25 @@ func (s source) selects(layer *os.Root, name string) (*part, bool) {
 	return p, p != nil && p.kept
 }
 
+// linkWhole links a part at a time when no program is changing its names, or else leaves it out. Half of a package
+// that is being unpacked would otherwise stay half for good.
+func (s source) linkWhole(layer, to *os.Root, info fs.FileInfo) error {
+	const most = 1 << 60
+	for {
+		start := time.Now()
+		linkErr := s.linkFolder(layer, to, info, nil)
+		after, statErr := layer.Lstat(info.Name())
+		if statErr == nil && measureEntry(layer, after, most, s.depth).renamedNs < start.Add(-quiet).UnixNano() {
+			return linkErr
+		}
+		if err := remove(filepath.Join(to.Name(), info.Name())); err != nil || statErr != nil || *s.retries == 0 {
+			return err
+		}
+		*s.retries--
+		time.Sleep(quiet)
+	}
+}
+
 func (s source) linkFolder(layer, to *os.Root, info fs.FileInfo, selection *part) error {
 	name := info.Name()
 	opened, err := openFolder(layer, name)
@@ -114,7 +141,7 @@ func (s source) linkFolder(layer, to *os.Root, info fs.FileInfo, selection *part
 		return err
 	}
 	defer opened.Close()
-	within := source{upper: opened, selection: selection, latest: s.latest, depth: s.depth + 1}
+	within := source{upper: opened, selection: selection, latest: s.latest, depth: s.depth + 1, retries: s.retries}
 	if layer == s.lower {
 		within.upper, within.lower = nil, opened
 	} else if s.mergesWithLower(opened, name) {

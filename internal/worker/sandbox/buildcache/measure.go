@@ -21,10 +21,15 @@ type usage struct {
 	// usedNs is when one of its files was last read or written, and read says whether any has been read.
 	usedNs int64
 	read   bool
+	// renamedNs is when a name was last added to one of its folders, or removed.
+	renamedNs int64
 }
 
 func (u *usage) add(other usage) {
-	*u = usage{u.bytes + other.bytes, max(u.usedNs, other.usedNs), u.read || other.read}
+	*u = usage{
+		u.bytes + other.bytes, max(u.usedNs, other.usedNs), u.read || other.read,
+		max(u.renamedNs, other.renamedNs),
+	}
 }
 
 // measureFolder is measure for a whole cache. One that is gone takes no space.
@@ -70,6 +75,9 @@ func measureEntry(dir *os.Root, info fs.FileInfo, most int64, depth int) usage {
 	}
 	if depth == maxDepth {
 		return usage{bytes: most + 1}
+	}
+	if info.ModTime().Before(time.Now()) { // a program may have set any other
+		own.renamedNs = stat.Mtim.Nano()
 	}
 	child, err := openFolder(dir, info.Name())
 	if errors.Is(err, fs.ErrPermission) {

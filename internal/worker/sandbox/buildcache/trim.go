@@ -11,6 +11,8 @@ import (
 const (
 	// maxParts bounds the worker's memory. What is not listed is not kept.
 	maxParts = 1 << 19
+	// maxRetries bounds a trim's waits for parts that are being changed.
+	maxRetries = 12
 	// stale is how long a part may go unused before all others are preferred to it.
 	stale = 24 * time.Hour
 )
@@ -38,7 +40,8 @@ func (c *Caches) trim(path string, limit int64, now time.Time) (string, error) {
 	all := &part{}
 	(&divider{limit: limit}).divide(top, all, 0, 0)
 	choose(all, limit-limit/4, now)
-	return c.link(source{upper: top, selection: all})
+	retries := maxRetries
+	return c.link(source{upper: top, selection: all, retries: &retries})
 }
 
 type divider struct {
