@@ -17,7 +17,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`append` in a run went to another file](append-lands-in-another-file.md) | branch | fixed |
 | [Small files filled a branch](small-files-fill-the-branch.md) | branch | fixed |
 | [Puts to one key counted as many changes](overwritten-puts-count.md) | branch | fixed |
-| [`make` commits a stale output](make-commits-stale-output.md) | branch | partly fixed |
+| [`make` commits a stale output](make-commits-stale-output.md) | branch | fixed |
+| [A hot file took one commit a second](../file-times.md) | branch | fixed |
+| [A check passed on a cached result](../caches-for-checks.md) | branch | fixed |
 | [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |
 | [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |

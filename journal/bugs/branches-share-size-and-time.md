@@ -1,5 +1,7 @@
 # Different contents had one size and time
 
+*The fix is superseded by [file-times](../file-times.md).*
+
 - **Found by.** A tester, a model that wrote none of the code, suspected it from reading 9887434. A model that also wrote the fix showed it.
 - **How it showed.** Four rewrites in two branches all had the same nanosecond, by which a shared cache would take them for one.
 - **Cause.** A file that is ahead of the clock got a time that followed from its old one alone.

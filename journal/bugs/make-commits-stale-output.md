@@ -1,5 +1,7 @@
 # `make` commits a stale output
 
+*The fix is superseded by [file-times](../file-times.md).*
+
 - **Found by.** A tester of branches, the mount, repairs and checks, a model that wrote none of the code, found it at 9887434.
 - **How it showed.** It says that the output is up to date.
 - **Cause.** A rewrite of the same size gets the next second, so quick rewrites put a file in the future.

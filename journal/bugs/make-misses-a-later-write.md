@@ -1,5 +1,7 @@
 # A slow run's source looked older than the output
 
+*The fix is superseded by [file-times](../file-times.md).*
+
 - **Found by.** A model that also wrote the fix, while working on [the stale output](make-commits-stale-output.md).
 - **How it showed.** A run wrote a source, another built from the old one and committed, and then the first committed. `make` kept the output.
 - **Cause.** A file was committed with the time of its write.

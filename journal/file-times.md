@@ -1,0 +1,62 @@
+# File times without waiting
+
+## The problem
+
+Release 0.3 tried to give three things with one stored number: other content has another time, a rewrite of the same size has another
+whole second, and a later write is newer. A quick rewrite went to the next second, so its commit slept until that had come, and the
+leader stamped again whatever had been written before the last "build".
+
+Twenty increments of one file took 20 s. Runs that did not sleep left files in the future, and `make` kept them. A rename kept its time,
+so Go's test cache took one file for another.
+
+## What tools do with a time
+
+| tool | compares | needs |
+| --- | --- | --- |
+| Go's test cache and package index, git | size and time, with a record | another nanosecond |
+| Python's bytecode, `rsync`, `tar -u` | size and whole seconds, with a record | another second |
+| `make`, `ninja`, `cargo` | one file's time with another's | the order of changes |
+
+No stored number can serve all three. A file that is rewritten 200 times a second needs 200 seconds each second, and the order then
+drags every later write along.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| a second for each version | On paper: 64 bits of nanoseconds last 3 days at 40,000 commits a second. Counted from 1970, every source is older than any output in `/cache` |
+| the worker's clock at the commit, and nothing else | On paper: it gives up the whole second, and a parked commit or a slow clock still puts a source before an older output |
+| the leader's clock | It keeps times in the ledger, and that clock can jump back too |
+| **store the identity, and show the order** | chosen |
+
+## The design
+
+A commit's files are stored with the worker's clock, a nanosecond apart in the order of their writes. That is moved past the files that
+they replace, and into the next second at the same size, up to a minute ahead. Nobody waits, and the leader copies the number.
+
+The order comes from versions. A branch remembers the times that it has shown for each version, in a B-tree, and moves a file's time only
+if it contradicts one of them. It leaves 10 µs for each version in between, so a file that is looked at later always finds room. Halving the
+gap instead would use up a millisecond in twenty files. [An earlier note](bugs/make-commits-stale-output.md) rejected showing a file with
+an earlier time, because the mount cannot tell an output from a source. It need not: it has only to keep both in the order of their commits.
+
+After a repair, a file that the agent had only read counts as just written, so that what was built from it is built again. One whose write
+was dropped stays older than the agent's other writes, so that it is built again too.
+
+## Figures
+
+`bench tidewater --agents mount --scale 0.01 --duration 30s`, on four cores of a busy machine, 0.3 and this change in turn.
+
+| | 0.3 | now |
+| --- | --- | --- |
+| commit p99, seed 4101 | 197 ms | 33 ms |
+| commit p99, seed 4102 | 612 ms | 8.5 ms |
+| twenty increments, with starting the cluster | 21 s | 1 s |
+
+The second build had other changes too. None of them was meant to affect the time of a commit.
+
+## What it does not give
+
+- Times come from clocks that count nanoseconds. Two writes to one path on different branches could read the same one. Nothing rules that out but chance.
+- The whole second is shared by two branches that write at once, by edits that merge at once, and by rewrites of a file that is a minute ahead.
+  So it is by a file that was moved for the order's sake. 0.3 had no limit of a minute for whole files, and could put one years ahead.
+- Two agents that keep `make`'s outputs in one folder of `/cache` get each other's, as two checkouts would. [Checks do not](caches-for-checks.md).
