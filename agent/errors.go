@@ -36,6 +36,7 @@ var codes = map[syscall.Errno]string{
 	syscall.ENOMEM:       "ENOMEM",
 	syscall.ENOSPC:       "ENOSPC",
 	syscall.ENAMETOOLONG: "ENAMETOOLONG",
+	syscall.EAGAIN:       "EAGAIN",
 	syscall.ESTALE:       "ESTALE",
 }
 

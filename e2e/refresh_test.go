@@ -201,3 +201,26 @@ branch.submit_or_refresh()`)
 	contains(t, refreshed.Stale[0].Diff, "-again\n+last\n")
 	b.commit(0)
 }
+
+// Agents that all rewrite one file displace each other's edits as they refresh, while other programs of theirs go on reading.
+func TestRefreshingRivalsAllLand(t *testing.T) {
+	c := up(t)
+	c.put("n", "0\n")
+	const agents = 8
+	for i := range agents {
+		c.ok("run", "--detach", "--id", fmt.Sprint("agent-", i), "--", "sh", "-ec", `echo PAID; branchyard refresh
+			(for miss in $(seq 1000); do sleep 0.01; test -e $miss || true; done) &
+			count() { echo $(($(cat n) + 1)) > n; }
+			count; echo done > $BRANCHYARD_RUN; rg -l done > /dev/null
+			for turn in 1 2 3 4 5; do sleep 0.1; news=$(branchyard refresh); case $news in *"change to n was"*) count; esac; done
+			until news=$(branchyard submit); do case $news in *"change to n was"*) count; esac; done`)
+	}
+	for i := range agents {
+		id := fmt.Sprint("agent-", i)
+		if receipt, log := c.receipt(id), c.ok("logs", id); receipt.Version == 0 || receipt.ConflictAborts > 5 || log != "PAID\n" {
+			t.Errorf("got %v, and the log %q", receipt, log)
+		}
+	}
+	c.prints(fmt.Sprintln(agents), "cat", "n")
+	c.ok("verify")
+}

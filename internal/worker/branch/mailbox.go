@@ -215,6 +215,9 @@ func (b *Branch) reachMessage(judge Judge, mailbox string) (bool, error) {
 	switch {
 	case err != nil:
 		return false, b.fail(err)
+	case len(stale) > 0 && b.refreshes:
+		b.guard.pinned = true
+		return false, errRefreshFirst
 	case len(stale) > 0 && b.options.DryRun:
 		return false, nil // it never starts again, so it sees no later message
 	case len(stale) > 0:

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
+
+// errRefreshFirst ends a wait for a message that only a refresh can reach. Any other agent is stopped for that.
+var errRefreshFirst = withErrno(errors.New("a message has come, but so has a change to what was read: refresh, and ask again"),
+	syscall.EAGAIN)
 
 // Refresh moves the branch to the head, and returns the change to everything that the agent had read, but for the names
 // of the runs. Those reads stay recorded. It also pays whatever a repair has left owed.

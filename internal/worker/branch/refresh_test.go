@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -121,6 +122,22 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAWaitForAMessageDoesNotStopAnAgentThatRefreshes(t *testing.T) {
+	w := workspace(t)
+	b := w.Branch(branch.Options{Guard: branch.Guard{Judge: w, StopEarly: true}})
+	_, err := b.Refresh(w, nil)
+	must(t, errors.Join(err, look("Read", "n")(b)))
+	land(t, w, all(write("n", "6\n"), func(b *branch.Branch) error { return b.Send("box", []byte("hello")) }))
+	if _, _, err := b.Poll(w, "box"); branch.Errno(err) != syscall.EAGAIN {
+		t.Fatalf("got %v", err)
+	}
+	_, err = b.Refresh(w, nil)
+	must(t, err)
+	if message, _, err := b.Poll(w, "box"); string(message) != "hello" {
+		t.Errorf("got %q, %v", message, err)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
-	"github.com/branchyard/branchyard/internal/workspace/search"
 )
 
 // A reread pays a debt on the agent's behalf. It records the read at the branch's version, and returns a diff from what
@@ -94,43 +93,41 @@ func (r *rebase) rereadValue(key keys.Key, name string) reread {
 	}
 }
 
-func (r *rebase) rereadSearch(old *recordedSearch) reread {
-	b, before := r.Branch, r.seen
+func (r *rebase) rereadSearch(s *recordedSearch) reread {
+	b, seen := r.Branch, r.seen
 	return func(diffs *differ) (string, error) {
-		given, err := b.hitsAt(old, before)
-		if err != nil {
-			return "", err
-		}
-		s := &recordedSearch{key: old.key, scope: old.scope, own: old.own, edited: map[string]editedHit{}}
-		var hits []agent.Hit
-		if s.Result, hits, err = search.Run(b.ctx, b.options.Searches, old.Search, old.Spec, b.version); err != nil {
+		if err := s.Follow(b.ctx, b.options.Searches, b.version); err != nil {
 			return "", b.fail(err)
+		}
+		if s.Portable && s.Linked != "" {
+			return fmt.Sprintf("# its result no longer counts: %v\n", errLinked(s.Linked)), nil
+		}
+		hidden := make(map[string]agent.Hit, len(s.edited))
+		for path, edited := range s.edited {
+			hidden[path] = edited.hidden
+		}
+		given, now, err := s.Accept(b.ctx, b.options.Searches, seen, hidden)
+		if err != nil {
+			return "", b.fail(err)
+		}
+		for _, hit := range slices.Concat(given, now) {
+			delete(s.edited, hit.Path)
 		}
 		for p := range s.own {
 			s.own[p] = s.Keeps(p.path, p.kind)
-		}
-		for _, hit := range hits {
-			if e := b.paths[hit.Path]; e != nil && e.changed {
-				b.hide(s, hit)
-			}
 		}
 		if _, recorded := b.otherNames[s.key]; !recorded {
 			b.record(s.key, s.Name())
 			b.keep(s)
 		}
-		return diffs.texts(s.Name(), hitsText(given), hitsText(hits)), nil
+		return diffs.texts(s.Name(), hitsText(given), hitsText(now)), nil
 	}
-}
-
-func (b *Branch) hitsAt(s *recordedSearch, version uint64) ([]agent.Hit, error) {
-	_, hits, err := search.Run(b.ctx, b.options.Searches, s.Search, s.Spec, version)
-	return hits, b.stored(err)
 }
 
 // hitsText shows hits as grep does.
 func hitsText(hits []agent.Hit) []byte {
 	text := []byte{}
-	for _, hit := range search.Sorted(slices.Clone(hits)) {
+	for _, hit := range hits {
 		path := agent.QuoteName(hit.Path)
 		for _, line := range hit.Lines {
 			if text = fmt.Appendf(text, "%s:", path); line.Number > 0 {

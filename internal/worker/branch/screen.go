@@ -16,7 +16,7 @@ type Screen func(ctx context.Context, since uint64, served []keys.Key) (head uin
 // passes reports whether a screen finds nothing stale. The branch then stays where it is, and gives the same answers
 // as one at the head: it serves no new key without learning that the key is unchanged, or else advancing.
 func (b *Branch) passes(screen Screen) bool {
-	if screen == nil || b.guard.Judge == nil || b.guard.Reserving {
+	if screen == nil || b.guard.Judge == nil {
 		return false
 	}
 	head, unchanged := screen(b.ctx, b.version, b.servedKeys())

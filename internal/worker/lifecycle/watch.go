@@ -68,9 +68,11 @@ func (w *watch) arm() {
 
 // protectAt returns the age at which the attempt is to hold what it has read.
 // An open branch never is: its caller may be away for as long as the time limit, and writers would wait.
+// Nor is an agent that will keep its work: a stale read costs it little, and a hold that is overridden costs an abort.
 func (w *watch) protectAt() time.Duration {
-	attempt := w.session.attempt.Load()
-	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || !w.session.optimized() || w.session.spec.Open {
+	s, attempt := w.session, w.session.attempt.Load()
+	needless := !s.optimized() || s.spec.Open || s.willRepair.Load()
+	if attempt.ProtectAfterMs == 0 || w.protected == attempt.Attempt || w.pauses > 0 || needless {
 		return math.MaxInt64
 	}
 	return time.Duration(attempt.ProtectAfterMs) * time.Millisecond

@@ -57,17 +57,34 @@ func TestAFollowedResultDiffersExactlyWhenANewSearchWould(t *testing.T) {
 			Files: one(t, false, true), Unnumbered: one(t, false, true), Hidden: one(t, false, true), NoIgnore: one(t, false, true), Dirs: one(t, false, true),
 		}
 		anyVersion := rapid.Uint64Range(0, uint64(len(versions)-1))
-		followed, given := run(t, versions, query, anyVersion.Draw(t, "fork"))
+		fork := anyVersion.Draw(t, "fork")
+		followed, given := run(t, versions, query, fork)
 		for range 6 {
 			version := anyVersion.Draw(t, "head")
 			if err := followed.Follow(t.Context(), versions, version); err != nil {
 				t.Fatal(err)
 			}
 			fresh, hits := run(t, versions, query, version)
-			same := reflect.DeepEqual(given, hits)
+			same := len(given)+len(hits) == 0 || reflect.DeepEqual(given, hits)
 			if same != (followed.Differs() == "") || same != bytes.Equal(fresh.Spec.Sum, followed.Spec.Sum) {
 				t.Fatalf("it gave %v, now gives %v, and is said to differ at %q", given, hits, followed.Differs())
 			}
+			if !one(t, false, true) {
+				continue
+			}
+			// Once the difference is accepted, it is as that new search.
+			gone, come, err := followed.Accept(t.Context(), versions, fork, nil)
+			if err != nil || followed.Differs() != "" || !bytes.Equal(fresh.Spec.Sum, followed.Spec.Sum) {
+				t.Fatalf("accepting gave %v, and it differs at %q", err, followed.Differs())
+			}
+			isGone := func(hit agent.Hit) bool {
+				return slices.ContainsFunc(gone, func(other agent.Hit) bool { return reflect.DeepEqual(hit, other) })
+			}
+			patched := search.Sorted(append(slices.DeleteFunc(given, isGone), come...))
+			if len(patched)+len(hits) > 0 && !reflect.DeepEqual(patched, hits) {
+				t.Fatalf("the difference leads to %v, want %v", patched, hits)
+			}
+			fork, given = version, append([]agent.Hit(nil), hits...)
 		}
 	})
 }
