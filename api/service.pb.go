@@ -4050,8 +4050,9 @@ type ConfigureRequest struct {
 	DrainNode  string                 `protobuf:"bytes,1,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
-	KeepVersions  *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
-	Fence         *Fence  `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	KeepVersions  *uint64      `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	Trust         *TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
+	Fence         *Fence       `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4105,6 +4106,13 @@ func (x *ConfigureRequest) GetKeepVersions() uint64 {
 		return *x.KeepVersions
 	}
 	return 0
+}
+
+func (x *ConfigureRequest) GetTrust() *TrustChange {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
 }
 
 func (x *ConfigureRequest) GetFence() *Fence {
@@ -4930,7 +4938,7 @@ var File_branchyard_v1_service_proto protoreflect.FileDescriptor
 
 const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\a\n" +
+	"\x1bbranchyard/v1/service.proto\x12\rbranchyard.v1\x1a\x1cbranchyard/v1/campaign.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\a\n" +
 	"\x05Empty\"p\n" +
 	"\x06Caller\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -5241,13 +5249,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12*\n" +
 	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x1d\n" +
 	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xba\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xec\x01\n" +
 	"\x10ConfigureRequest\x12\x1d\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12*\n" +
+	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
+	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12*\n" +
 	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fenceB\x10\n" +
 	"\x0e_keep_versions\"\xf1\x01\n" +
 	"\x06Status\x12\x12\n" +
@@ -5314,7 +5323,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\xcd\x16\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\x8c\x17\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5360,7 +5369,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\tSetTenant\x12\x1f.branchyard.v1.SetTenantRequest\x1a\x15.branchyard.v1.Tenant\x12@\n" +
 	"\vCreateToken\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Token\x12A\n" +
 	"\fRevokeTokens\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Empty\x12B\n" +
-	"\tConfigure\x12\x1f.branchyard.v1.ConfigureRequest\x1a\x14.branchyard.v1.Empty\x12;\n" +
+	"\tConfigure\x12\x1f.branchyard.v1.ConfigureRequest\x1a\x14.branchyard.v1.Empty\x12=\n" +
+	"\x04Join\x12\x1a.branchyard.v1.JoinRequest\x1a\x19.branchyard.v1.JoinResult\x12;\n" +
 	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
 var (
@@ -5454,13 +5464,16 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*LiveRun)(nil),                // 73: branchyard.v1.LiveRun
 	(*Reservation)(nil),            // 74: branchyard.v1.Reservation
 	(*Tenant)(nil),                 // 75: branchyard.v1.Tenant
-	(*StartCampaignRequest)(nil),   // 76: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 77: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 78: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 79: branchyard.v1.ControlCampaignRequest
-	(*StartCampaignResult)(nil),    // 80: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 81: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 82: branchyard.v1.CampaignList
+	(*TrustChange)(nil),            // 76: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 77: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 78: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 79: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 80: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 81: branchyard.v1.JoinRequest
+	(*StartCampaignResult)(nil),    // 82: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 83: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 84: branchyard.v1.CampaignList
+	(*JoinResult)(nil),             // 85: branchyard.v1.JoinResult
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
 	71, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
@@ -5505,104 +5518,107 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	75, // 39: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15, // 40: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 41: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 42: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	62, // 43: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	63, // 44: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	65, // 45: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	64, // 46: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	68, // 47: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	67, // 48: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 49: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 50: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 51: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 52: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 53: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 54: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 55: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 56: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 57: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	71, // 58: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	76, // 59: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	77, // 60: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	78, // 61: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	79, // 62: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17, // 63: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 64: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 65: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 66: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 67: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	27, // 68: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	27, // 69: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	31, // 70: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	33, // 71: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	39, // 72: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	41, // 73: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	42, // 74: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	44, // 75: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	47, // 76: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	47, // 77: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	47, // 78: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	47, // 79: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	47, // 80: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	47, // 81: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 82: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 83: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 84: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 85: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	55, // 86: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	57, // 87: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	58, // 88: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	58, // 89: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	60, // 90: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	1,  // 91: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 92: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 93: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 94: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 95: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 96: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 97: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 98: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 99: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	25, // 100: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,  // 101: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	80, // 102: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	81, // 103: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	82, // 104: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	81, // 105: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21, // 106: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 107: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 108: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 109: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	26, // 110: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29, // 111: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	30, // 112: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	32, // 113: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	36, // 114: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	40, // 115: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	40, // 116: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	43, // 117: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	45, // 118: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	48, // 119: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	49, // 120: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	50, // 121: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	51, // 122: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	52, // 123: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	53, // 124: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	54, // 125: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	56, // 126: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	61, // 127: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	66, // 128: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	72, // 129: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	75, // 130: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	59, // 131: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 132: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 133: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	69, // 134: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	92, // [92:135] is the sub-list for method output_type
-	49, // [49:92] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	76, // 42: branchyard.v1.ConfigureRequest.trust:type_name -> branchyard.v1.TrustChange
+	15, // 43: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	62, // 44: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	63, // 45: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	65, // 46: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	64, // 47: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	68, // 48: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	67, // 49: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 50: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 51: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 52: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 53: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 54: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 55: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 56: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 57: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 58: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	71, // 59: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	77, // 60: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	78, // 61: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	79, // 62: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	80, // 63: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17, // 64: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 65: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 66: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 67: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 68: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	27, // 69: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	27, // 70: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	31, // 71: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	33, // 72: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	39, // 73: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	41, // 74: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	42, // 75: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	44, // 76: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	47, // 77: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	47, // 78: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	47, // 79: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	47, // 80: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	47, // 81: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	47, // 82: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 83: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 84: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 85: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 86: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	55, // 87: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	57, // 88: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	58, // 89: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	58, // 90: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	60, // 91: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	81, // 92: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	1,  // 93: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 94: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 95: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 96: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 97: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 98: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 99: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 100: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 101: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	25, // 102: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,  // 103: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	82, // 104: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	83, // 105: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	84, // 106: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	83, // 107: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21, // 108: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 109: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 110: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 111: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	26, // 112: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29, // 113: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	30, // 114: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	32, // 115: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	36, // 116: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	40, // 117: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	40, // 118: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	43, // 119: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	45, // 120: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	48, // 121: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	49, // 122: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	50, // 123: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	51, // 124: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	52, // 125: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	53, // 126: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	54, // 127: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	56, // 128: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	61, // 129: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	66, // 130: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	72, // 131: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	75, // 132: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	59, // 133: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 134: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 135: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	85, // 136: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	69, // 137: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	94, // [94:138] is the sub-list for method output_type
+	50, // [50:94] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5613,6 +5629,7 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_campaign_proto_init()
 	file_branchyard_v1_run_proto_init()
 	file_branchyard_v1_tenant_proto_init()
+	file_branchyard_v1_trust_proto_init()
 	file_branchyard_v1_service_proto_msgTypes[20].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}

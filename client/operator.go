@@ -92,6 +92,11 @@ func (c *Client) Configure(ctx context.Context, change *api.ConfigureRequest) er
 	return err
 }
 
+// Join asks for a worker's certificate and settings. The client's token must be a join token.
+func (c *Client) Join(ctx context.Context, request *api.JoinRequest) (*api.JoinResult, error) {
+	return unary(ctx, c, service.Join, request)
+}
+
 // Verify replays the history and compares every replica. A difference is in the report, not the error.
 func (c *Client) Verify(ctx context.Context) (*api.VerifyReport, error) {
 	return unary(ctx, c, service.Verify, &api.Empty{})

@@ -131,7 +131,7 @@ func TestPythonPinsTLS(t *testing.T) {
 		if server.TLS, err = credentials.Mutual(); err != nil {
 			t.Fatal(err)
 		}
-		server.TLS.ClientAuth = tls.NoClientCert
+		server.TLS.ClientAuth, server.TLS.VerifyConnection = tls.NoClientCert, nil
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		contains(t, c.python(`

@@ -124,6 +124,8 @@ const (
 	BranchyardRevokeTokensProcedure = "/branchyard.v1.Branchyard/RevokeTokens"
 	// BranchyardConfigureProcedure is the fully-qualified name of the Branchyard's Configure RPC.
 	BranchyardConfigureProcedure = "/branchyard.v1.Branchyard/Configure"
+	// BranchyardJoinProcedure is the fully-qualified name of the Branchyard's Join RPC.
+	BranchyardJoinProcedure = "/branchyard.v1.Branchyard/Join"
 	// BranchyardVerifyProcedure is the fully-qualified name of the Branchyard's Verify RPC.
 	BranchyardVerifyProcedure = "/branchyard.v1.Branchyard/Verify"
 )
@@ -186,6 +188,7 @@ type BranchyardClient interface {
 	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
 	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -452,6 +455,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("Configure")),
 			connect.WithClientOptions(opts...),
 		),
+		join: connect.NewClient[api.JoinRequest, api.JoinResult](
+			httpClient,
+			baseURL+BranchyardJoinProcedure,
+			connect.WithSchema(branchyardMethods.ByName("Join")),
+			connect.WithClientOptions(opts...),
+		),
 		verify: connect.NewClient[api.Empty, api.VerifyReport](
 			httpClient,
 			baseURL+BranchyardVerifyProcedure,
@@ -505,6 +514,7 @@ type branchyardClient struct {
 	createToken      *connect.Client[api.TokenRequest, api.Token]
 	revokeTokens     *connect.Client[api.TokenRequest, api.Empty]
 	configure        *connect.Client[api.ConfigureRequest, api.Empty]
+	join             *connect.Client[api.JoinRequest, api.JoinResult]
 	verify           *connect.Client[api.Empty, api.VerifyReport]
 }
 
@@ -854,6 +864,15 @@ func (c *branchyardClient) Configure(ctx context.Context, req *api.ConfigureRequ
 	return nil, err
 }
 
+// Join calls branchyard.v1.Branchyard.Join.
+func (c *branchyardClient) Join(ctx context.Context, req *api.JoinRequest) (*api.JoinResult, error) {
+	response, err := c.join.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Verify calls branchyard.v1.Branchyard.Verify.
 func (c *branchyardClient) Verify(ctx context.Context, req *api.Empty) (*api.VerifyReport, error) {
 	response, err := c.verify.CallUnary(ctx, connect.NewRequest(req))
@@ -921,6 +940,7 @@ type BranchyardHandler interface {
 	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
 	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
 
@@ -1183,6 +1203,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("Configure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardJoinHandler := connect.NewUnaryHandlerSimple(
+		BranchyardJoinProcedure,
+		svc.Join,
+		connect.WithSchema(branchyardMethods.ByName("Join")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardVerifyHandler := connect.NewUnaryHandlerSimple(
 		BranchyardVerifyProcedure,
 		svc.Verify,
@@ -1275,6 +1301,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardRevokeTokensHandler.ServeHTTP(w, r)
 		case BranchyardConfigureProcedure:
 			branchyardConfigureHandler.ServeHTTP(w, r)
+		case BranchyardJoinProcedure:
+			branchyardJoinHandler.ServeHTTP(w, r)
 		case BranchyardVerifyProcedure:
 			branchyardVerifyHandler.ServeHTTP(w, r)
 		default:
@@ -1452,6 +1480,10 @@ func (UnimplementedBranchyardHandler) RevokeTokens(context.Context, *api.TokenRe
 
 func (UnimplementedBranchyardHandler) Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Configure is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) Join(context.Context, *api.JoinRequest) (*api.JoinResult, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Join is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Verify(context.Context, *api.Empty) (*api.VerifyReport, error) {

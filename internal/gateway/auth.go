@@ -62,6 +62,8 @@ type caller struct {
 	refusal error
 	// A run that the workers have no room for goes to the durable queue, instead of being refused.
 	queuesIfBusy bool
+	// Set for a worker that asks to join, which is no tenant.
+	joinKey *api.JoinKey
 }
 
 type callerKey struct{}
@@ -86,7 +88,9 @@ func (g *gateway) authenticated(next http.Handler) http.Handler {
 			return
 		}
 		who.queuesIfBusy = r.Header.Get(api.IfBusyHeader) == api.IfBusyQueue
-		r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
+		if who.joinKey == nil { // Join looks at its token again itself
+			r.Body = &authenticatedBody{r.Body, g, token{who.token, who.roster}}
+		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callerKey{}, who)))
 	})
 }
@@ -138,6 +142,9 @@ func (g *gateway) authenticate(r *http.Request) (*caller, error) {
 	token, found := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
 	if !found {
 		return nil, failure(connect.CodeUnauthenticated, `the header "Authorization: Bearer TOKEN" is needed`)
+	}
+	if r.URL.Path == apiconnect.BranchyardJoinProcedure {
+		return g.identifyJoiner(r.Context(), token)
 	}
 	// The operator needs the status most when there is no leader.
 	if r.URL.Path == apiconnect.BranchyardPingProcedure || r.URL.Path == apiconnect.BranchyardGetStatusProcedure && g.node.IsAdmin(token) {

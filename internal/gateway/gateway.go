@@ -88,10 +88,13 @@ func Serve(stop context.Context, n *node.Node) error {
 		return err
 	}
 
+	var previous *pb.Config
 	for {
 		changed, config := g.link.Changed(), g.link.Config()
 		g.placer.update(config)
 		g.queue.Changed()
+		g.dropDepartedWorkers(previous, config)
+		previous = config
 		if placed(config) && !g.ready.Swap(true) {
 			g.link.Poke()
 		}

@@ -189,7 +189,7 @@ func (g *gateway) changeTenant(ctx context.Context, fence *api.Fence, name strin
 }
 
 func (g *gateway) CreateToken(ctx context.Context, request *api.TokenRequest) (*api.Token, error) {
-	token := g.node.Settings.Credentials.NewToken()
+	token := g.node.Settings.Credentials.NewToken(g.link.Config().Trust.GetOldestGeneration())
 	// The fence has no id: an earlier try made another token, which nobody knows.
 	_, err := g.changeTenant(ctx, &api.Fence{Position: request.Fence.GetPosition()}, request.Tenant, false, func(tenant *api.Tenant) error {
 		tenant.TokenHashes = append(withoutToken(tenant.TokenHashes, token), pki.HashToken(token))

@@ -86,6 +86,8 @@ class Transport:
             raise ValueError("no gateway address was given")
         self._gateways = [_parse(address) for address in addresses]
         self._token, self._fingerprint, self._patience = token, parts[1], patience
+        generation, dash, _ = parts[2].partition("-")
+        self._oldest_generation = int(generation) if dash and generation.isdecimal() else 0
         self._current = random.randrange(len(addresses))
         self._trust: ssl.SSLContext | None = None
         self._lock = threading.Lock()
@@ -207,6 +209,9 @@ class Transport:
             if (("organizationalUnitName", "gateway"),) not in certificate["subject"]:
                 connection.close()
                 raise ClusterError("unauthenticated", f"{host}:{port} is not a gateway")
+            if ssl.cert_time_to_seconds(certificate["notBefore"]) < self._oldest_generation:
+                connection.close()
+                raise ClusterError("unauthenticated", f"the certificate of {host}:{port} has been retired")
         return connection
 
 

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/sequencer"
 )
@@ -181,7 +182,7 @@ func removeNode(c cli.Call) error {
 	}
 	member, err := cluster.Member(c.Operands[0])
 	if err != nil {
-		return err
+		return removeJoined(c, err)
 	}
 	if len(cluster.WithRole(member.Role)) == 1 {
 		return fmt.Errorf("%s is the only %s: add another first", member.Name, member.Role)
@@ -215,6 +216,19 @@ func removeNode(c cli.Call) error {
 		cluster.Retired = append(cluster.Retired, member.Name)
 		return nil
 	})
+}
+
+// removeJoined removes a worker that is not in the cluster's folder, or returns unknown.
+// One that has been forgotten can still be named, since its key is still good.
+func removeJoined(c cli.Call, unknown error) error {
+	worker := identity.Member{Name: c.Operands[0], Role: identity.Worker}
+	if !pki.IsJoinedName(worker.Name) {
+		return unknown
+	}
+	if err := drain(c, worker); err != nil {
+		return err
+	}
+	return c.Cluster.Configure(c.Context(), &api.ConfigureRequest{RemoveNode: worker.Name})
 }
 
 // drain returns when the member holds no shard and no run.

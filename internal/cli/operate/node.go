@@ -10,7 +10,8 @@ import (
 
 func newNode() *cobra.Command {
 	return cli.Family("node", "Start, stop, add and remove nodes",
-		newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove(), newNodeZone())
+		newNodeStart(), newNodeStop(), newNodeAdd(), newNodeDrain(), newNodeRemove(), newNodeZone(),
+		newNodeToken(), newNodeRevoke())
 }
 
 func newNodeStart() *cobra.Command {

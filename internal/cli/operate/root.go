@@ -10,7 +10,7 @@ import (
 // NewRoot returns the whole command line.
 func NewRoot() *cobra.Command {
 	root := cli.NewRoot()
-	cli.AddGroup(root, "Clusters", newDemo(), newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newDoctor())
+	cli.AddGroup(root, "Clusters", newDemo(), newUp(), newDown(), newStatus(), newNode(), newInit(), newServe(), newRetain(), newRotate(), newDoctor())
 	cli.AddGroup(root, "Proof", newVerify(), newBackup(), newRestore(), newBench(), newChaos())
 	return root
 }

@@ -33,15 +33,26 @@ func newServe() *cobra.Command {
 	var config, data string
 	var bootstrap, forceRejoin bool
 	var level slog.Level
+	var joining joining
 	command := &cobra.Command{
-		Use:   "serve --config FILE --data DIR",
+		Use:   "serve {--config FILE --data DIR | --join GATEWAYS --token TOKEN}",
 		Short: "Run one node in the foreground",
-		Long: `Run one node from the file that init made for it. It logs JSON lines to standard error.
+		Long: `Run one node from the file that init made for it, or a worker from a join token. It logs JSON lines to standard error.
 On SIGTERM it hands over or finishes its work, and then exits.`,
-		Example: "  branchyard serve --config /etc/branchyard/store-1.json --data /var/lib/branchyard/store-1",
-		Args:    cobra.NoArgs,
+		Example: "  branchyard serve --config /etc/branchyard/store-1.json --data /var/lib/branchyard/store-1\n" +
+			"  branchyard serve --join g1:7431,g2:7431 --token $JOIN_TOKEN",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings, err := identity.ReadSettings(config)
+			var settings identity.Settings
+			var err error
+			switch {
+			case len(joining.gateways) > 0 && config == "":
+				settings, data, err = joining.join(command.Context(), data)
+			case len(joining.gateways) > 0 || config == "" || data == "":
+				err = cli.UsageError("give --config and --data, or else --join")
+			default:
+				settings, err = identity.ReadSettings(config)
+			}
 			if err != nil {
 				return err
 			}
@@ -87,7 +98,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 	flags.BoolVar(&bootstrap, "bootstrap", false, "let a sequencer with an empty disk found the cluster; only for its first start")
 	forceRejoinFlag(command, &forceRejoin)
 	flags.TextVar(&level, "log-level", level, "debug, info, warn or error")
-	require(command, "config", "data")
+	joining.bind(flags)
 	return command
 }
 

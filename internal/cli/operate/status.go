@@ -18,6 +18,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
 	"github.com/branchyard/branchyard/internal/local"
 )
 
@@ -97,6 +98,11 @@ func localNodes(ctx context.Context, cluster *local.Cluster, known []*api.NodeSt
 		})
 	}
 	group.Wait()
+	for _, node := range known {
+		if pki.IsJoinedName(node.Name) {
+			nodes = append(nodes, nodeStatus{NodeStatus: node})
+		}
+	}
 	return nodes
 }
 

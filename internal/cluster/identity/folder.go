@@ -43,6 +43,9 @@ type Cluster struct {
 	Members []Member `json:"members"`
 	// Retired lists the names of removed members.
 	Retired []string `json:"retired,omitempty"`
+	// Generation is that of the certificates in the nodes' files. Those before OldestGeneration have been retired.
+	Generation       uint32 `json:"generation,omitempty"`
+	OldestGeneration uint32 `json:"oldest_generation,omitempty"`
 	// Local says that up made the cluster, and Founded that it has served.
 	Local   bool `json:"local,omitempty"`
 	Founded bool `json:"founded,omitempty"`
@@ -90,7 +93,7 @@ func Create(c *Cluster) error {
 	if err := errors.Join(
 		writeJSON(c.path("authority.json"), authorityFile{format, authority}),
 		renameio.WriteFile(c.path("authority.pem"), []byte(authority.Certificate), 0o644),
-		renameio.WriteFile(c.AdminTokenPath(), []byte(authority.NewToken()+"\n"), 0o600),
+		c.SetAdminToken(authority.NewToken(0)),
 	); err != nil {
 		return err
 	}
@@ -162,11 +165,23 @@ func (c *Cluster) check() error {
 
 // Issue signs credentials with the cluster's authority.
 func (c *Cluster) Issue(name, role, host string) (pki.Credentials, error) {
-	var authority authorityFile
-	if err := readJSON(c.path("authority.json"), &authority, &authority.Format); err != nil {
+	authority, err := c.Authority()
+	if err != nil {
 		return pki.Credentials{}, err
 	}
-	return authority.Issue(name, role, host)
+	return authority.IssueIn(c.Generation, name, role, host)
+}
+
+// Authority returns the credentials that sign all others.
+func (c *Cluster) Authority() (pki.Credentials, error) {
+	var authority authorityFile
+	err := readJSON(c.path("authority.json"), &authority, &authority.Format)
+	return authority.Credentials, err
+}
+
+// SetAdminToken replaces the file that holds the operator's token.
+func (c *Cluster) SetAdminToken(token string) error {
+	return renameio.WriteFile(c.AdminTokenPath(), []byte(token+"\n"), 0o600)
 }
 
 // AdminTokenPath returns the file that holds the operator's token.

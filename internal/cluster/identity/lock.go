@@ -13,6 +13,9 @@ import (
 // names the holder to anyone who asks, so unlike a file of process ids it is never stale.
 const lockName = "RUNNING"
 
+// ErrLocked is followed by the name of a data folder.
+var ErrLocked = errors.New("another process is using")
+
 // Lock makes this process the only one that uses a data folder, until the file is closed.
 func Lock(dir string) (*os.File, error) {
 	file, err := os.OpenFile(filepath.Join(dir, lockName), os.O_RDWR|os.O_CREATE, 0o600)
@@ -21,7 +24,10 @@ func Lock(dir string) (*os.File, error) {
 	}
 	if err := syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK}); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("another process is using %s: %w", dir, err)
+		if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EACCES) {
+			return nil, fmt.Errorf("%w %s", ErrLocked, dir)
+		}
+		return nil, &fs.PathError{Op: "lock", Path: dir, Err: err}
 	}
 	return file, nil
 }

@@ -57,6 +57,8 @@ type Settings struct {
 	// Routes maps the addresses of other nodes to those through which this one reaches them.
 	Routes map[string]string `json:"routes,omitempty"`
 
+	// Joined is set for a worker that has its settings from a gateway. It is never stored.
+	Joined bool `json:"-"`
 	// Bootstrap lets a sequencer with an empty disk found the cluster. It is never stored.
 	Bootstrap bool `json:"-"`
 	// ForceRejoin lets a restarted sequencer vote without hearing from enough others. It is never stored.

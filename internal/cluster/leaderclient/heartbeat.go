@@ -10,6 +10,7 @@ import (
 	"github.com/branchyard/branchyard/internal/base/goruntime"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 	"github.com/branchyard/branchyard/internal/cluster/node"
+	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -114,6 +115,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	if err := l.node.DiskError(); errors.Is(err, node.ErrDiskHangs) {
 		beat.Problem = err.Error()
 	}
+	beat.Node.Joined, beat.Node.Generation = settings.Joined, l.node.Generation
 	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()
 	l.registration.Claim(beat)
@@ -124,9 +126,10 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	defer cancel()
 	response, err := l.Call(ctx, &pb.Request{Call: &pb.Request_Heartbeat{Heartbeat: beat}})
 	if err != nil {
-		l.node.SetHealth(node.Health{Note: join("cannot reach a leading sequencer", beat.Note), Stall: beat.Problem})
+		l.node.SetHealth(node.Health{Note: join(l.whyUnheard(err), beat.Note), Stall: beat.Problem})
 		return false
 	}
+	l.refusal.Store(nil)
 	switch l.registration.Note(beat, response); {
 	case response.Status == pb.Response_FENCED && beat.First:
 		l.Poke()
@@ -144,6 +147,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	l.heard.Store(&Heard{response.Index, beat.Node.Incarnation})
 	l.noteTold(beat, response)
 	if response.Config.GetEpoch() > beat.ConfigEpoch {
+		l.node.SetTrust(response.Config.Trust)
 		close(l.view.Swap(&view{response.Config, make(chan struct{})}).replaced)
 	}
 	l.tryOwnGateway()
@@ -211,3 +215,16 @@ func (l *Link) Heard() Heard { return *cmp.Or(l.heard.Load(), &Heard{}) }
 
 // Leased returns a context that ends when the current incarnation is given up for lost. It does not wait for that one to register.
 func (l *Link) Leased() context.Context { return l.currentLease().ctx }
+
+// whyUnheard words the failure of a heartbeat. If the cluster refuses this node, that is also logged.
+func (l *Link) whyUnheard(err error) string {
+	refusal := l.refusal.Load()
+	if remote, refused := errors.AsType[rpc.RemoteError](err); refused {
+		refusal = &remote
+	}
+	if refusal == nil {
+		return "cannot reach a leading sequencer"
+	}
+	l.logRefusal.Do(func() { l.node.Log.Error("the cluster refuses this node", "error", *refusal) })
+	return refusal.Error()
+}

@@ -47,6 +47,9 @@ type Link struct {
 
 	waiting  atomic.Int32 // calls under way
 	answered atomic.Bool  // some call was, since watch last looked
+	// refusal is the last error that a peer gave to a search for the leader.
+	refusal    atomic.Pointer[rpc.RemoteError]
+	logRefusal sync.Once
 
 	registration Registration // only heartbeats use it
 

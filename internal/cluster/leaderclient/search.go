@@ -3,6 +3,7 @@ package leaderclient
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -67,7 +68,9 @@ func (l *Link) find() *route {
 		}
 		way.method().Go(way.Client, getHead, func(response *pb.Response, err error) {
 			asked.Delete(way)
-			switch {
+			switch refusal, refused := errors.AsType[rpc.RemoteError](err); {
+			case refused:
+				l.refusal.Store(&refusal)
 			case err != nil:
 			case response.Status != pb.Response_NOT_LEADER:
 				select {

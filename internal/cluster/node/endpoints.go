@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/subtle"
 	"encoding/json"
 	"net/http"
 	"net/http/pprof"
@@ -10,8 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
 // Health is what /healthz answers, with status 200 if the node serves and is not stalled, and otherwise 503.
@@ -40,11 +37,6 @@ func (n *Node) stalledGauge() prometheus.Collector {
 		}
 		return 1
 	})
-}
-
-// IsAdmin reports whether token is the operator's.
-func (n *Node) IsAdmin(token string) bool {
-	return subtle.ConstantTimeCompare(pki.HashToken(token), n.Settings.AdminTokenHash) == 1
 }
 
 func (n *Node) mountEndpoints() {

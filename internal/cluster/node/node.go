@@ -38,7 +38,9 @@ type Node struct {
 	Dir string
 	// Incarnation is random, and tells this process from earlier ones of the same name.
 	Incarnation uint64
-	Settings    identity.Settings
+	// Generation is that of its certificate.
+	Generation uint32
+	Settings   identity.Settings
 	// Stopping is set once the process has been told to stop.
 	Stopping atomic.Bool
 
@@ -47,6 +49,9 @@ type Node struct {
 	HTTP    *http.ServeMux
 	Metrics *prometheus.Registry
 	Log     *slog.Logger
+
+	trust        *trust
+	trustChanged chan struct{}
 
 	tls       *tls.Config
 	lock      *os.File
@@ -74,9 +79,12 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 		lock.Close()
 		return nil, err
 	}
+	trusted := &trust{}
+	trusted.load(dir)
 	n := &Node{
+		Generation: settings.Credentials.Generation(), trust: trusted, trustChanged: make(chan struct{}, 1),
 		Name: settings.Name, Role: settings.Role, Dir: dir, Incarnation: NewIncarnation(), Settings: settings,
-		Server: rpc.NewServer(config), Peers: rpc.NewPool(config, settings.Routes),
+		Server: rpc.NewServer(config), Peers: rpc.NewPool(trusted.forDialling(config), settings.Routes),
 		HTTP: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Log: log.With("node", settings.Name), tls: config, lock: lock,
 	}
 	n.closing, n.close = context.WithCancel(context.Background())
@@ -84,6 +92,8 @@ func Open(settings identity.Settings, dir string, log *slog.Logger) (*Node, erro
 	n.SetHealth(Health{Note: "starting"})
 	n.Metrics.MustRegister(n.stalledGauge())
 	n.mountEndpoints()
+	n.Server.SetDistrust(trusted.refusal)
+	go n.keepTrust()
 	return n, nil
 }
 

@@ -7,12 +7,15 @@ import (
 	"crypto/x509"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
 // A token is "by1.<cluster>.<secret>". The middle part is a fingerprint of the cluster's authority, so
 // that a client needs nothing else to know that it is talking to the right cluster before it sends the secret.
+// Once certificates have been rotated, the secret starts with the oldest generation that a gateway's may have, and a dash.
 const tokenPrefix = "by1"
 
 // Cluster returns the fingerprint that identifies the cluster of these credentials.
@@ -24,7 +27,13 @@ func fingerprint(authority string) string {
 }
 
 // NewToken makes a token for the cluster of these credentials. Store only its HashToken.
-func (c Credentials) NewToken() string { return tokenPrefix + "." + c.Cluster() + "." + rand.Text() }
+func (c Credentials) NewToken(oldestGeneration uint32) string {
+	secret := rand.Text()
+	if oldestGeneration > 0 {
+		secret = fmt.Sprint(oldestGeneration, "-", secret)
+	}
+	return tokenPrefix + "." + c.Cluster() + "." + secret
+}
 
 // ClusterOf returns the Cluster of the credentials that made a token.
 func ClusterOf(token string) string {
@@ -45,6 +54,10 @@ func ClientTLS(token string) (*tls.Config, error) {
 	if len(parts) != 3 || parts[0] != tokenPrefix {
 		return nil, errors.New(`this is not a Branchyard token: those start with "by1."`)
 	}
+	var oldest uint64
+	if number, _, found := strings.Cut(parts[2], "-"); found {
+		oldest, _ = strconv.ParseUint(number, 10, 32) // the cluster refuses a token that was mistyped
+	}
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // replaced by VerifyConnection, whose root is the pinned authority
@@ -55,6 +68,9 @@ func ClientTLS(token string) (*tls.Config, error) {
 			}
 			if !slices.Contains(leaf.Subject.OrganizationalUnit, "gateway") {
 				return errors.New("this node is not a gateway")
+			}
+			if uint64(generationOf(leaf)) < oldest {
+				return errors.New("this gateway's certificate was retired before the token was made")
 			}
 			roots := x509.NewCertPool()
 			roots.AddCert(authority)

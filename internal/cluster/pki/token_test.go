@@ -30,7 +30,7 @@ func TestATokenTrustsOnlyItsClustersGateways(t *testing.T) {
 		for _, der := range must(test.server.keyPair()).Certificate {
 			state.PeerCertificates = append(state.PeerCertificates, must(x509.ParseCertificate(der)))
 		}
-		if err := must(ClientTLS(ours.NewToken())).VerifyConnection(state); (err == nil) != test.trusted {
+		if err := must(ClientTLS(ours.NewToken(0))).VerifyConnection(state); (err == nil) != test.trusted {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

@@ -61,6 +61,13 @@ func (p *Pool) To(address string) *Client {
 	return client.(*Client)
 }
 
+// Drop forgets the client for an address that no node has any more, and fails its calls.
+func (p *Pool) Drop(address string) {
+	if client, found := p.clients.LoadAndDelete(address); found {
+		client.(*Client).Reset()
+	}
+}
+
 // dial returns a connection that lasts until ctx ends.
 func (p *Pool) dial(ctx context.Context, address string) (*tls.Conn, error) {
 	soon, cancel := context.WithTimeout(ctx, silentTicks*tick)

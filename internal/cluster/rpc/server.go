@@ -3,11 +3,13 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
@@ -23,7 +25,14 @@ const (
 type Server struct {
 	tls      *tls.Config
 	handlers map[uint16]handler
+	distrust atomic.Pointer[Distrust]
 }
+
+// A Distrust returns why a caller is refused, though its chain of certificates has been verified, or nil.
+type Distrust func(chain []*x509.Certificate) error
+
+// SetDistrust judges every later call, also on the connections that are open.
+func (s *Server) SetDistrust(distrust Distrust) { s.distrust.Store(&distrust) }
 
 type handler struct {
 	name  string
@@ -79,7 +88,16 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 	if conn.HandshakeContext(handshake) != nil {
 		return
 	}
-	roles := conn.ConnectionState().PeerCertificates[0].Subject.OrganizationalUnit
+	chain := conn.ConnectionState().PeerCertificates
+	roles := chain[0].Subject.OrganizationalUnit
+	var judge *Distrust
+	var verdict error
+	refusal := func() error {
+		if latest := s.distrust.Load(); latest != judge {
+			judge, verdict = latest, (*latest)(chain)
+		}
+		return verdict
+	}
 	c := &caller{out: newOutbox(), cancels: map[uint64]context.CancelFunc{}}
 	defer c.hangUp()
 	broken := make(chan struct{})
@@ -103,7 +121,7 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 		}
 		told = time.Now()
 		c.out.signal(kindPong, 1)
-		if method := s.handlers[h.method]; method.arriving != nil && method.allows(roles) {
+		if method := s.handlers[h.method]; method.arriving != nil && method.allows(roles) && refusal() == nil {
 			method.arriving()
 		}
 	}
@@ -122,6 +140,10 @@ func (s *Server) serveConn(ctx context.Context, raw net.Conn) {
 			}
 			if h.call != 0 { // calls that came together are answered together
 				c.out.expect(1, batching.Gap)
+			}
+			if err := refusal(); err != nil {
+				c.reply(h.call, nil, err)
+				return
 			}
 			s.dispatch(c, roles, h, payload)
 		}

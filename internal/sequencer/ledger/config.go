@@ -1,15 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
-
-// rememberedRemovals is how many removed nodes are kept from registering again.
-const rememberedRemovals = maxNodes
 
 type tenant struct {
 	*api.Tenant
@@ -36,6 +34,7 @@ func shallowCopy(c *pb.Config) *pb.Config {
 	return &pb.Config{
 		Epoch: c.Epoch, Nodes: c.Nodes, Shards: c.Shards, Tenants: c.Tenants,
 		Policy: c.Policy, PolicyVersion: c.PolicyVersion, KeepVersions: c.KeepVersions,
+		Trust: c.Trust, JoinKeys: c.JoinKeys,
 	}
 }
 
@@ -59,9 +58,14 @@ func (s *State) applyReconfigured(change *pb.Reconfigured) {
 	if change.SetNode != nil {
 		config.Nodes = withNamed(config.Nodes, change.SetNode)
 	}
-	if name := change.RemoveNode; name != "" {
+	if name := cmp.Or(change.RemoveNode, change.ForgetNode); name != "" {
 		config.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(node *pb.Node) bool { return node.Name == name })
-		s.removed = append(s.removed[max(0, len(s.removed)+1-rememberedRemovals):], name)
+	}
+	if change.RemoveNode != "" {
+		distrustNodes(config, change.RemoveNode)
+	}
+	if change.Trust != nil {
+		applyTrustChange(config, change.Trust)
 	}
 	if len(change.Shards) > 0 {
 		config.Shards = change.Shards

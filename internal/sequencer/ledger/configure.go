@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,6 +32,8 @@ func (l *Leader) configure(change *pb.Configure) *pb.Response {
 		err = l.drain(change.DrainNode)
 	case change.RemoveNode != "":
 		err = l.removeNode(change.RemoveNode)
+	case change.Trust != nil:
+		err = l.changeTrust(change.Trust)
 	case change.KeepVersions != nil && *change.KeepVersions != l.state.config.KeepVersions:
 		l.reconfigure(&pb.Reconfigured{KeepVersions: change.KeepVersions})
 	}
@@ -106,7 +109,7 @@ func (l *Leader) removeNode(name string) error {
 	if len(name) > limits.NameLength {
 		return fmt.Errorf("a node's name has at most %d bytes", limits.NameLength)
 	}
-	if slices.Contains(s.removed, name) {
+	if s.wasRemoved(name) {
 		return nil
 	}
 	for i, shard := range s.config.Shards {
@@ -117,8 +120,14 @@ func (l *Leader) removeNode(name string) error {
 	if runs := s.runs.on(name); len(runs) > 0 {
 		return fmt.Errorf("%s still executes run %s: drain it, and wait until its runs have ended", name, runs[0].Run)
 	}
-	l.reconfigure(&pb.Reconfigured{RemoveNode: name})
+	l.forget(&pb.Reconfigured{RemoveNode: name})
+	return nil
+}
+
+// forget logs a change that takes a node out of the configuration.
+func (l *Leader) forget(change *pb.Reconfigured) {
+	l.reconfigure(change)
+	name := cmp.Or(change.RemoveNode, change.ForgetNode)
 	delete(l.members, name)
 	l.health.monitor.Forget(name)
-	return nil
 }

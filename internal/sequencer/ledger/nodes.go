@@ -27,6 +27,9 @@ const (
 	// gatewaySilence is how long all gateways may be silent before workers, who speak through them, are excused.
 	gatewaySilence = 3 * time.Second
 
+	// forgetAfter is the silence after which a joined worker leaves the configuration. Its runs have started again by then.
+	forgetAfter = 3 * runLease
+
 	maxNodes = 4096
 	// runsPerWork is how many runs runTable.on passes over in the time of a key lookup.
 	runsPerWork = 128
@@ -47,13 +50,13 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		!slices.Contains([]string{roleSequencer, roleStore, roleGateway, roleWorker}, node.Role) {
 		return invalid(fmt.Errorf("a node needs a name and a role, not %q and %q", name, node.GetRole()))
 	}
-	if node.Role == roleStore && !slices.Contains(s.removed, node.Name) {
+	if node.Role == roleStore && !s.wasRemoved(node.Name) {
 		l.hearStore(beat)
 	}
 	known := s.nodes[node.Name]
 	fresh := known == nil || known.Incarnation != node.Incarnation
 	switch {
-	case known == nil && slices.Contains(s.removed, node.Name):
+	case known == nil && s.wasRemoved(node.Name):
 		return invalid(fmt.Errorf("%s was removed from the cluster: stop it, and use `branchyard node add` for a new node", node.Name))
 	case fresh && (!beat.First || known != nil && beat.Replaces != known.Incarnation):
 		return &pb.Response{Status: pb.Response_FENCED, Incarnation: known.GetIncarnation()}
@@ -118,6 +121,7 @@ func (l *Leader) configFor(role string) *pb.Config {
 	}
 	if l.shortConfig.GetEpoch() != config.Epoch {
 		l.shortConfig = shallowCopy(config)
+		l.shortConfig.JoinKeys = nil
 		l.shortConfig.Nodes = slices.DeleteFunc(slices.Clone(config.Nodes), func(n *pb.Node) bool {
 			if n.Role == roleWorker && !n.Lost {
 				l.shortConfig.OmittedWorkers++
@@ -149,6 +153,9 @@ func (l *Leader) expireLeases() {
 			m.heard = l.clock
 		case node.Role == roleStore || node.Role == roleSequencer:
 			lease = otherLease
+		}
+		if node.Lost && node.Joined && l.clock-m.heard > forgetAfter {
+			l.forget(&pb.Reconfigured{ForgetNode: node.Name})
 		}
 		if node.Lost || l.clock-m.heard <= lease {
 			continue

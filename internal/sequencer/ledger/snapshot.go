@@ -41,7 +41,7 @@ type runSnapshot struct {
 func (s *State) Snapshot() io.WriterTo {
 	header := &pb.LedgerSnapshot{
 		Index: s.index, DataIndex: s.dataIndex, Head: s.head, NextSerial: s.runs.nextSerial,
-		Marks: s.marks, Config: s.config, Removed: s.removed, Fenced: s.fenced,
+		Marks: s.marks, Config: s.config, Removed: s.config.Trust.GetRemoved(), Fenced: s.fenced,
 	}
 	for _, settings := range s.config.Tenants {
 		t := s.tenants[settings.Name]
@@ -123,9 +123,12 @@ func Restore(r io.Reader) (*State, error) {
 	}
 	header := &pb.LedgerSnapshot{Config: &pb.Config{}, Marks: &pb.Marks{}}
 	d.message(header)
+	if header.Config.Trust == nil && len(header.Removed) > 0 {
+		distrustNodes(header.Config, header.Removed...)
+	}
 	s := newState(header.Config)
 	s.index, s.dataIndex, s.head, s.newest = header.Index, header.DataIndex, header.Head, &pb.Commit{Hash: header.Hash}
-	s.removed, s.fenced = header.Removed, header.Fenced
+	s.fenced = header.Fenced
 	s.applyMarks(header.Marks)
 	for _, totals := range header.Totals {
 		if t := s.tenants[totals.Tenant]; t != nil {

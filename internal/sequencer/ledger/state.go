@@ -36,7 +36,6 @@ type State struct {
 	tenants map[string]*tenant
 	nodes   map[string]*pb.Node
 	leases  map[uint64]bool // of those, by leaseOf
-	removed []string        // names, which are never used again
 	fenced  []*pb.Fenced    // oldest first
 
 	// Of the batch being applied.

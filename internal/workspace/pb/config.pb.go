@@ -39,8 +39,11 @@ type Config struct {
 	KeepVersions uint64 `protobuf:"varint,7,opt,name=keep_versions,json=keepVersions,proto3" json:"keep_versions,omitempty"`
 	// How many live workers were left out of nodes. It is never stored.
 	OmittedWorkers uint32 `protobuf:"varint,8,opt,name=omitted_workers,json=omittedWorkers,proto3" json:"omitted_workers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Trust          *Trust `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
+	// Only gateways are told about these.
+	JoinKeys      []*api.JoinKey `protobuf:"bytes,31,rep,name=join_keys,json=joinKeys,proto3" json:"join_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Config) Reset() {
@@ -129,6 +132,92 @@ func (x *Config) GetOmittedWorkers() uint32 {
 	return 0
 }
 
+func (x *Config) GetTrust() *Trust {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
+func (x *Config) GetJoinKeys() []*api.JoinKey {
+	if x != nil {
+		return x.JoinKeys
+	}
+	return nil
+}
+
+// Trust narrows what the cluster's authority has signed. Each node keeps the newest that it has heard on its disk.
+type Trust struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the configuration that last changed it.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The names of removed nodes, which are never used again.
+	Removed          []string `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	OldestGeneration uint32   `protobuf:"varint,3,opt,name=oldest_generation,json=oldestGeneration,proto3" json:"oldest_generation,omitempty"`
+	// If there are any, they take the place of the hash in a node's file.
+	OperatorTokenHashes [][]byte `protobuf:"bytes,4,rep,name=operator_token_hashes,json=operatorTokenHashes,proto3" json:"operator_token_hashes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *Trust) Reset() {
+	*x = Trust{}
+	mi := &file_branchyard_cluster_config_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trust) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trust) ProtoMessage() {}
+
+func (x *Trust) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_cluster_config_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trust.ProtoReflect.Descriptor instead.
+func (*Trust) Descriptor() ([]byte, []int) {
+	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Trust) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Trust) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *Trust) GetOldestGeneration() uint32 {
+	if x != nil {
+		return x.OldestGeneration
+	}
+	return 0
+}
+
+func (x *Trust) GetOperatorTokenHashes() [][]byte {
+	if x != nil {
+		return x.OperatorTokenHashes
+	}
+	return nil
+}
+
 // Node is one process.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,14 +243,18 @@ type Node struct {
 	// Why it makes no progress, or why it is still excluded. The leader sets this and the next.
 	Stall string `protobuf:"bytes,21,opt,name=stall,proto3" json:"stall,omitempty"`
 	// It gets no new work, since it has stalled and others of its role have not.
-	Excluded      bool `protobuf:"varint,22,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded bool `protobuf:"varint,22,opt,name=excluded,proto3" json:"excluded,omitempty"`
+	// A worker that joined with a token. The cluster forgets it once it has gone.
+	Joined bool `protobuf:"varint,30,opt,name=joined,proto3" json:"joined,omitempty"`
+	// Of its certificate.
+	Generation    uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_branchyard_cluster_config_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_config_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +266,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_config_proto_msgTypes[1]
+	mi := &file_branchyard_cluster_config_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +279,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{1}
+	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Node) GetName() string {
@@ -280,6 +373,20 @@ func (x *Node) GetExcluded() bool {
 	return false
 }
 
+func (x *Node) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
+func (x *Node) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,7 +402,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_branchyard_cluster_config_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_config_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -307,7 +414,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_cluster_config_proto_msgTypes[2]
+	mi := &file_branchyard_cluster_config_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -320,7 +427,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{2}
+	return file_branchyard_cluster_config_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Shard) GetReplicas() []string {
@@ -348,7 +455,7 @@ var File_branchyard_cluster_config_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\n" +
-	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x1abranchyard/v1/tenant.proto\"\xbf\x02\n" +
+	"\x1fbranchyard/cluster/config.proto\x12\x12branchyard.cluster\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xa5\x03\n" +
 	"\x06Config\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12.\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x18.branchyard.cluster.NodeR\x05nodes\x121\n" +
@@ -357,7 +464,14 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x06policy\x18\x05 \x01(\tR\x06policy\x12%\n" +
 	"\x0epolicy_version\x18\x06 \x01(\x04R\rpolicyVersion\x12#\n" +
 	"\rkeep_versions\x18\a \x01(\x04R\fkeepVersions\x12'\n" +
-	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\"\xcd\x02\n" +
+	"\x0fomitted_workers\x18\b \x01(\rR\x0eomittedWorkers\x12/\n" +
+	"\x05trust\x18\x1e \x01(\v2\x19.branchyard.cluster.TrustR\x05trust\x123\n" +
+	"\tjoin_keys\x18\x1f \x03(\v2\x16.branchyard.v1.JoinKeyR\bjoinKeys\"\x9e\x01\n" +
+	"\x05Trust\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
+	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
+	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
+	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\x85\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -371,7 +485,11 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\tschedules\x18P \x01(\bR\tschedules\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x14\n" +
 	"\x05stall\x18\x15 \x01(\tR\x05stall\x12\x1a\n" +
-	"\bexcluded\x18\x16 \x01(\bR\bexcluded\"W\n" +
+	"\bexcluded\x18\x16 \x01(\bR\bexcluded\x12\x16\n" +
+	"\x06joined\x18\x1e \x01(\bR\x06joined\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x1f \x01(\rR\n" +
+	"generation\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +
@@ -389,22 +507,26 @@ func file_branchyard_cluster_config_proto_rawDescGZIP() []byte {
 	return file_branchyard_cluster_config_proto_rawDescData
 }
 
-var file_branchyard_cluster_config_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_branchyard_cluster_config_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_branchyard_cluster_config_proto_goTypes = []any{
-	(*Config)(nil),     // 0: branchyard.cluster.Config
-	(*Node)(nil),       // 1: branchyard.cluster.Node
-	(*Shard)(nil),      // 2: branchyard.cluster.Shard
-	(*api.Tenant)(nil), // 3: branchyard.v1.Tenant
+	(*Config)(nil),      // 0: branchyard.cluster.Config
+	(*Trust)(nil),       // 1: branchyard.cluster.Trust
+	(*Node)(nil),        // 2: branchyard.cluster.Node
+	(*Shard)(nil),       // 3: branchyard.cluster.Shard
+	(*api.Tenant)(nil),  // 4: branchyard.v1.Tenant
+	(*api.JoinKey)(nil), // 5: branchyard.v1.JoinKey
 }
 var file_branchyard_cluster_config_proto_depIdxs = []int32{
-	1, // 0: branchyard.cluster.Config.nodes:type_name -> branchyard.cluster.Node
-	2, // 1: branchyard.cluster.Config.shards:type_name -> branchyard.cluster.Shard
-	3, // 2: branchyard.cluster.Config.tenants:type_name -> branchyard.v1.Tenant
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: branchyard.cluster.Config.nodes:type_name -> branchyard.cluster.Node
+	3, // 1: branchyard.cluster.Config.shards:type_name -> branchyard.cluster.Shard
+	4, // 2: branchyard.cluster.Config.tenants:type_name -> branchyard.v1.Tenant
+	1, // 3: branchyard.cluster.Config.trust:type_name -> branchyard.cluster.Trust
+	5, // 4: branchyard.cluster.Config.join_keys:type_name -> branchyard.v1.JoinKey
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_config_proto_init() }
@@ -418,7 +540,7 @@ func file_branchyard_cluster_config_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_cluster_config_proto_rawDesc), len(file_branchyard_cluster_config_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

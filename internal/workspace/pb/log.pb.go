@@ -1057,9 +1057,12 @@ type Reconfigured struct {
 	SetNode    *Node                  `protobuf:"bytes,1,opt,name=set_node,json=setNode,proto3" json:"set_node,omitempty"`
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// The whole shard map, if it changes.
-	Shards        []*Shard    `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
-	SetTenant     *api.Tenant `protobuf:"bytes,4,opt,name=set_tenant,json=setTenant,proto3" json:"set_tenant,omitempty"`
-	KeepVersions  *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	Shards       []*Shard         `protobuf:"bytes,3,rep,name=shards,proto3" json:"shards,omitempty"`
+	SetTenant    *api.Tenant      `protobuf:"bytes,4,opt,name=set_tenant,json=setTenant,proto3" json:"set_tenant,omitempty"`
+	KeepVersions *uint64          `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	Trust        *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
+	// As remove_node, but the node may register again.
+	ForgetNode    string `protobuf:"bytes,31,opt,name=forget_node,json=forgetNode,proto3" json:"forget_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1127,6 +1130,20 @@ func (x *Reconfigured) GetKeepVersions() uint64 {
 		return *x.KeepVersions
 	}
 	return 0
+}
+
+func (x *Reconfigured) GetTrust() *api.TrustChange {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
+func (x *Reconfigured) GetForgetNode() string {
+	if x != nil {
+		return x.ForgetNode
+	}
+	return ""
 }
 
 // Fenced says that a call with a Fence was decided. It has hashes of the fence's texts.
@@ -1203,7 +1220,7 @@ type LedgerSnapshot struct {
 	Marks      *Marks                         `protobuf:"bytes,6,opt,name=marks,proto3" json:"marks,omitempty"`
 	Config     *Config                        `protobuf:"bytes,7,opt,name=config,proto3" json:"config,omitempty"`
 	Totals     []*LedgerSnapshot_TenantTotals `protobuf:"bytes,8,rep,name=totals,proto3" json:"totals,omitempty"`
-	// The names of the nodes that were last removed.
+	// The names of removed nodes. Release 0.3 has them only here, and not in the configuration.
 	Removed       []string  `protobuf:"bytes,10,rep,name=removed,proto3" json:"removed,omitempty"`
 	Fenced        []*Fenced `protobuf:"bytes,30,rep,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1664,7 +1681,7 @@ var File_branchyard_cluster_log_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\n" +
-	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\x99\x01\n" +
+	"\x1cbranchyard/cluster/log.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\x99\x01\n" +
 	"\x05Batch\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.branchyard.cluster.RecordR\arecords\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\x04R\x04head\x12,\n" +
@@ -1745,7 +1762,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"oldest_pin\x18Z \x01(\x04R\toldestPin\"2\n" +
 	"\bKeptFork\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x12\n" +
-	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\x89\x02\n" +
+	"\x04fork\x18\x02 \x01(\x04R\x04fork\"\xdc\x02\n" +
 	"\fReconfigured\x123\n" +
 	"\bset_node\x18\x01 \x01(\v2\x18.branchyard.cluster.NodeR\asetNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
@@ -1753,7 +1770,10 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06shards\x18\x03 \x03(\v2\x19.branchyard.cluster.ShardR\x06shards\x124\n" +
 	"\n" +
 	"set_tenant\x18\x04 \x01(\v2\x15.branchyard.v1.TenantR\tsetTenant\x12(\n" +
-	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01B\x10\n" +
+	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
+	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12\x1f\n" +
+	"\vforget_node\x18\x1f \x01(\tR\n" +
+	"forgetNodeB\x10\n" +
 	"\x0e_keep_versions\"H\n" +
 	"\x06Fenced\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\x06R\asubject\x12\x0e\n" +
@@ -1843,7 +1863,8 @@ var file_branchyard_cluster_log_proto_goTypes = []any{
 	(*Node)(nil),                        // 21: branchyard.cluster.Node
 	(*Shard)(nil),                       // 22: branchyard.cluster.Shard
 	(*api.Tenant)(nil),                  // 23: branchyard.v1.Tenant
-	(*Config)(nil),                      // 24: branchyard.cluster.Config
+	(*api.TrustChange)(nil),             // 24: branchyard.v1.TrustChange
+	(*Config)(nil),                      // 25: branchyard.cluster.Config
 }
 var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	1,  // 0: branchyard.cluster.Batch.records:type_name -> branchyard.cluster.Record
@@ -1865,22 +1886,23 @@ var file_branchyard_cluster_log_proto_depIdxs = []int32{
 	21, // 16: branchyard.cluster.Reconfigured.set_node:type_name -> branchyard.cluster.Node
 	22, // 17: branchyard.cluster.Reconfigured.shards:type_name -> branchyard.cluster.Shard
 	23, // 18: branchyard.cluster.Reconfigured.set_tenant:type_name -> branchyard.v1.Tenant
-	9,  // 19: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
-	24, // 20: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
-	16, // 21: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
-	12, // 22: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
-	2,  // 23: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
-	6,  // 24: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
-	20, // 25: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
-	7,  // 26: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
-	8,  // 27: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
-	15, // 28: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
-	17, // 29: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 19: branchyard.cluster.Reconfigured.trust:type_name -> branchyard.v1.TrustChange
+	9,  // 20: branchyard.cluster.LedgerSnapshot.marks:type_name -> branchyard.cluster.Marks
+	25, // 21: branchyard.cluster.LedgerSnapshot.config:type_name -> branchyard.cluster.Config
+	16, // 22: branchyard.cluster.LedgerSnapshot.totals:type_name -> branchyard.cluster.LedgerSnapshot.TenantTotals
+	12, // 23: branchyard.cluster.LedgerSnapshot.fenced:type_name -> branchyard.cluster.Fenced
+	2,  // 24: branchyard.cluster.RunSnapshot.accepted:type_name -> branchyard.cluster.Accepted
+	6,  // 25: branchyard.cluster.RunSnapshot.began:type_name -> branchyard.cluster.Began
+	20, // 26: branchyard.cluster.RunSnapshot.conflicts:type_name -> branchyard.v1.Conflict
+	7,  // 27: branchyard.cluster.RunSnapshot.held:type_name -> branchyard.cluster.Held
+	8,  // 28: branchyard.cluster.RunSnapshot.breached:type_name -> branchyard.cluster.Breached
+	15, // 29: branchyard.cluster.RunSnapshot.chunks:type_name -> branchyard.cluster.ChunkSummary
+	17, // 30: branchyard.cluster.LedgerSnapshot.TenantTotals.charges:type_name -> branchyard.cluster.LedgerSnapshot.Charge
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_log_proto_init() }

@@ -2756,7 +2756,8 @@ type Configure struct {
 	RemoveNode     string      `protobuf:"bytes,4,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	KeepVersions   *uint64     `protobuf:"varint,5,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
 	// For a new tenant: the version as of which its shadowed_for is complete.
-	MailboxesScanned *uint64 `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
+	MailboxesScanned *uint64          `protobuf:"varint,6,opt,name=mailboxes_scanned,json=mailboxesScanned,proto3,oneof" json:"mailboxes_scanned,omitempty"`
+	Trust            *api.TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2833,11 +2834,18 @@ func (x *Configure) GetMailboxesScanned() uint64 {
 	return 0
 }
 
+func (x *Configure) GetTrust() *api.TrustChange {
+	if x != nil {
+		return x.Trust
+	}
+	return nil
+}
+
 var File_branchyard_cluster_sequencer_proto protoreflect.FileDescriptor
 
 const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\"\xa0\b\n" +
+	"\"branchyard/cluster/sequencer.proto\x12\x12branchyard.cluster\x1a\x1fbranchyard/cluster/commit.proto\x1a\x1fbranchyard/cluster/config.proto\x1a%branchyard/cluster/invalidation.proto\x1a\x1fbranchyard/cluster/search.proto\x1a\x1ebranchyard/cluster/store.proto\x1a\x17branchyard/v1/run.proto\x1a\x1abranchyard/v1/tenant.proto\x1a\x19branchyard/v1/trust.proto\"\xa0\b\n" +
 	"\aRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x125\n" +
 	"\aattempt\x18\x02 \x01(\v2\x1b.branchyard.cluster.AttemptR\aattempt\x12/\n" +
@@ -3076,7 +3084,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\freservations\x18\x02 \x01(\bR\freservations\x12\x12\n" +
 	"\x04runs\x18\x03 \x01(\rR\x04runs\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\tR\x06tenant\x12\x19\n" +
-	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xc5\x02\n" +
+	"\buse_only\x18\x05 \x01(\bR\auseOnly\"\xf7\x02\n" +
 	"\tConfigure\x12>\n" +
 	"\x0fprevious_tenant\x18\x01 \x01(\v2\x15.branchyard.v1.TenantR\x0epreviousTenant\x124\n" +
 	"\n" +
@@ -3086,7 +3094,8 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\vremove_node\x18\x04 \x01(\tR\n" +
 	"removeNode\x12(\n" +
 	"\rkeep_versions\x18\x05 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
-	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01B\x10\n" +
+	"\x11mailboxes_scanned\x18\x06 \x01(\x04H\x01R\x10mailboxesScanned\x88\x01\x01\x120\n" +
+	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trustB\x10\n" +
 	"\x0e_keep_versionsB\x14\n" +
 	"\x12_mailboxes_scannedB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
@@ -3148,6 +3157,7 @@ var file_branchyard_cluster_sequencer_proto_goTypes = []any{
 	(*Mutation)(nil),        // 40: branchyard.cluster.Mutation
 	(*Node)(nil),            // 41: branchyard.cluster.Node
 	(*api.Tenant)(nil),      // 42: branchyard.v1.Tenant
+	(*api.TrustChange)(nil), // 43: branchyard.v1.TrustChange
 }
 var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	2,  // 0: branchyard.cluster.Request.attempt:type_name -> branchyard.cluster.Attempt
@@ -3202,11 +3212,12 @@ var file_branchyard_cluster_sequencer_proto_depIdxs = []int32{
 	19, // 49: branchyard.cluster.Heartbeat.demands:type_name -> branchyard.cluster.Demand
 	42, // 50: branchyard.cluster.Configure.previous_tenant:type_name -> branchyard.v1.Tenant
 	42, // 51: branchyard.cluster.Configure.set_tenant:type_name -> branchyard.v1.Tenant
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	43, // 52: branchyard.cluster.Configure.trust:type_name -> branchyard.v1.TrustChange
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_cluster_sequencer_proto_init() }

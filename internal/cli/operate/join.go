@@ -1,0 +1,192 @@
+package operate
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli"
+	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/local"
+)
+
+func newNodeToken() *cobra.Command {
+	return &cobra.Command{
+		Use:   "token",
+		Short: "Print a new token with which any number of workers can join",
+		Long: `Print a new token for "serve --join". The cluster keeps only its hash. A worker can read the whole workspace
+and every tenant's secrets, so guard the token as you would a node's file.`,
+		Example: "  branchyard node token",
+		Args:    cobra.NoArgs,
+		RunE: cli.Connected(func(c cli.Call) error {
+			cluster, err := openFolder()
+			if err != nil {
+				return err
+			}
+			authority, err := cluster.Authority()
+			if err != nil {
+				return err
+			}
+			token := authority.NewToken(cluster.OldestGeneration)
+			key, err := authority.NewJoinKey(token, cluster.Generation)
+			if err != nil {
+				return err
+			}
+			if err := changeTrust(c.Context(), c.Cluster, &api.TrustChange{AddJoinKey: key}); err != nil {
+				return err
+			}
+			return cli.Report(c.Command, map[string]any{"token": token}, func(out io.Writer) { cli.Row(out, token) })
+		}),
+	}
+}
+
+func newNodeRevoke() *cobra.Command {
+	return &cobra.Command{
+		Use:     "revoke [TOKEN]",
+		Short:   "Revoke one join token, or all of them; workers that have joined stay",
+		Example: "  branchyard node revoke",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: cli.Connected(func(c cli.Call) error {
+			change := &api.TrustChange{RevokeJoinToken: []byte{}}
+			for _, token := range c.Operands {
+				change.RevokeJoinToken = pki.HashToken(strings.TrimSpace(token))
+			}
+			return changeTrust(c.Context(), c.Cluster, change)
+		}),
+	}
+}
+
+func changeTrust(ctx context.Context, cluster *client.Client, change *api.TrustChange) error {
+	return cluster.Configure(ctx, &api.ConfigureRequest{Trust: change})
+}
+
+// joining is what `serve --join` is told.
+type joining struct {
+	gateways          []string
+	token, host, zone string
+	port              uint16
+}
+
+func (j *joining) bind(flags *pflag.FlagSet) {
+	flags.StringSliceVar(&j.gateways, "join", nil, "serve as a worker of the cluster that has these gateways, with no file")
+	flags.StringVar(&j.token, "token", "", "with --join: a token from `node token` (default: BRANCHYARD_JOIN_TOKEN)")
+	flags.StringVar(&j.host, "host", "", "with --join: where gateways reach this machine (default: its address toward them)")
+	flags.Uint16Var(&j.port, "port", 0, "with --join: the port for other nodes; HTTP takes the next (default: free ones)")
+	flags.StringVar(&j.zone, "zone", "", "with --join: this machine's zone")
+}
+
+// join returns a worker's settings and its data folder. If none is given, it takes one that no process is using.
+func (j *joining) join(ctx context.Context, dir string) (settings identity.Settings, _ string, err error) {
+	token := strings.TrimSpace(j.token)
+	if token == "" {
+		token = strings.TrimSpace(os.Getenv("BRANCHYARD_JOIN_TOKEN"))
+	}
+	if token == "" {
+		return settings, "", cli.UsageError("--join needs --token: make one with `branchyard node token`")
+	}
+	cluster, err := client.New(client.Options{Addresses: j.gateways, Token: token})
+	if err != nil {
+		return settings, "", err
+	}
+	defer cluster.Close()
+	if dir == "" {
+		if dir, err = spareFolder(pki.ClusterOf(token)); err != nil {
+			return settings, "", err
+		}
+	}
+	key, err := keyIn(dir)
+	if err != nil {
+		return settings, "", err
+	}
+	request := &api.JoinRequest{}
+	if request.PublicKey, err = pki.PublicKey(key); err != nil {
+		return settings, "", fmt.Errorf("empty %s to join as a new worker: %w", dir, err)
+	}
+	joined, err := cluster.Join(ctx, request)
+	if err != nil {
+		return settings, "", err
+	}
+	if err := json.Unmarshal(joined.Settings, &settings); err != nil {
+		return settings, "", err
+	}
+	if j.zone != "" {
+		if err := identity.CheckZoneName(j.zone); err != nil {
+			return settings, "", err
+		}
+	}
+	settings.Credentials.Key, settings.Joined, settings.Zone = key, true, j.zone
+	return settings, dir, j.chooseAddresses(&settings)
+}
+
+// claimed holds the lock on a spare folder for the life of the process, from before its node opens it.
+var claimed *os.File
+
+func spareFolder(cluster string) (string, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", cli.UsageError("give --data: %v", err)
+	}
+	for number := 1; ; number++ {
+		dir := filepath.Join(cache, "branchyard", "cluster-"+cluster, strconv.Itoa(number))
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return "", err
+		}
+		if claimed, err = identity.Lock(dir); !errors.Is(err, identity.ErrLocked) {
+			return dir, err
+		}
+	}
+}
+
+// keyIn returns the key that a folder's worker has had, and so its name, or makes one.
+func keyIn(dir string) (string, error) {
+	path := filepath.Join(dir, "KEY")
+	stored, err := os.ReadFile(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return string(stored), err
+	}
+	key, err := pki.NewKey()
+	if err != nil {
+		return "", err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return "", err
+	}
+	return key, renameio.WriteFile(path, []byte(key), 0o600)
+}
+
+func (j *joining) chooseAddresses(settings *identity.Settings) (err error) {
+	host := j.host
+	if host == "" {
+		route, err := net.Dial("udp", settings.Sequencers[0].Address) // which sends nothing
+		if err != nil {
+			return fmt.Errorf("give --host, since no route leads to the cluster: %w", err)
+		}
+		defer route.Close()
+		host, _, _ = net.SplitHostPort(route.LocalAddr().String())
+	}
+	if j.port > 0 {
+		settings.Address = net.JoinHostPort(host, strconv.Itoa(int(j.port)))
+		settings.HTTPAddress = net.JoinHostPort(host, strconv.Itoa(int(j.port)+1))
+		return nil
+	}
+	if settings.Address, err = local.FreeAddress(host, nil); err != nil {
+		return err
+	}
+	settings.HTTPAddress, err = local.FreeAddress(host, []identity.Member{settings.Member})
+	return err
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/branchyard/branchyard/internal/cluster/pki"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// trustName is the file that keeps a node's trust while it reaches no leader: a SHA-256, then the message.
+const trustName = "TRUST"
+
+// trust is the newest pb.Trust that a node has heard.
+type trust struct{ current atomic.Pointer[pb.Trust] }
+
+// load passes over a file that is missing or damaged, since the first heartbeat brings the trust again.
+func (t *trust) load(dir string) {
+	file, _ := os.ReadFile(filepath.Join(dir, trustName))
+	sum, message := file[:min(len(file), sha256.Size)], file[min(len(file), sha256.Size):]
+	stored, want := &pb.Trust{}, sha256.Sum256(message)
+	if bytes.Equal(sum, want[:]) && stored.UnmarshalVT(message) == nil {
+		t.current.Store(stored)
+	}
+}
+
+func (t *trust) refusal(chain []*x509.Certificate) error {
+	current := t.current.Load()
+	switch name, generation := pki.Peer(chain); {
+	case slices.Contains(current.GetRemoved(), name):
+		return fmt.Errorf("%s was removed from the cluster: stop it, and add a new node", name)
+	case generation < current.GetOldestGeneration():
+		return fmt.Errorf("the certificate of %s has been retired: start it with its new file, or a new join token", name)
+	}
+	return nil
+}
+
+// forDialling returns a configuration that also refuses a server which is no longer trusted.
+// A caller's handshake succeeds, so that each of its calls can be told why it is refused.
+func (t *trust) forDialling(config *tls.Config) *tls.Config {
+	dialling := config.Clone()
+	dialling.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := config.VerifyConnection(state); err != nil {
+			return err
+		}
+		return t.refusal(state.PeerCertificates)
+	}
+	return dialling
+}
+
+// SetTrust takes the trust of a configuration, unless the node has a newer one. One goroutine calls it.
+func (n *Node) SetTrust(next *pb.Trust) {
+	if next.GetRevision() <= n.trust.current.Load().GetRevision() {
+		return
+	}
+	n.trust.current.Store(next)
+	n.Server.SetDistrust(n.trust.refusal)
+	select {
+	case n.trustChanged <- struct{}{}:
+	default:
+	}
+}
+
+// keepTrust writes the trust whenever it changes, apart from the heartbeats, which a slow disk must not delay.
+func (n *Node) keepTrust() {
+	for {
+		select {
+		case <-n.trustChanged:
+		case <-n.closing.Done():
+			return
+		}
+		message, _ := n.trust.current.Load().MarshalVT() // it has no field that can fail
+		sum := sha256.Sum256(message)
+		if err := renameio.WriteFile(filepath.Join(n.Dir, trustName), append(sum[:], message...), 0o600); err != nil {
+			n.Log.Warn("keeping the list of revoked credentials", "error", err)
+		}
+	}
+}
+
+// IsAdmin reports whether token is the operator's.
+func (n *Node) IsAdmin(token string) bool {
+	hashes, given := n.trust.current.Load().GetOperatorTokenHashes(), pki.HashToken(token)
+	if len(hashes) == 0 {
+		hashes = [][]byte{n.Settings.AdminTokenHash}
+	}
+	return slices.ContainsFunc(hashes, func(hash []byte) bool { return subtle.ConstantTimeCompare(hash, given) == 1 })
+}
