@@ -80,6 +80,8 @@ type joining struct {
 	gateways          []string
 	token, host, zone string
 	port              uint16
+	// lock claims a spare folder. It must stay open while the node runs: closing it would drop the node's own lock too.
+	lock *os.File
 }
 
 func (j *joining) bind(flags *pflag.FlagSet) {
@@ -105,7 +107,7 @@ func (j *joining) join(ctx context.Context, dir string) (settings identity.Setti
 	}
 	defer cluster.Close()
 	if dir == "" {
-		if dir, err = spareFolder(pki.ClusterOf(token)); err != nil {
+		if dir, err = j.spareFolder(pki.ClusterOf(token)); err != nil {
 			return settings, "", err
 		}
 	}
@@ -133,10 +135,7 @@ func (j *joining) join(ctx context.Context, dir string) (settings identity.Setti
 	return settings, dir, j.chooseAddresses(&settings)
 }
 
-// claimed holds the lock on a spare folder for the life of the process, from before its node opens it.
-var claimed *os.File
-
-func spareFolder(cluster string) (string, error) {
+func (j *joining) spareFolder(cluster string) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", cli.UsageError("give --data: %v", err)
@@ -146,7 +145,7 @@ func spareFolder(cluster string) (string, error) {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return "", err
 		}
-		if claimed, err = identity.Lock(dir); !errors.Is(err, identity.ErrLocked) {
+		if j.lock, err = identity.Lock(dir); !errors.Is(err, identity.ErrLocked) {
 			return dir, err
 		}
 	}

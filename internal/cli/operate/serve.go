@@ -48,6 +48,7 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 			switch {
 			case len(joining.gateways) > 0 && config == "":
 				settings, data, err = joining.join(command.Context(), data)
+				defer joining.lock.Close()
 			case len(joining.gateways) > 0 || config == "" || data == "":
 				err = cli.UsageError("give --config and --data, or else --join")
 			default:
@@ -100,10 +101,4 @@ On SIGTERM it hands over or finishes its work, and then exits.`,
 	flags.TextVar(&level, "log-level", level, "debug, info, warn or error")
 	joining.bind(flags)
 	return command
-}
-
-func require(command *cobra.Command, flags ...string) {
-	for _, flag := range flags {
-		cobra.CheckErr(command.MarkFlagRequired(flag))
-	}
 }
