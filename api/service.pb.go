@@ -79,7 +79,7 @@ func (x FileChange_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use FileChange_Kind.Descriptor instead.
 func (FileChange_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46, 0}
 }
 
 type Empty struct {
@@ -2244,7 +2244,11 @@ type ImportHeader struct {
 	// Conflict if one of these files was changed after the base, even by a change that merges.
 	FileReads []string `protobuf:"bytes,8,rep,name=file_reads,json=fileReads,proto3" json:"file_reads,omitempty"`
 	// The operator is restoring a backup. It is charged to no tenant, and may have paths under .git.
-	Restore       bool `protobuf:"varint,9,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore bool `protobuf:"varint,9,opt,name=restore,proto3" json:"restore,omitempty"`
+	// With only an id and a tenant, and no files: start the run, wait until it holds these, and return a ticket.
+	Reserve *ImportReservation `protobuf:"bytes,30,opt,name=reserve,proto3" json:"reserve,omitempty"`
+	// Alone in the first message: go on with that run, on the same gateway. The next message has the real header.
+	Ticket        uint64 `protobuf:"fixed64,31,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2342,6 +2346,74 @@ func (x *ImportHeader) GetRestore() bool {
 	return false
 }
 
+func (x *ImportHeader) GetReserve() *ImportReservation {
+	if x != nil {
+		return x.Reserve
+	}
+	return nil
+}
+
+func (x *ImportHeader) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+// What an import holds, so that no other commit changes it meanwhile.
+type ImportReservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Files, or directories with all that is under them.
+	Paths           []string `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	ContextPrefixes []string `protobuf:"bytes,2,rep,name=context_prefixes,json=contextPrefixes,proto3" json:"context_prefixes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *ImportReservation) Reset() {
+	*x = ImportReservation{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportReservation) ProtoMessage() {}
+
+func (x *ImportReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportReservation.ProtoReflect.Descriptor instead.
+func (*ImportReservation) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *ImportReservation) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *ImportReservation) GetContextPrefixes() []string {
+	if x != nil {
+		return x.ContextPrefixes
+	}
+	return nil
+}
+
 // ImportFile puts or deletes one path. Content may continue in ImportFiles that have no path.
 // A path may appear once. Deletions come before the files that take their place.
 type ImportFile struct {
@@ -2363,7 +2435,7 @@ type ImportFile struct {
 
 func (x *ImportFile) Reset() {
 	*x = ImportFile{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2447,7 @@ func (x *ImportFile) String() string {
 func (*ImportFile) ProtoMessage() {}
 
 func (x *ImportFile) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[34]
+	mi := &file_branchyard_v1_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2460,7 @@ func (x *ImportFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFile.ProtoReflect.Descriptor instead.
 func (*ImportFile) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{34}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ImportFile) GetPath() string {
@@ -2441,19 +2513,21 @@ func (x *ImportFile) GetMerge() bool {
 }
 
 type ImportResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Receipt       *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	Written       uint64                 `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"`
-	Deleted       uint64                 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Unchanged     uint64                 `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
-	Bytes         uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Receipt   *Receipt               `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Written   uint64                 `protobuf:"varint,2,opt,name=written,proto3" json:"written,omitempty"`
+	Deleted   uint64                 `protobuf:"varint,3,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Unchanged uint64                 `protobuf:"varint,4,opt,name=unchanged,proto3" json:"unchanged,omitempty"`
+	Bytes     uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Set in place of the receipt once a reservation is held. It is good for ten seconds.
+	Ticket        uint64 `protobuf:"fixed64,30,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2465,7 +2539,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[35]
+	mi := &file_branchyard_v1_service_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2478,7 +2552,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{35}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ImportResult) GetReceipt() *Receipt {
@@ -2516,6 +2590,13 @@ func (x *ImportResult) GetBytes() uint64 {
 	return 0
 }
 
+func (x *ImportResult) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
 // Commit is one step of the history, as far as the caller may see it.
 type Commit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2537,7 +2618,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2630,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[36]
+	mi := &file_branchyard_v1_service_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2643,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{36}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Commit) GetVersion() uint64 {
@@ -2645,7 +2726,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2738,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[37]
+	mi := &file_branchyard_v1_service_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2751,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{37}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Change) GetKind() string {
@@ -2739,7 +2820,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2832,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[38]
+	mi := &file_branchyard_v1_service_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2845,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{38}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogRequest) GetPath() string {
@@ -2835,7 +2916,7 @@ type CommitList struct {
 
 func (x *CommitList) Reset() {
 	*x = CommitList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2928,7 @@ func (x *CommitList) String() string {
 func (*CommitList) ProtoMessage() {}
 
 func (x *CommitList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[39]
+	mi := &file_branchyard_v1_service_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2941,7 @@ func (x *CommitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitList.ProtoReflect.Descriptor instead.
 func (*CommitList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{39}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommitList) GetCommits() []*Commit {
@@ -2888,7 +2969,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +2981,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[40]
+	mi := &file_branchyard_v1_service_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +2994,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{40}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WatchRequest) GetAfter() uint64 {
@@ -2947,7 +3028,7 @@ type DiffRequest struct {
 
 func (x *DiffRequest) Reset() {
 	*x = DiffRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3040,7 @@ func (x *DiffRequest) String() string {
 func (*DiffRequest) ProtoMessage() {}
 
 func (x *DiffRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[41]
+	mi := &file_branchyard_v1_service_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3053,7 @@ func (x *DiffRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiffRequest.ProtoReflect.Descriptor instead.
 func (*DiffRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{41}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DiffRequest) GetId() string {
@@ -3028,7 +3109,7 @@ type FileDiff struct {
 
 func (x *FileDiff) Reset() {
 	*x = FileDiff{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3040,7 +3121,7 @@ func (x *FileDiff) String() string {
 func (*FileDiff) ProtoMessage() {}
 
 func (x *FileDiff) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[42]
+	mi := &file_branchyard_v1_service_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3053,7 +3134,7 @@ func (x *FileDiff) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDiff.ProtoReflect.Descriptor instead.
 func (*FileDiff) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{42}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FileDiff) GetPath() string {
@@ -3112,7 +3193,7 @@ type ReplayRequest struct {
 
 func (x *ReplayRequest) Reset() {
 	*x = ReplayRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3205,7 @@ func (x *ReplayRequest) String() string {
 func (*ReplayRequest) ProtoMessage() {}
 
 func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[43]
+	mi := &file_branchyard_v1_service_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3218,7 @@ func (x *ReplayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayRequest.ProtoReflect.Descriptor instead.
 func (*ReplayRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{43}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplayRequest) GetAfter() uint64 {
@@ -3171,7 +3252,7 @@ type ReplayBatch struct {
 
 func (x *ReplayBatch) Reset() {
 	*x = ReplayBatch{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3264,7 @@ func (x *ReplayBatch) String() string {
 func (*ReplayBatch) ProtoMessage() {}
 
 func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[44]
+	mi := &file_branchyard_v1_service_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3277,7 @@ func (x *ReplayBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayBatch.ProtoReflect.Descriptor instead.
 func (*ReplayBatch) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{44}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplayBatch) GetChanges() []*FileChange {
@@ -3224,7 +3305,7 @@ type FileChange struct {
 
 func (x *FileChange) Reset() {
 	*x = FileChange{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3317,7 @@ func (x *FileChange) String() string {
 func (*FileChange) ProtoMessage() {}
 
 func (x *FileChange) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[45]
+	mi := &file_branchyard_v1_service_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3330,7 @@ func (x *FileChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange.ProtoReflect.Descriptor instead.
 func (*FileChange) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FileChange) GetVersion() uint64 {
@@ -3321,7 +3402,7 @@ type KeyRequest struct {
 
 func (x *KeyRequest) Reset() {
 	*x = KeyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3414,7 @@ func (x *KeyRequest) String() string {
 func (*KeyRequest) ProtoMessage() {}
 
 func (x *KeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[46]
+	mi := &file_branchyard_v1_service_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3427,7 @@ func (x *KeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRequest.ProtoReflect.Descriptor instead.
 func (*KeyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *KeyRequest) GetKey() string {
@@ -3381,7 +3462,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3474,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[47]
+	mi := &file_branchyard_v1_service_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3487,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{47}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Counter) GetKey() string {
@@ -3434,7 +3515,7 @@ type CounterList struct {
 
 func (x *CounterList) Reset() {
 	*x = CounterList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3446,7 +3527,7 @@ func (x *CounterList) String() string {
 func (*CounterList) ProtoMessage() {}
 
 func (x *CounterList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[48]
+	mi := &file_branchyard_v1_service_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3459,7 +3540,7 @@ func (x *CounterList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CounterList.ProtoReflect.Descriptor instead.
 func (*CounterList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{48}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CounterList) GetVersion() uint64 {
@@ -3495,7 +3576,7 @@ type ContextEntry struct {
 
 func (x *ContextEntry) Reset() {
 	*x = ContextEntry{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3507,7 +3588,7 @@ func (x *ContextEntry) String() string {
 func (*ContextEntry) ProtoMessage() {}
 
 func (x *ContextEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[49]
+	mi := &file_branchyard_v1_service_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3520,7 +3601,7 @@ func (x *ContextEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextEntry.ProtoReflect.Descriptor instead.
 func (*ContextEntry) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{49}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ContextEntry) GetKey() string {
@@ -3555,7 +3636,7 @@ type ContextList struct {
 
 func (x *ContextList) Reset() {
 	*x = ContextList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3648,7 @@ func (x *ContextList) String() string {
 func (*ContextList) ProtoMessage() {}
 
 func (x *ContextList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[50]
+	mi := &file_branchyard_v1_service_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3661,7 @@ func (x *ContextList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextList.ProtoReflect.Descriptor instead.
 func (*ContextList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{50}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ContextList) GetVersion() uint64 {
@@ -3616,7 +3697,7 @@ type MessageList struct {
 
 func (x *MessageList) Reset() {
 	*x = MessageList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3628,7 +3709,7 @@ func (x *MessageList) String() string {
 func (*MessageList) ProtoMessage() {}
 
 func (x *MessageList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[51]
+	mi := &file_branchyard_v1_service_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3641,7 +3722,7 @@ func (x *MessageList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageList.ProtoReflect.Descriptor instead.
 func (*MessageList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{51}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *MessageList) GetVersion() uint64 {
@@ -3677,7 +3758,7 @@ type MailboxList struct {
 
 func (x *MailboxList) Reset() {
 	*x = MailboxList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3770,7 @@ func (x *MailboxList) String() string {
 func (*MailboxList) ProtoMessage() {}
 
 func (x *MailboxList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[52]
+	mi := &file_branchyard_v1_service_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3702,7 +3783,7 @@ func (x *MailboxList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MailboxList.ProtoReflect.Descriptor instead.
 func (*MailboxList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{52}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MailboxList) GetVersion() uint64 {
@@ -3738,7 +3819,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3750,7 +3831,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[53]
+	mi := &file_branchyard_v1_service_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3763,7 +3844,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{53}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Policy) GetText() string {
@@ -3791,7 +3872,7 @@ type SetPolicyRequest struct {
 
 func (x *SetPolicyRequest) Reset() {
 	*x = SetPolicyRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3884,7 @@ func (x *SetPolicyRequest) String() string {
 func (*SetPolicyRequest) ProtoMessage() {}
 
 func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[54]
+	mi := &file_branchyard_v1_service_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3897,7 @@ func (x *SetPolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPolicyRequest.ProtoReflect.Descriptor instead.
 func (*SetPolicyRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{54}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetPolicyRequest) GetText() string {
@@ -3842,7 +3923,7 @@ type TenantList struct {
 
 func (x *TenantList) Reset() {
 	*x = TenantList{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3935,7 @@ func (x *TenantList) String() string {
 func (*TenantList) ProtoMessage() {}
 
 func (x *TenantList) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[55]
+	mi := &file_branchyard_v1_service_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3948,7 @@ func (x *TenantList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantList.ProtoReflect.Descriptor instead.
 func (*TenantList) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{55}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TenantList) GetTenants() []*Tenant {
@@ -3890,7 +3971,7 @@ type SetTenantRequest struct {
 
 func (x *SetTenantRequest) Reset() {
 	*x = SetTenantRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3983,7 @@ func (x *SetTenantRequest) String() string {
 func (*SetTenantRequest) ProtoMessage() {}
 
 func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[56]
+	mi := &file_branchyard_v1_service_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3996,7 @@ func (x *SetTenantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTenantRequest.ProtoReflect.Descriptor instead.
 func (*SetTenantRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{56}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetTenantRequest) GetTenant() *Tenant {
@@ -3951,7 +4032,7 @@ type TokenRequest struct {
 
 func (x *TokenRequest) Reset() {
 	*x = TokenRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4044,7 @@ func (x *TokenRequest) String() string {
 func (*TokenRequest) ProtoMessage() {}
 
 func (x *TokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[57]
+	mi := &file_branchyard_v1_service_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4057,7 @@ func (x *TokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenRequest.ProtoReflect.Descriptor instead.
 func (*TokenRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{57}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TokenRequest) GetTenant() string {
@@ -4009,7 +4090,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4021,7 +4102,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[58]
+	mi := &file_branchyard_v1_service_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4034,7 +4115,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{58}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Token) GetToken() string {
@@ -4059,7 +4140,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4152,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[59]
+	mi := &file_branchyard_v1_service_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4165,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{59}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfigureRequest) GetDrainNode() string {
@@ -4138,7 +4219,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4231,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[60]
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4244,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{60}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4229,7 +4310,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4241,7 +4322,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4254,7 +4335,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4337,7 +4418,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4430,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4443,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4396,7 +4477,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4489,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4502,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4477,7 +4558,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4570,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4583,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -4585,7 +4666,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4597,7 +4678,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4610,7 +4691,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -4658,7 +4739,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4751,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4764,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -4716,7 +4797,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4728,7 +4809,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4741,7 +4822,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -4803,7 +4884,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +4896,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +4909,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -4885,7 +4966,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +4978,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +4991,7 @@ func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChange_Splice.ProtoReflect.Descriptor instead.
 func (*FileChange_Splice) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{45, 0}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *FileChange_Splice) GetOffset() uint64 {
@@ -5094,7 +5175,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05files\x18\x02 \x03(\v2\x19.branchyard.v1.ImportFileR\x05files\x12\x12\n" +
 	"\x04last\x18\x03 \x01(\bR\x04last\x12\x1d\n" +
 	"\n" +
-	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xa5\x02\n" +
+	"file_reads\x18\x04 \x03(\tR\tfileReads\"\xf9\x02\n" +
 	"\fImportHeader\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -5105,8 +5186,13 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\tconflicts\x18\a \x03(\tR\tconflicts\x12\x1d\n" +
 	"\n" +
 	"file_reads\x18\b \x03(\tR\tfileReads\x12\x18\n" +
-	"\arestore\x18\t \x01(\bR\arestoreB\a\n" +
-	"\x05_base\"\xc6\x01\n" +
+	"\arestore\x18\t \x01(\bR\arestore\x12:\n" +
+	"\areserve\x18\x1e \x01(\v2 .branchyard.v1.ImportReservationR\areserve\x12\x16\n" +
+	"\x06ticket\x18\x1f \x01(\x06R\x06ticketB\a\n" +
+	"\x05_base\"T\n" +
+	"\x11ImportReservation\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12)\n" +
+	"\x10context_prefixes\x18\x02 \x03(\tR\x0fcontextPrefixes\"\xc6\x01\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
@@ -5116,13 +5202,14 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
 	"\rexpect_sha256\x18\x06 \x01(\fH\x00R\fexpectSha256\x88\x01\x01\x12\x14\n" +
 	"\x05merge\x18\a \x01(\bR\x05mergeB\x10\n" +
-	"\x0e_expect_sha256\"\xa8\x01\n" +
+	"\x0e_expect_sha256\"\xc0\x01\n" +
 	"\fImportResult\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x12\x18\n" +
 	"\awritten\x18\x02 \x01(\x04R\awritten\x12\x18\n" +
 	"\adeleted\x18\x03 \x01(\x04R\adeleted\x12\x1c\n" +
 	"\tunchanged\x18\x04 \x01(\x04R\tunchanged\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\"\x85\x02\n" +
+	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x16\n" +
+	"\x06ticket\x18\x1e \x01(\x06R\x06ticket\"\x85\x02\n" +
 	"\x06Commit\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -5386,7 +5473,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5423,202 +5510,204 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*FileBatch)(nil),              // 32: branchyard.v1.FileBatch
 	(*ImportRequest)(nil),          // 33: branchyard.v1.ImportRequest
 	(*ImportHeader)(nil),           // 34: branchyard.v1.ImportHeader
-	(*ImportFile)(nil),             // 35: branchyard.v1.ImportFile
-	(*ImportResult)(nil),           // 36: branchyard.v1.ImportResult
-	(*Commit)(nil),                 // 37: branchyard.v1.Commit
-	(*Change)(nil),                 // 38: branchyard.v1.Change
-	(*LogRequest)(nil),             // 39: branchyard.v1.LogRequest
-	(*CommitList)(nil),             // 40: branchyard.v1.CommitList
-	(*WatchRequest)(nil),           // 41: branchyard.v1.WatchRequest
-	(*DiffRequest)(nil),            // 42: branchyard.v1.DiffRequest
-	(*FileDiff)(nil),               // 43: branchyard.v1.FileDiff
-	(*ReplayRequest)(nil),          // 44: branchyard.v1.ReplayRequest
-	(*ReplayBatch)(nil),            // 45: branchyard.v1.ReplayBatch
-	(*FileChange)(nil),             // 46: branchyard.v1.FileChange
-	(*KeyRequest)(nil),             // 47: branchyard.v1.KeyRequest
-	(*Counter)(nil),                // 48: branchyard.v1.Counter
-	(*CounterList)(nil),            // 49: branchyard.v1.CounterList
-	(*ContextEntry)(nil),           // 50: branchyard.v1.ContextEntry
-	(*ContextList)(nil),            // 51: branchyard.v1.ContextList
-	(*MessageList)(nil),            // 52: branchyard.v1.MessageList
-	(*MailboxList)(nil),            // 53: branchyard.v1.MailboxList
-	(*Policy)(nil),                 // 54: branchyard.v1.Policy
-	(*SetPolicyRequest)(nil),       // 55: branchyard.v1.SetPolicyRequest
-	(*TenantList)(nil),             // 56: branchyard.v1.TenantList
-	(*SetTenantRequest)(nil),       // 57: branchyard.v1.SetTenantRequest
-	(*TokenRequest)(nil),           // 58: branchyard.v1.TokenRequest
-	(*Token)(nil),                  // 59: branchyard.v1.Token
-	(*ConfigureRequest)(nil),       // 60: branchyard.v1.ConfigureRequest
-	(*Status)(nil),                 // 61: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 62: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 63: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 64: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 65: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 66: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 67: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 68: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 69: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 70: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),                // 71: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 72: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 73: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 74: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 75: branchyard.v1.Tenant
-	(*TrustChange)(nil),            // 76: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 77: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 78: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 79: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 80: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 81: branchyard.v1.JoinRequest
-	(*StartCampaignResult)(nil),    // 82: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 83: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 84: branchyard.v1.CampaignList
-	(*JoinResult)(nil),             // 85: branchyard.v1.JoinResult
+	(*ImportReservation)(nil),      // 35: branchyard.v1.ImportReservation
+	(*ImportFile)(nil),             // 36: branchyard.v1.ImportFile
+	(*ImportResult)(nil),           // 37: branchyard.v1.ImportResult
+	(*Commit)(nil),                 // 38: branchyard.v1.Commit
+	(*Change)(nil),                 // 39: branchyard.v1.Change
+	(*LogRequest)(nil),             // 40: branchyard.v1.LogRequest
+	(*CommitList)(nil),             // 41: branchyard.v1.CommitList
+	(*WatchRequest)(nil),           // 42: branchyard.v1.WatchRequest
+	(*DiffRequest)(nil),            // 43: branchyard.v1.DiffRequest
+	(*FileDiff)(nil),               // 44: branchyard.v1.FileDiff
+	(*ReplayRequest)(nil),          // 45: branchyard.v1.ReplayRequest
+	(*ReplayBatch)(nil),            // 46: branchyard.v1.ReplayBatch
+	(*FileChange)(nil),             // 47: branchyard.v1.FileChange
+	(*KeyRequest)(nil),             // 48: branchyard.v1.KeyRequest
+	(*Counter)(nil),                // 49: branchyard.v1.Counter
+	(*CounterList)(nil),            // 50: branchyard.v1.CounterList
+	(*ContextEntry)(nil),           // 51: branchyard.v1.ContextEntry
+	(*ContextList)(nil),            // 52: branchyard.v1.ContextList
+	(*MessageList)(nil),            // 53: branchyard.v1.MessageList
+	(*MailboxList)(nil),            // 54: branchyard.v1.MailboxList
+	(*Policy)(nil),                 // 55: branchyard.v1.Policy
+	(*SetPolicyRequest)(nil),       // 56: branchyard.v1.SetPolicyRequest
+	(*TenantList)(nil),             // 57: branchyard.v1.TenantList
+	(*SetTenantRequest)(nil),       // 58: branchyard.v1.SetTenantRequest
+	(*TokenRequest)(nil),           // 59: branchyard.v1.TokenRequest
+	(*Token)(nil),                  // 60: branchyard.v1.Token
+	(*ConfigureRequest)(nil),       // 61: branchyard.v1.ConfigureRequest
+	(*Status)(nil),                 // 62: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 63: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 64: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 65: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 66: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 67: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 68: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 69: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 70: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 71: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),                // 72: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 73: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 74: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 75: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 76: branchyard.v1.Tenant
+	(*TrustChange)(nil),            // 77: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 78: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 79: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 80: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 81: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 82: branchyard.v1.JoinRequest
+	(*StartCampaignResult)(nil),    // 83: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 84: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 85: branchyard.v1.CampaignList
+	(*JoinResult)(nil),             // 86: branchyard.v1.JoinResult
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	71, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	72, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	72, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	73, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	72, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	73, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	73, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	72, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	73, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	73, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	74, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	74, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	73, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	74, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	72, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	73, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
 	23, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	74, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	75, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
 	28, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
 	28, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
 	30, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
 	34, // 23: branchyard.v1.ImportRequest.header:type_name -> branchyard.v1.ImportHeader
-	35, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
-	50, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
-	72, // 26: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
-	38, // 27: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
-	37, // 28: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
-	30, // 29: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
-	30, // 30: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
-	38, // 31: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
-	46, // 32: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
-	0,  // 33: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	70, // 34: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
-	37, // 35: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
-	48, // 36: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
-	50, // 37: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	75, // 38: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	75, // 39: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
-	15, // 40: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
-	15, // 41: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	76, // 42: branchyard.v1.ConfigureRequest.trust:type_name -> branchyard.v1.TrustChange
-	15, // 43: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	62, // 44: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	63, // 45: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	65, // 46: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	64, // 47: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	68, // 48: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	67, // 49: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 50: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 51: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 52: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 53: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 54: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 55: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 56: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 57: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 58: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	71, // 59: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	77, // 60: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	78, // 61: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	79, // 62: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	80, // 63: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17, // 64: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 65: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 66: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 67: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 68: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	27, // 69: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	27, // 70: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	31, // 71: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	33, // 72: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	39, // 73: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	41, // 74: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	42, // 75: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	44, // 76: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	47, // 77: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	47, // 78: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	47, // 79: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	47, // 80: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	47, // 81: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	47, // 82: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 83: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 84: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 85: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 86: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	55, // 87: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	57, // 88: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	58, // 89: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	58, // 90: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	60, // 91: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	81, // 92: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	1,  // 93: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 94: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 95: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 96: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 97: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 98: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 99: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 100: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 101: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	25, // 102: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,  // 103: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	82, // 104: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	83, // 105: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	84, // 106: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	83, // 107: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21, // 108: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 109: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 110: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 111: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	26, // 112: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29, // 113: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	30, // 114: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	32, // 115: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	36, // 116: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	40, // 117: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	40, // 118: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	43, // 119: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	45, // 120: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	48, // 121: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	49, // 122: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	50, // 123: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	51, // 124: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	52, // 125: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	53, // 126: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	54, // 127: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	56, // 128: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	61, // 129: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	66, // 130: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	72, // 131: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	75, // 132: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	59, // 133: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 134: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 135: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	85, // 136: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	69, // 137: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	94, // [94:138] is the sub-list for method output_type
-	50, // [50:94] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	36, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
+	51, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
+	35, // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
+	73, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	39, // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
+	38, // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
+	30, // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
+	30, // 31: branchyard.v1.FileDiff.after:type_name -> branchyard.v1.File
+	39, // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
+	47, // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
+	0,  // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
+	71, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	38, // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
+	49, // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
+	51, // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
+	76, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	76, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	15, // 41: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
+	15, // 42: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
+	77, // 43: branchyard.v1.ConfigureRequest.trust:type_name -> branchyard.v1.TrustChange
+	15, // 44: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	63, // 45: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	64, // 46: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	66, // 47: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	65, // 48: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	69, // 49: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	68, // 50: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 51: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 52: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 53: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 54: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 55: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 56: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 57: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 58: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 59: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	72, // 60: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	78, // 61: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	79, // 62: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	80, // 63: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	81, // 64: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17, // 65: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 66: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 67: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 68: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 69: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	27, // 70: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	27, // 71: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	31, // 72: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	33, // 73: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	40, // 74: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	42, // 75: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	43, // 76: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	45, // 77: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	48, // 78: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	48, // 79: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	48, // 80: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	48, // 81: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	48, // 82: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	48, // 83: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 84: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 85: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 86: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 87: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	56, // 88: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	58, // 89: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	59, // 90: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	59, // 91: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	61, // 92: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	82, // 93: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	1,  // 94: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 95: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 96: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 97: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 98: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 99: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 100: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 101: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 102: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	25, // 103: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,  // 104: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	83, // 105: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	84, // 106: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	85, // 107: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	84, // 108: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21, // 109: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 110: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 111: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 112: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	26, // 113: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29, // 114: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	30, // 115: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	32, // 116: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	37, // 117: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	41, // 118: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	41, // 119: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	44, // 120: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	46, // 121: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	49, // 122: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	50, // 123: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	51, // 124: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	52, // 125: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	53, // 126: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	54, // 127: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	55, // 128: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	57, // 129: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	62, // 130: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	67, // 131: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	73, // 132: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	76, // 133: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	60, // 134: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 135: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 136: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	86, // 137: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	70, // 138: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	95, // [95:139] is the sub-list for method output_type
+	51, // [51:95] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5634,19 +5723,19 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[26].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[30].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[33].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[34].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[38].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[40].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[46].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[59].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[65].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[35].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[39].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[41].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[60].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

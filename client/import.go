@@ -36,25 +36,36 @@ type File struct {
 // The result's receipt says whether the import committed.
 func (c *Client) Import(ctx context.Context, header *api.ImportHeader, files iter.Seq2[File, error]) (result *api.ImportResult, err error) {
 	err = c.untilNotLost(ctx, header.GetId(), func(s service, id string) (*api.Receipt, error) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		stream, err := s.Import(ctx)
-		if err != nil {
-			return nil, err
-		}
-		sender := &importSender{send: stream.Send, batch: &api.ImportRequest{Header: &api.ImportHeader{}}}
-		if header != nil {
-			sender.batch.Header = header.CloneVT()
-		}
-		sender.batch.Header.Id = id
-		// EOF means that the gateway has already answered.
-		if err := sender.sendAll(files); err != nil && !errors.Is(err, io.EOF) {
-			return nil, err
-		}
-		result, err = stream.CloseAndReceive()
+		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) error {
+			return sendImport(send, header, id, files)
+		})
 		return result.GetReceipt(), err
 	})
 	return result, err
+}
+
+// streamImport makes one call, whose messages write sends.
+func streamImport(ctx context.Context, s service, write func(send func(*api.ImportRequest) error) error) (*api.ImportResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := s.Import(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// EOF means that the gateway has already answered.
+	if err := write(stream.Send); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return stream.CloseAndReceive()
+}
+
+func sendImport(send func(*api.ImportRequest) error, header *api.ImportHeader, id string, files iter.Seq2[File, error]) error {
+	sender := &importSender{send: send, batch: &api.ImportRequest{Header: &api.ImportHeader{}}}
+	if header != nil {
+		sender.batch.Header = header.CloneVT()
+	}
+	sender.batch.Header.Id = id
+	return sender.sendAll(files)
 }
 
 // importSender packs files into messages.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"os"
 	"slices"
 
@@ -45,24 +46,29 @@ func (c *Client) ImportDir(ctx context.Context, dir string, options ImportOption
 		return nil, err
 	}
 	defer root.Close()
-	local := &tree{root: root, options: options, present: map[string]fingerprint{}}
-	var group errgroup.Group
-	group.Go(local.scan)
-	base, err := c.Head(ctx)
-	if err == nil {
-		_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(options.Prefix), At: &base, EntriesOnly: true}, local.remember)
-	}
-	if errors.Is(err, ErrNotFound) {
-		err = nil
-	}
-	if err := cmp.Or(group.Wait(), err); err != nil {
-		return nil, err
-	}
-	result, err := c.Import(ctx, &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes)
+	var local *tree
+	result, err := c.ImportPlanned(ctx, options, func() (*api.ImportHeader, iter.Seq2[File, error], error) {
+		local = &tree{root: root, options: options, present: map[string]fingerprint{}}
+		base, err := c.readBothSides(ctx, local)
+		return &api.ImportHeader{Id: options.ID, Tenant: options.Tenant, Message: options.Message, Base: &base}, local.changes, err
+	})
 	if err != nil {
 		return nil, err
 	}
 	result.Unchanged += local.unchanged.Load()
 	slices.SortFunc(local.skipped, func(a, b Skipped) int { return cmp.Compare(a.Path, b.Path) })
 	return &ImportReport{result, local.skipped}, nil
+}
+
+// readBothSides lists a folder, and the workspace at the version that it returns.
+func (c *Client) readBothSides(ctx context.Context, local *tree) (base uint64, err error) {
+	var group errgroup.Group
+	group.Go(local.scan)
+	if base, err = c.Head(ctx); err == nil {
+		_, err = c.export(ctx, &api.ExportRequest{Path: api.QuotePath(local.options.Prefix), At: &base, EntriesOnly: true}, local.remember)
+	}
+	if errors.Is(err, ErrNotFound) {
+		err = nil
+	}
+	return base, cmp.Or(group.Wait(), err)
 }

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# A long branch must not starve behind short ones: the sixth attempt cannot lose. An import gets one attempt and never reserves, so while
-# short runs keep appending to one of its files, eight imports in a row end `aborted` (`conflict`).
+# A long branch must not starve behind short ones: the sixth attempt cannot lose. So an import must land while
+# short runs keep appending to one of its files.
 . "$(dirname "$0")/../lib.sh"
 up
 mkdir tree; python3 -c "

@@ -49,7 +49,8 @@ type gateway struct {
 	queue   *queue.Service
 
 	lifetime   context.Context
-	standingBy sync.Map     // of standByKey to *pb.Execute
+	standingBy sync.Map // of standByKey to *pb.Execute
+	reserved   reservedImports
 	ownRuns    sync.RWMutex // each holds it shared
 }
 

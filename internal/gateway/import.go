@@ -72,6 +72,14 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 	if err != nil {
 		return nil, unavailable("the import's stream ended before its first message: %v", err)
 	}
+	var reserved *ownRun
+	if ticket := first.Header.GetTicket(); ticket != 0 {
+		reserved, first, err = g.resumeImport(ctx, ticket, receive)
+		defer reserved.abandon()
+		if err != nil {
+			return nil, err
+		}
+	}
 	header := cmp.Or(first.Header, &api.ImportHeader{})
 	tenant, err := who.actAs(header.Tenant)
 	if err != nil {
@@ -94,12 +102,18 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
 		return &api.ImportResult{Receipt: receipt}, err
 	}
+	if reserved != nil && (reserved.tenant != tenant.Name || header.Restore) {
+		return nil, denied("the ticket is for another import")
+	}
 	transfers := &g.quotas.of(tenant.Name).transfers
 	if refusal := transfers.enter(); refusal != nil {
 		receipt, err := g.receiptDespite(ctx, refusal, who, tenant.Name, id)
 		return &api.ImportResult{Receipt: receipt}, err
 	}
 	defer transfers.leave()
+	if header.Reserve != nil {
+		return g.reserveImport(ctx, id, header.Reserve, rules)
+	}
 
 	source := &upload{receive: receive, message: first, rules: rules, dir: g.node.Dir, restore: header.Restore, given: map[keys.Key]bool{}}
 	early, err := g.readAhead(ctx, who, header, source)
@@ -108,11 +122,15 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		return nil, err
 	}
 	if early.needsCheck {
+		if reserved != nil { // its holds would park the worker's run, which needs an id of its own
+			reserved.abandon()
+			id, _ = runID("")
+		}
 		return g.importOnWorker(ctx, who, id, header, values, early)
 	}
 
 	result, repeated := &api.ImportResult{Unchanged: early.unchanged}, true
-	result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, header.Restore, func(run *ownRun) error {
+	work := func(run *ownRun) error {
 		if repeated = false; !rules.Operator {
 			run.permit = &pb.Permit{WritePrefixes: tenant.WritePrefixes}
 		}
@@ -136,7 +154,13 @@ func (g *gateway) Import(ctx context.Context, stream *connect.ClientStream[api.I
 		source.ahead, early.parts = early.parts, nil
 		defer func() { discard(slices.Concat(source.ahead...)) }()
 		return i.run(ctx, source)
-	})
+	}
+	if reserved == nil {
+		result.Receipt, err = g.execute(ctx, who, tenant.Name, id, "import", header.Message, header.Restore, work)
+	} else {
+		reserved.message = header.Message
+		result.Receipt, err = reserved.finish(work(reserved))
+	}
 	switch {
 	case err != nil || result.Receipt.GetOutcome() != api.Committed:
 	case repeated:

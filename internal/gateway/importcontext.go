@@ -47,11 +47,9 @@ func contextMutations(entries []*api.ContextEntry, rules access.Rules) (mutation
 func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefixes []string, rules access.Rules) error {
 	i.held.mutations = values
 	for _, quoted := range prefixes {
-		prefix, err := api.UnquotePath(quoted)
+		prefix, err := contextPrefix(quoted, rules)
 		if err != nil {
-			return invalid("%v", err)
-		} else if strings.HasPrefix(prefix, "private/") && !rules.CanAskContext(prefix) {
-			return denied("the tenant %q may not read the context keys under %q", i.tenant, prefix)
+			return err
 		}
 		if i.reads = append(i.reads, keys.ContextRange(prefix)); i.seen == nil {
 			continue
@@ -66,6 +64,18 @@ func (i *importer) holdContext(ctx context.Context, values []*pb.Mutation, prefi
 		}
 	}
 	return nil
+}
+
+// contextPrefix checks a prefix on whose keys an import depends.
+func contextPrefix(quoted string, rules access.Rules) (string, error) {
+	prefix, err := api.UnquotePath(quoted)
+	if err != nil {
+		return "", invalid("%v", err)
+	}
+	if strings.HasPrefix(prefix, "private/") && !rules.CanAskContext(prefix) {
+		return "", denied("the tenant %q may not read the context keys under %q", rules.Tenant.Name, prefix)
+	}
+	return prefix, nil
 }
 
 func contextValues(ctx context.Context, at storeclient.Snapshot, prefix string, rules access.Rules) (map[string][]byte, error) {

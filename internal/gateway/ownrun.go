@@ -33,6 +33,7 @@ type ownRun struct {
 	permit      *pb.Permit
 	// lease ends when the gateway stops or is given up for lost, and the run with it.
 	lease context.Context
+	over  bool
 }
 
 // ended is the error of a call that found its run over.
@@ -48,37 +49,53 @@ func (conflicted) Error() string { return "the run lost to another commit" }
 // execute has a run accepted, and calls work, which returns the error of ownRun.submit or any other.
 // Whatever happens, the run gets a receipt. If its id has been used, that run's receipt is returned instead.
 func (g *gateway) execute(ctx context.Context, who *caller, tenant, id, summary, message string, restore bool, work func(*ownRun) error) (*api.Receipt, error) {
-	if !g.ownRuns.TryRLock() {
-		return nil, unavailable("%s is stopping", g.node.Name)
-	}
-	defer g.ownRuns.RUnlock()
-	if err := g.checkNotQueued(ctx, id); err != nil {
-		return nil, err
-	}
-	run, receipt, err := g.accept(who, tenant, id, summary, restore)
-	if _, isRefusal := errors.AsType[refused](err); isRefusal {
-		return g.receiptDespite(ctx, err, who, tenant, id)
-	}
+	run, receipt, err := g.begin(ctx, who, tenant, id, summary, restore)
 	if run == nil {
 		return receipt, err
 	}
 	run.message = message
-	err = work(run)
+	return run.finish(work(run))
+}
+
+// begin returns a new run, which the caller must finish, or else the receipt of an earlier run with the id.
+func (g *gateway) begin(ctx context.Context, who *caller, tenant, id, summary string, restore bool) (run *ownRun, _ *api.Receipt, _ error) {
+	if !g.ownRuns.TryRLock() {
+		return nil, nil, unavailable("%s is stopping", g.node.Name)
+	}
+	defer func() {
+		if run == nil {
+			g.ownRuns.RUnlock()
+		}
+	}()
+	if err := g.checkNotQueued(ctx, id); err != nil {
+		return nil, nil, err
+	}
+	run, receipt, err := g.accept(who, tenant, id, summary, restore)
+	if _, isRefusal := errors.AsType[refused](err); isRefusal {
+		receipt, err = g.receiptDespite(ctx, err, who, tenant, id)
+	}
+	return run, receipt, err
+}
+
+// finish takes the error with which a run's work stopped, and sees that the run has a receipt. It is called once.
+func (r *ownRun) finish(err error) (*api.Receipt, error) {
+	defer r.gateway.ownRuns.RUnlock()
+	r.over = true
 	if over, ok := errors.AsType[ended](err); ok {
 		return over.receipt, nil
 	}
-	verdict := &api.Receipt{Outcome: api.Aborted, Message: message}
+	verdict := &api.Receipt{Outcome: api.Aborted, Message: r.message}
 	if lost, ok := errors.AsType[conflicted](err); ok {
 		verdict.Reason, verdict.Conflicts, err = api.ReasonConflict, lost.conflicts, nil
 		verdict.Detail = fmt.Sprintf("Another commit changed %q meanwhile. Look at it, and try again.", lost.conflicts[0].Path)
 	} else {
 		explain(verdict, err)
 	}
-	_, finishing := run.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: verdict}}})
+	_, finishing := r.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: verdict}}})
 	over, ok := errors.AsType[ended](finishing)
 	switch {
 	case !ok:
-		return nil, unavailable("run %s was interrupted: %v", id, finishing)
+		return nil, unavailable("run %s was interrupted: %v", r.attempt.Run, finishing)
 	case over.receipt.Outcome == api.Aborted && err != nil:
 		return nil, err
 	}
@@ -144,16 +161,20 @@ func (g *gateway) accept(who *caller, tenant, id, summary string, restore bool) 
 
 // call speaks for the run, for as long as it is told to wait. If the run is over, the error is ended.
 func (r *ownRun) call(request *pb.Request) (*pb.Response, error) {
+	return r.callWithin(r.lease, request)
+}
+
+func (r *ownRun) callWithin(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	request.Tenant, request.Attempt = r.tenant, r.attempt
 	for {
-		response, err := r.gateway.link.Call(r.lease, request)
+		response, err := r.gateway.link.Call(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		switch response.Status {
 		case pb.Response_WAITING:
 		case pb.Response_REFUSED:
-			sleep.For(r.lease, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
+			sleep.For(ctx, time.Duration(response.Refusal.GetRetryAfterMs())*time.Millisecond)
 		case pb.Response_INVALID:
 			return nil, invalid("%s", response.Error)
 		case pb.Response_FORBIDDEN:

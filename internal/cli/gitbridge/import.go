@@ -6,23 +6,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/base/sleep"
 	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/merge"
 	"github.com/branchyard/branchyard/internal/workspace/merge/policy"
 )
-
-// An import that loses a race for its paths merges again, up to importTries times, after a random rest of up to retryRest for each try so far.
-// Losing to another import does not count, up to lostToImports times: all of them take turns, and one lands at each.
-const importTries, retryRest, lostToImports = 12, 50 * time.Millisecond, 1000
 
 // ImportOptions says what to import.
 type ImportOptions struct {
@@ -43,6 +37,7 @@ type importer struct {
 	objects  *objects
 	options  ImportOptions
 	revision string
+	plan     *plan
 	// export is the newest that the revision descends from, if any.
 	export string
 	// exportVersion is its version, if that is one of this cluster's.
@@ -75,70 +70,76 @@ func Import(ctx context.Context, cluster *client.Client, dir string, options Imp
 			return nil, err
 		}
 	}
-	for tries, turns := 1, 0; ; tries++ {
-		i := &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}, pointedTo: map[string][]byte{}}
-		report, raced, err := i.run(cluster)
-		if !raced || options.ID != "" || tries == importTries {
-			return report, err
-		}
-		if strings.Contains(report.Receipt.Conflicts[0].Path, access.GitImports) && turns < lostToImports {
-			tries, turns = tries-1, turns+1
-		}
-		sleep.For(ctx, rand.N(time.Duration(min(tries+turns, importTries))*retryRest))
+	var i *importer
+	defer func() { i.close() }()
+	result, err := cluster.ImportPlanned(ctx, options.ImportOptions, func() (*api.ImportHeader, iter.Seq2[client.File, error], error) {
+		i.close()
+		i = &importer{repo: repo, options: options, revision: revision, unclean: map[string][]byte{}, pointedTo: map[string][]byte{}}
+		header, err := i.prepare(cluster)
+		return header, i.changes, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.Unchanged += i.plan.unchanged
+	report := &client.ImportReport{ImportResult: result}
+	for _, path := range slices.Sorted(maps.Keys(tree(i.plan.after).submodules())) {
+		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
+	}
+	return report, nil
+}
+
+// close stops the processes that an importer has started. It may be nil.
+func (i *importer) close() {
+	if i == nil {
+		return
+	}
+	if i.attributes != nil {
+		i.attributes.close()
+	}
+	if i.objects != nil {
+		i.objects.stop()
 	}
 }
 
-// run also reports whether the merge was clean, but lost to a commit that came after it.
-func (i *importer) run(cluster *client.Client) (report *client.ImportReport, raced bool, err error) {
+// prepare makes the plan, and returns the header that goes with it.
+func (i *importer) prepare(cluster *client.Client) (_ *api.ImportHeader, err error) {
 	if i.objects, err = i.repo.openObjects(); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	defer i.objects.stop()
 	if err := i.readWorkspace(cluster); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	defer i.attributes.close()
 	bases, err := i.findBases()
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	base, baseErr := i.baseTree(bases)
 	theirs, err := i.repo.readTree(i.revision)
 	if err := errors.Join(baseErr, err); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	if err := i.prefetchMerge(bases, base, theirs); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	p, err := i.mergeTrees(bases, base, theirs)
-	if err != nil {
-		return nil, false, err
+	if i.plan, err = i.mergeTrees(bases, base, theirs); err != nil {
+		return nil, err
 	}
-	header, err := i.header(bases, p)
-	if err != nil {
-		return nil, false, err
-	}
+	return i.header(bases, i.plan)
+}
+
+// changes yields what the plan deletes and writes.
+func (i *importer) changes(yield func(client.File, error) bool) {
 	stopped := errors.New("the import stopped")
-	result, err := cluster.Import(i.ctx, header, func(yield func(client.File, error) bool) {
-		err := i.send(p, func(file client.File) error {
-			if !yield(file, nil) {
-				return stopped
-			}
-			return nil
-		})
-		if err != nil && !errors.Is(err, stopped) {
-			yield(client.File{}, err)
+	err := i.send(i.plan, func(file client.File) error {
+		if !yield(file, nil) {
+			return stopped
 		}
+		return nil
 	})
-	if err != nil {
-		return nil, false, err
+	if err != nil && !errors.Is(err, stopped) {
+		yield(client.File{}, err)
 	}
-	result.Unchanged += p.unchanged
-	report = &client.ImportReport{ImportResult: result}
-	for _, path := range slices.Sorted(maps.Keys(tree(p.after).submodules())) {
-		report.Skipped = append(report.Skipped, client.Skipped{Path: api.QuotePath(path), Reason: "a submodule, whose commit is noted; import its files with --prefix"})
-	}
-	return report, len(p.conflicts) == 0 && result.Receipt.GetReason() == api.ReasonConflict, nil
 }
 
 func (i *importer) readWorkspace(cluster *client.Client) (err error) {

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/limits"
+)
+
+// lossesBeforeAll is how many times an import holds only the paths that it lost, before it holds its whole directory.
+const lossesBeforeAll = 2
+
+// An ImportPlanner compares something with the workspace's head, and returns the import that would land it.
+type ImportPlanner func() (*api.ImportHeader, iter.Seq2[File, error], error)
+
+// ImportPlanned imports what plan returns, all of which lies under the options' prefix. If another commit gets in between,
+// it reserves what it lost and plans again, in a new run. An import whose id was chosen has only that one run.
+func (c *Client) ImportPlanned(ctx context.Context, options ImportOptions, plan ImportPlanner) (*api.ImportResult, error) {
+	header, files, err := plan()
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.Import(ctx, header, files)
+	wanted := &api.ImportReservation{}
+	for losses := 1; err == nil && options.ID == "" && lostARace(header, result) && losses < limits.Attempts; losses++ {
+		wanted.ContextPrefixes = header.ContextReads
+		wanted.Paths = append(wanted.Paths, lostPaths(result.Receipt)...)
+		if losses > lossesBeforeAll {
+			wanted.Paths = []string{api.QuotePath(options.Prefix)}
+		}
+		header, result, err = c.importReserving(ctx, options.Tenant, wanted, plan)
+	}
+	return result, err
+}
+
+func lostARace(header *api.ImportHeader, result *api.ImportResult) bool {
+	return result.Receipt.GetReason() == api.ReasonConflict && header != nil && len(header.Conflicts) == 0
+}
+
+// lostPaths leaves out context keys, and "/", which stands for a path that the tenant may not see.
+func lostPaths(receipt *api.Receipt) (quoted []string) {
+	for _, conflict := range receipt.Conflicts {
+		quoted = append(quoted, conflict.Path)
+	}
+	return slices.DeleteFunc(quoted, func(path string) bool { return path == "" || path == "/" || strings.HasPrefix(path, "context:") })
+}
+
+// importReserving plans an import while it holds some paths. The header is nil if the run ended before that.
+func (c *Client) importReserving(
+	ctx context.Context, tenant string, wanted *api.ImportReservation, plan ImportPlanner,
+) (header *api.ImportHeader, result *api.ImportResult, err error) {
+	err = c.untilNotLost(ctx, "", func(s service, _ string) (_ *api.Receipt, err error) {
+		// A reservation cannot move to another gateway, so each try is a new run.
+		first := &api.ImportHeader{Id: NewID(), Tenant: tenant, Reserve: wanted}
+		header = nil
+		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) error {
+			return send(&api.ImportRequest{Header: first})
+		})
+		if result.GetTicket() == 0 {
+			return result.GetReceipt(), err
+		}
+		opening := &api.ImportRequest{Header: &api.ImportHeader{Ticket: result.Ticket}}
+		result, err = streamImport(ctx, s, func(send func(*api.ImportRequest) error) (err error) {
+			if err := send(opening); err != nil {
+				return err
+			}
+			var files iter.Seq2[File, error]
+			if header, files, err = plan(); err != nil {
+				return visitError{err}
+			}
+			return sendImport(send, header, first.Id, files)
+		})
+		return result.GetReceipt(), err
+	})
+	return header, result, err
+}
