@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
@@ -44,12 +43,12 @@ func (c *Cluster) findPorts(member *identity.Member) (err error) {
 // FreeAddress returns an address on host that none of the members has, below Linux's default range of ephemeral ports.
 func FreeAddress(host string, members []identity.Member) (string, error) {
 	for range 1000 {
-		address := net.JoinHostPort(host, strconv.Itoa(10_000+rand.N(22_000)))
+		address := fmt.Sprintf("%s:%d", host, 10_000+rand.N(22_000))
 		if !slices.ContainsFunc(members, func(m identity.Member) bool { return m.Address == address || m.HTTPAddress == address }) && free(address) {
 			return address, nil
 		}
 	}
-	return "", errors.New("found no free port on " + host)
+	return "", errors.New("found no free loopback port")
 }
 
 func free(address string) bool {

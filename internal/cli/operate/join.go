@@ -21,8 +21,8 @@ import (
 	"github.com/branchyard/branchyard/client"
 	"github.com/branchyard/branchyard/internal/cli"
 	"github.com/branchyard/branchyard/internal/cluster/identity"
+	"github.com/branchyard/branchyard/internal/cluster/node"
 	"github.com/branchyard/branchyard/internal/cluster/pki"
-	"github.com/branchyard/branchyard/internal/local"
 )
 
 func newNodeToken() *cobra.Command {
@@ -168,7 +168,7 @@ func keyIn(dir string) (string, error) {
 	return key, renameio.WriteFile(path, []byte(key), 0o600)
 }
 
-func (j *joining) chooseAddresses(settings *identity.Settings) (err error) {
+func (j *joining) chooseAddresses(settings *identity.Settings) error {
 	host := j.host
 	if host == "" {
 		route, err := net.Dial("udp", settings.Sequencers[0].Address) // which sends nothing
@@ -178,14 +178,9 @@ func (j *joining) chooseAddresses(settings *identity.Settings) (err error) {
 		defer route.Close()
 		host, _, _ = net.SplitHostPort(route.LocalAddr().String())
 	}
+	httpPort := 0
 	if j.port > 0 {
-		settings.Address = net.JoinHostPort(host, strconv.Itoa(int(j.port)))
-		settings.HTTPAddress = net.JoinHostPort(host, strconv.Itoa(int(j.port)+1))
-		return nil
+		httpPort = int(j.port) + 1
 	}
-	if settings.Address, err = local.FreeAddress(host, nil); err != nil {
-		return err
-	}
-	settings.HTTPAddress, err = local.FreeAddress(host, []identity.Member{settings.Member})
-	return err
+	return node.Bind(settings, host, int(j.port), httpPort)
 }

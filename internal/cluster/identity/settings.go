@@ -1,6 +1,8 @@
 package identity
 
 import (
+	"net"
+
 	"github.com/branchyard/branchyard/internal/cluster/pki"
 )
 
@@ -59,6 +61,8 @@ type Settings struct {
 
 	// Joined is set for a worker that has its settings from a gateway. It is never stored.
 	Joined bool `json:"-"`
+	// Bound has the sockets that are open already, by address. It is never stored.
+	Bound map[string]net.Listener `json:"-"`
 	// Bootstrap lets a sequencer with an empty disk found the cluster. It is never stored.
 	Bootstrap bool `json:"-"`
 	// ForceRejoin lets a restarted sequencer vote without hearing from enough others. It is never stored.

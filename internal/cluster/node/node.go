@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -138,11 +139,11 @@ func sealed(line string) string { return line + "\n" + line + "\n" }
 
 // Listen opens both sockets and serves them until Close. Register handlers first.
 func (n *Node) Listen() error {
-	peers, err := listen(n.Settings.Address)
+	peers, err := n.socket(n.Settings.Address)
 	if err != nil {
 		return err
 	}
-	clients, err := listen(n.Settings.HTTPAddress)
+	clients, err := n.socket(n.Settings.HTTPAddress)
 	if err != nil {
 		peers.Close()
 		return err
@@ -172,6 +173,27 @@ func (n *Node) Listen() error {
 			n.Log.Error("the HTTP server stopped", "error", err)
 		}
 	}()
+	return nil
+}
+
+func (n *Node) socket(address string) (net.Listener, error) {
+	if bound := n.Settings.Bound[address]; bound != nil {
+		return bound, nil
+	}
+	return listen(address)
+}
+
+// Bind opens a node's sockets ahead of it, and sets its addresses. For a port of 0 the kernel chooses one.
+func Bind(settings *identity.Settings, host string, port, httpPort int) error {
+	settings.Bound = map[string]net.Listener{}
+	for address, port := range map[*string]int{&settings.Address: port, &settings.HTTPAddress: httpPort} {
+		socket, err := listen(net.JoinHostPort(host, strconv.Itoa(port)))
+		if err != nil {
+			return err
+		}
+		*address = net.JoinHostPort(host, strconv.Itoa(socket.Addr().(*net.TCPAddr).Port))
+		settings.Bound[*address] = socket
+	}
 	return nil
 }
 
