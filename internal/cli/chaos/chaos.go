@@ -60,22 +60,34 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	err = withTrial(ctx, options, func(t *trial) (err error) {
+		report, err = t.bench(ctx, options, source, faults)
+		return err
+	})
+	return report, err
+}
+
+// withTrial starts a cluster, and stops it once run has returned.
+func withTrial(ctx context.Context, options Options, run func(*trial) error) (err error) {
 	t := &trial{progress: options.Progress}
 	if t.cluster, err = local.Create(options.Dir, options.Size, zones, identity.Options{Shards: local.DefaultShards, AllowInline: options.Agents == bench.Inline}); err != nil {
-		return nil, err
+		return err
 	}
 	t.cluster.Attached, t.cluster.Program = true, cmp.Or(options.Program, t.cluster.Program)
 	if t.network, t.cluster.Routes, err = newNetwork(t.cluster.Members); err != nil {
-		return nil, err
+		return err
 	}
 	defer t.network.close()
 	defer func() { err = errors.Join(err, t.cluster.Down()) }()
 	if err := t.connect(ctx); err != nil {
-		return nil, err
+		return err
 	}
 	defer t.client.Close()
 	t.injector = &inject.Injector{Bed: bed{t}, Client: t.client}
+	return run(t)
+}
 
+func (t *trial) bench(ctx context.Context, options Options, source trace.Source, faults []*Fault) (report *Report, err error) {
 	load := &bench.Bench{Settings: bench.Settings{Name: "chaos", Agents: options.Agents}, Client: t.client, Source: source, Progress: io.Discard}
 	if err := load.Load(ctx); err != nil {
 		return nil, err
@@ -135,17 +147,7 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, groups [][]*Fault,
 	var faultErr error
 	go func() {
 		defer close(enough)
-		if faultErr = t.sleep(time.Until(t.start) + calm); faultErr == nil {
-			faultErr = t.settle()
-		}
-		for i := 0; i < len(groups) && faultErr == nil; i++ {
-			first, number := groups[i][0], len(report.Faults)+1
-			report.Faults = append(report.Faults, groups[i]...)
-			if err := t.strike(groups[i]); err != nil {
-				faultErr = fmt.Errorf("fault %d, %s of %s: %w", number, first.Kind, first.Nodes, err)
-			}
-		}
-		fmt.Fprintln(t.progress, "waiting for the last runs")
+		faultErr = t.inflict(groups, &report.Faults)
 	}()
 	recording, err = load.Offer(ctx)
 	cancel()
@@ -157,6 +159,25 @@ func (t *trial) offer(ctx context.Context, load *bench.Bench, groups [][]*Fault,
 		return recording, faultErr, nil
 	}
 	return recording, nil, faultErr
+}
+
+// inflict strikes with one group after another, and adds each to struck as it begins.
+func (t *trial) inflict(groups [][]*Fault, struck *[]*Fault) error {
+	defer fmt.Fprintln(t.progress, "waiting for the last runs")
+	if err := t.sleep(time.Until(t.start) + calm); err != nil {
+		return err
+	}
+	if err := t.settle(); err != nil {
+		return err
+	}
+	for _, group := range groups {
+		first, number := group[0], len(*struck)+1
+		*struck = append(*struck, group...)
+		if err := t.strike(group); err != nil {
+			return fmt.Errorf("fault %d, %s of %s: %w", number, first.Kind, first.Nodes, err)
+		}
+	}
+	return nil
 }
 
 func (t *trial) save(recording *bench.Recording) error {

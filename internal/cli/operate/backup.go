@@ -1,15 +1,18 @@
 package operate
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/base/disk"
 
 	"github.com/branchyard/branchyard/internal/cli"
@@ -23,7 +26,8 @@ func newBackup() *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Save one consistent snapshot to a file",
 		Long: `Save the files, context, counters and mailboxes at the head, with the policy and the tenants' settings,
-while the cluster serves. History, receipts, tokens and secrets are not saved. FILE appears only when it is whole.`,
+while the cluster serves. History, receipts, queued runs, tokens and secrets are not saved.
+FILE appears only when it is whole.`,
 		Example: "  branchyard backup workspace.tar.zst",
 		Args:    cobra.ExactArgs(1),
 		RunE: cli.Connected(func(c cli.Call) error {
@@ -45,6 +49,7 @@ while the cluster serves. History, receipts, tokens and secrets are not saved. F
 			if err := disk.SyncDir(vfs.Default, filepath.Dir(c.Operands[0])); err != nil {
 				return err
 			}
+			warnOfQueuedRuns(c)
 			return reportBackup(c, "saved", summary)
 		}),
 	}
@@ -87,4 +92,14 @@ func reportBackup(c cli.Call, verb string, summary backup.Summary) error {
 	return cli.Report(c.Command, summary, func(out io.Writer) {
 		fmt.Fprintf(out, "%s version %d: %s and %s\n", verb, summary.Version, cli.Count(summary.Files, "file"), cli.Count(summary.Values, "other value"))
 	})
+}
+
+// warnOfQueuedRuns says nothing if the cluster cannot tell, since a backup needs only its stores.
+func warnOfQueuedRuns(c cli.Call) {
+	ctx, cancel := context.WithTimeout(c.Context(), 2*time.Second)
+	defer cancel()
+	runs, _ := c.Cluster.Runs(ctx, &api.ListRunsRequest{LiveOnly: true, Limit: 1})
+	if len(runs.GetQueued()) > 0 {
+		fmt.Fprintln(c.ErrOrStderr(), "branchyard: some runs are still queued, and a backup does not hold them")
+	}
 }

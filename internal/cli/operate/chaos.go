@@ -18,6 +18,7 @@ const maxFaults = 100_000
 
 func newChaos() *cobra.Command {
 	var options chaos.Options
+	var queued bool
 	sizes := map[string]*int{}
 	command := &cobra.Command{
 		Use:   "chaos",
@@ -54,12 +55,9 @@ The cluster has three zones. With --stores 6, a lost zone's shards have somewher
 			if options.Dir, err = os.MkdirTemp("", "branchyard-chaos-"); err != nil {
 				return err
 			}
-			result, err := chaos.Run(command.Context(), options)
+			err = runChaos(command, options, queued)
 			if errors.Is(err, chaos.ErrNoSuchFault) {
 				return errors.Join(cli.UsageError("%w", err), os.Remove(options.Dir))
-			}
-			if result != nil {
-				err = errors.Join(err, cli.Report(command, result, result.Print), violated(len(result.Violations)))
 			}
 			if err != nil && command.Context().Err() == nil {
 				return fmt.Errorf("%w\nThe nodes' logs and disks, and the clients' history, are in %s", err, options.Dir)
@@ -72,6 +70,7 @@ The cluster has three zones. With --stores 6, a lost zone's shards have somewher
 	flags.StringSliceVar(&options.Only, "only", nil, "faults, actions or targets to choose from, separated by commas")
 	flags.IntVar(&options.Count, "faults", 0, "how many faults to inject (default: each once)")
 	flags.BoolVar(&options.Overlap, "overlap", false, "strike up to one node of each role at once")
+	flags.BoolVar(&queued, "campaign", false, "load it with a campaign and queued runs instead, and check that each lands once")
 	flags.Float64Var(&options.Scale, "scale", 0.005, "tidewater's scale")
 	flags.Float64Var(&options.Pace, "pace", 1, "multiplies think times, so that the last runs end sooner")
 	flags.StringVar(&options.Agents, "agents", bench.Process, "process or inline")
@@ -79,4 +78,19 @@ The cluster has three zones. With --stores 6, a lost zone's shards have somewher
 		sizes[role] = flags.Int(role+"s", local.DefaultSize()[role], "how many "+role+"s")
 	}
 	return command
+}
+
+func runChaos(command *cobra.Command, options chaos.Options, queued bool) error {
+	if queued {
+		result, err := chaos.RunCampaign(command.Context(), options)
+		if result == nil {
+			return err
+		}
+		return errors.Join(err, cli.Report(command, result, result.Print), violated(len(result.Violations)))
+	}
+	result, err := chaos.Run(command.Context(), options)
+	if result == nil {
+		return err
+	}
+	return errors.Join(err, cli.Report(command, result, result.Print), violated(len(result.Violations)))
 }

@@ -10,6 +10,7 @@ import (
 	"html/template"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -66,6 +67,8 @@ func Mount(mux *http.ServeMux, gateway string) {
 	mux.Handle("GET /{$}", d.page("overview.html", overviewOf))
 	mux.Handle("GET /runs", d.page("runs.html", runsOf))
 	mux.Handle("GET /run", d.page("run.html", runOf))
+	mux.Handle("GET /campaigns", d.page("campaigns.html", campaignsOf))
+	mux.Handle("GET /campaign", d.page("campaign.html", campaignOf))
 	mux.Handle("GET /login", http.RedirectHandler("/", http.StatusSeeOther))
 	sameOrigin := http.NewCrossOriginProtection()
 	mux.Handle("POST /login", sameOrigin.Handler(http.HandlerFunc(d.login)))
@@ -159,7 +162,7 @@ func (d *dashboard) login(w http.ResponseWriter, r *http.Request) {
 // ownPage keeps a form from sending its user anywhere but to the dashboard.
 func ownPage(wanted string) string {
 	link, err := url.Parse(wanted)
-	if err != nil || link.Path != "/run" && link.Path != "/runs" {
+	if err != nil || !slices.Contains([]string{"/run", "/runs", "/campaign", "/campaigns"}, link.Path) {
 		return "/"
 	}
 	return (&url.URL{Path: link.Path, RawQuery: link.Query().Encode()}).String()

@@ -14,6 +14,7 @@ import (
 
 var formats = template.FuncMap{
 	"rate":     rate,
+	"count":    func(n uint32) string { return humanize.Comma(int64(n)) },
 	"percent":  percent,
 	"duration": brief,
 	"span":     span,

@@ -1,0 +1,229 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/cli/chaos/inject"
+)
+
+const (
+	// The campaign is topped up by campaignStep runs whenever fewer than that are queued.
+	campaignStep, campaignParallel = 200, 24
+	// One run in failingRuns exits 3, and one in dependentRuns waits for an earlier one.
+	failingRuns, dependentRuns = 40, 3
+	pulseInterval              = 50 * time.Millisecond
+)
+
+// A CampaignReport is the result of a trial whose load was queued.
+type CampaignReport struct {
+	Seed   int64    `json:"seed"`
+	Faults []*Fault `json:"faults"`
+	// Ends counts the runs by outcome and reason.
+	Ends       map[string]int `json:"ends"`
+	Violations []string       `json:"violations"`
+}
+
+// Print writes the report for a person.
+func (r *CampaignReport) Print(out io.Writer) {
+	fmt.Fprintf(out, "%d faults, seed %d: the queued runs ended as %v\n", len(r.Faults), r.Seed, r.Ends)
+	for _, violation := range r.Violations {
+		fmt.Fprintln(out, violation)
+	}
+	fmt.Fprintf(out, "%d violations\n", len(r.Violations))
+}
+
+func (r *CampaignReport) add(format string, arguments ...any) {
+	r.Violations = append(r.Violations, fmt.Sprintf(format, arguments...))
+}
+
+// A queuedLoad is one campaign that keeps growing, and single queued runs. Each run adds 1 to the counter with its id.
+type queuedLoad struct {
+	*trial
+	campaign *client.Campaign
+	random   *rand.Rand
+	runs     []client.CampaignRun
+	singles  []string
+	failing  map[string]bool
+}
+
+// RunCampaign is Run with a load that goes through the durable queue. It checks that each queued run gets its
+// receipt, lands once if it committed and otherwise not at all, and lands after those that it waits for.
+func RunCampaign(ctx context.Context, options Options) (report *CampaignReport, err error) {
+	faults, err := plan(options.Seed, options.Only, options.Count)
+	if err != nil {
+		return nil, err
+	}
+	err = withTrial(ctx, options, func(t *trial) error {
+		load := &queuedLoad{
+			trial: t, campaign: t.client.Campaign("chaos"), failing: map[string]bool{},
+			random: rand.New(rand.NewPCG(uint64(options.Seed), 0)),
+		}
+		report = &CampaignReport{Seed: options.Seed, Faults: []*Fault{}, Ends: map[string]int{}, Violations: []string{}}
+		if err := load.offer(ctx, together(faults, options.Overlap), report); err != nil {
+			return err
+		}
+		fmt.Fprintf(t.progress, "checking %d runs, and verifying every replica\n", len(load.runs)+len(load.singles))
+		return load.judge(ctx, report)
+	})
+	return report, err
+}
+
+func (l *queuedLoad) offer(ctx context.Context, groups [][]*Fault, report *CampaignReport) error {
+	l.ctx, l.start = ctx, time.Now()
+	enough, stop := context.WithCancel(ctx)
+	var senders sync.WaitGroup
+	for _, step := range []func(){l.topUp, l.queueSingle, l.pulse} {
+		senders.Go(func() {
+			for enough.Err() == nil && l.sleep(pulseInterval) == nil {
+				step()
+			}
+		})
+	}
+	err := l.inflict(groups, &report.Faults)
+	stop()
+	senders.Wait()
+	if errors.Is(err, inject.ErrStuck) {
+		report.add("%s: %v", kindRecovery, err)
+		return nil
+	}
+	return err
+}
+
+// surely repeats a call until the cluster has answered it, or is stuck.
+func (l *queuedLoad) surely(call func() error) error {
+	return inject.Await(l.ctx, func() (string, error) {
+		if err := call(); err != nil {
+			return err.Error(), nil
+		}
+		return "", nil
+	})
+}
+
+func countingCommand(seconds float64, exitCode int) []string {
+	return []string{"sh", "-ec", fmt.Sprintf(`branchyard counter add "$BRANCHYARD_RUN" 1; sleep %.2f; exit %d`, seconds, exitCode)}
+}
+
+// topUp leaves a failure to the judge, which finds the runs missing.
+func (l *queuedLoad) topUp() {
+	if status, err := l.campaign.Status(l.ctx); status.GetQueued() >= campaignStep || err != nil && len(l.runs) > 0 {
+		return
+	}
+	first := len(l.runs)
+	for number := first; number < first+campaignStep; number++ {
+		run, exitCode := client.CampaignRun{ID: fmt.Sprint("run-", number)}, 0
+		if l.random.IntN(failingRuns) == 0 {
+			l.failing[run.ID], exitCode = true, 3
+		}
+		if number > 0 && l.random.IntN(dependentRuns) == 0 {
+			run.After = []string{l.runs[max(0, number-1-l.random.IntN(campaignStep))].ID}
+		}
+		run.Command = countingCommand(l.random.ExpFloat64()/2, exitCode)
+		l.runs = append(l.runs, run)
+	}
+	options := client.CampaignOptions{Parallel: new(uint32(campaignParallel))}
+	_ = l.surely(func() error {
+		_, err := l.campaign.Start(l.ctx, slices.Values(l.runs[first:]), options)
+		return err
+	})
+}
+
+func (l *queuedLoad) queueSingle() {
+	spec := &api.RunSpec{Id: fmt.Sprint("single-", len(l.singles)), Command: countingCommand(0, 0)}
+	l.singles = append(l.singles, spec.Id)
+	_ = l.surely(func() error {
+		_, err := l.client.Queue(l.ctx, spec)
+		return err
+	})
+}
+
+// pulse shows the faults' driver that the cluster commits.
+func (l *queuedLoad) pulse() {
+	ctx, cancel := context.WithTimeout(l.ctx, calm)
+	defer cancel()
+	sent := l.now()
+	add := &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: "pulse", Amount: 1}
+	if result, _ := l.client.Run(ctx, &api.RunSpec{Effects: []*api.Effect{add}}); result.GetReceipt().GetOutcome() == api.Committed {
+		l.newestSentUs.Store(sent.Microseconds())
+	}
+}
+
+func (l *queuedLoad) judge(ctx context.Context, report *CampaignReport) error {
+	waiting, cancel := context.WithTimeout(ctx, inject.Patience)
+	defer cancel()
+	status, err := l.campaign.Wait(waiting, nil)
+	if err != nil {
+		report.add("the campaign did not end: %v", err)
+		return ctx.Err()
+	}
+	runs := slices.Clone(l.runs)
+	for _, id := range l.singles {
+		runs = append(runs, client.CampaignRun{ID: id})
+	}
+	receipts, outcomes := map[string]*api.Receipt{}, map[string]uint32{}
+	for i, run := range runs {
+		state, err := l.client.GetRun(waiting, run.ID, true)
+		if err != nil {
+			report.add("%s has no receipt: %v", run.ID, err)
+			return ctx.Err()
+		}
+		receipts[run.ID] = state.Receipt
+		report.Ends[state.Receipt.Outcome+" "+state.Receipt.Reason]++
+		if i < len(l.runs) {
+			outcomes[state.Receipt.Outcome]++
+		}
+	}
+	if status.Committed != outcomes[api.Committed] || status.Aborted != outcomes[api.Aborted] || status.Killed != outcomes[api.Killed] {
+		report.add("the campaign's status is %v, and its receipts say %v", status, outcomes)
+	}
+	counters, err := l.client.Counters(ctx, "", nil)
+	if err != nil {
+		return err
+	}
+	landed := map[string]string{}
+	for _, counter := range counters {
+		landed[counter.Key] = counter.Value
+	}
+	for _, run := range runs {
+		if problem := l.judgeRun(run, receipts, landed[run.ID], report.Faults); problem != "" {
+			report.add("%s %s: %v", run.ID, problem, receipts[run.ID])
+		}
+	}
+	verified, err := l.client.Verify(ctx)
+	if err == nil && !verified.Ok {
+		report.add("%s: %s", kindVerify, verified.Problem)
+	}
+	return err
+}
+
+// judgeRun says what is wrong with a run's end, given its counter.
+func (l *queuedLoad) judgeRun(run client.CampaignRun, receipts map[string]*api.Receipt, count string, faults []*Fault) string {
+	receipt := receipts[run.ID]
+	before := &api.Receipt{Outcome: api.Committed}
+	if len(run.After) > 0 {
+		before = receipts[run.After[0]]
+	}
+	committed := receipt.Outcome == api.Committed
+	lostWith := func(f *Fault) bool { return f.mayLoseRuns() && slices.Contains(f.Nodes, receipt.Worker) }
+	switch {
+	case committed && count != "1", !committed && count != "":
+		return fmt.Sprintf("landed %q times", count)
+	case (before.Outcome != api.Committed) != (receipt.Reason == api.ReasonPredecessorFailed):
+		return "waited for a run that was " + before.Outcome
+	case committed && receipt.Fork < before.Version:
+		return "did not see the run that it waited for"
+	case receipt.Reason == api.ReasonPredecessorFailed:
+	case receipt.Reason == api.ReasonWorkerLost && slices.ContainsFunc(faults, lostWith):
+	case committed == l.failing[run.ID], !committed && receipt.Reason != api.ReasonExit:
+		return "did not end as its command does"
+	}
+	return ""
+}
