@@ -51,8 +51,7 @@ func (g *gateway) serveQueue(stop context.Context) {
 		return reply, nil
 	})
 	queueChanged.Handle(g.node.Server, func(ctx context.Context, changed *pb.QueueChanged) (*pb.QueueChanged, error) {
-		defer g.queue.Changed()
-		return changed, g.queue.Sync(ctx, changed.Version)
+		return changed, g.queue.Announced(ctx, queue.Place{Tenant: changed.Tenant, Campaign: changed.Campaign})
 	})
 	go g.queue.Serve()
 }
@@ -181,6 +180,9 @@ func (g *gateway) findQueued(ctx context.Context, place queue.Place, find *pb.Fi
 
 // placeOf returns the campaign that may have a run of the caller's, as of the call.
 func (g *gateway) placeOf(ctx context.Context, who *caller, id string) (queue.Place, bool, error) {
+	if place, listed := g.queue.Lookup(id); listed && who.owns(place.Tenant) {
+		return place, true, nil
+	}
 	err := g.queue.Sync(ctx, who.position.Head)
 	place, listed := g.queue.Lookup(id)
 	return place, listed && who.owns(place.Tenant), fromQueue(err)

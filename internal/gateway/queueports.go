@@ -137,10 +137,10 @@ func (g *gateway) acceptForQueue(tenant string, call *pb.Accept) (*pb.Response, 
 	return verdict, lease, err
 }
 
-func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) (uint64, error) {
+func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) error {
 	g := p.g
 	if !g.ownRuns.TryRLock() {
-		return 0, unavailable("%s is stopping", g.node.Name)
+		return unavailable("%s is stopping", g.node.Name)
 	}
 	defer g.ownRuns.RUnlock()
 	id, _ := runID("")
@@ -151,9 +151,9 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 	}
 	verdict, lease, err := g.acceptForQueue(tenant, call)
 	if err != nil {
-		return 0, forQueue(err)
+		return forQueue(err)
 	} else if verdict.Status != pb.Response_OK {
-		return 0, unavailable("the leader answered %v", verdict.Status)
+		return unavailable("the leader answered %v", verdict.Status)
 	}
 	attempt := &pb.Attempt{Run: call.Run, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: call.Incarnation}
 	run := &ownRun{gateway: g, tenant: tenant, attempt: attempt, lease: lease}
@@ -164,11 +164,11 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 		_, err = run.call(&pb.Request{Call: &pb.Request_Submit{Submit: &pb.Submit{Commit: commit, Receipt: receipt}}})
 	}
 	if over, ok := errors.AsType[ended](err); ok && over.receipt.GetOutcome() == api.Committed {
-		return over.receipt.Version, nil
+		return nil
 	}
 	receipt := &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonClosed, Bookkeeping: true}
 	_, _ = run.call(&pb.Request{Call: &pb.Request_Finish{Finish: &pb.Finish{Receipt: receipt}}}) // or its lease ends it
-	return 0, cmp.Or(err, unavailable("another gateway has written to the queue"))
+	return cmp.Or(err, unavailable("another gateway has written to the queue"))
 }
 
 func (p queuePorts) Find(ctx context.Context, tenant string, ids []string) ([]queue.Found, error) {
@@ -252,7 +252,8 @@ func (p queuePorts) Withdraw(ctx context.Context, tenant string) {
 	_, _ = p.g.askQueues(ctx, listPatience, &pb.Queued{Tenant: tenant, Withdraw: true})
 }
 
-func (p queuePorts) Announce(ctx context.Context, version uint64) {
+func (p queuePorts) Announce(ctx context.Context, place queue.Place) {
+	changed := &pb.QueueChanged{Tenant: place.Tenant, Campaign: place.Campaign}
 	ctx, cancel := context.WithTimeout(ctx, announceWait)
 	defer cancel()
 	var calls sync.WaitGroup
@@ -260,7 +261,7 @@ func (p queuePorts) Announce(ctx context.Context, version uint64) {
 		if n.Name != p.g.node.Name {
 			// One that misses this finds the runs within a few seconds, or when it is asked for one.
 			calls.Go(func() {
-				_, _ = queueChanged.Call(ctx, p.g.node.Peers.To(n.Address), &pb.QueueChanged{Version: version})
+				_, _ = queueChanged.Call(ctx, p.g.node.Peers.To(n.Address), changed)
 			})
 		}
 	}

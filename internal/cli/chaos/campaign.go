@@ -19,8 +19,8 @@ const (
 	// The campaign is topped up by campaignStep runs whenever fewer than that are queued.
 	campaignStep, campaignParallel = 200, 24
 	// One run in failingRuns exits 3, and one in dependentRuns waits for an earlier one.
-	failingRuns, dependentRuns = 40, 3
-	pulseInterval              = 50 * time.Millisecond
+	failingRuns, dependentRuns  = 40, 3
+	pulseInterval, pulseTimeout = 50 * time.Millisecond, 10 * time.Second
 )
 
 // A CampaignReport is the result of a trial whose load was queued.
@@ -147,7 +147,7 @@ func (l *queuedLoad) queueSingle() {
 
 // pulse shows the faults' driver that the cluster commits.
 func (l *queuedLoad) pulse() {
-	ctx, cancel := context.WithTimeout(l.ctx, calm)
+	ctx, cancel := context.WithTimeout(l.ctx, pulseTimeout)
 	defer cancel()
 	sent := l.now()
 	add := &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: "pulse", Amount: 1}

@@ -39,10 +39,10 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 	}
 	defer release()
 	if len(request.LinesGzip) > largeFile {
-		if err := lock(t.parsing).acquire(ctx); err != nil {
+		if err := t.parsing.acquire(ctx); err != nil {
 			return nil, err
 		}
-		defer lock(t.parsing).release()
+		defer t.parsing.release()
 	}
 	c, err := t.fetch(ctx, request.Name)
 	if err != nil {
@@ -201,7 +201,7 @@ func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint
 	if err := t.reserve(c, runs, len(batches)); err != nil {
 		return err
 	}
-	version, err := t.storeBatches(c, batches, runs, parallel)
+	err := t.storeBatches(c, batches, runs, parallel)
 	t.mutex.Lock()
 	if t.reserved -= runs; err != nil {
 		t.mutex.Unlock()
@@ -218,18 +218,18 @@ func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint
 	}
 	t.dispatch()
 	t.mutex.Unlock()
-	t.publish(version)
+	t.publish(c.place)
 	return nil
 }
 
-func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int, parallel *uint32) (uint64, error) {
+func (t *scheduler) storeBatches(c *campaign, batches []schedule.Batch, runs int, parallel *uint32) error {
 	var mutations []*pb.Mutation
 	size := 0
 	_, first := c.Len()
 	for i, batch := range batches {
 		if size >= commitBytes {
-			if _, err := t.write(true, mutations); err != nil {
-				return 0, err
+			if err := t.write(true, mutations); err != nil {
+				return err
 			}
 			mutations, size = nil, 0
 		}

@@ -164,8 +164,7 @@ func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.Control
 	change := c.changes()
 	t.mutex.Unlock()
 
-	version, err := t.store(c, change, false, nil)
-	if err != nil {
+	if err := t.store(c, change, false, nil); err != nil {
 		t.stop() // what is in memory cannot be undone
 		return err
 	}
@@ -181,7 +180,7 @@ func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.Control
 	t.dispatch()
 	t.mutex.Unlock()
 	if retry {
-		t.publish(version)
+		t.publish(c.place)
 	}
 	return nil
 }

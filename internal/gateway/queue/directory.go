@@ -18,10 +18,11 @@ type Directory struct {
 	storage Storage
 	seed    maphash.Seed
 
-	syncing lock
+	syncing lock          // guards this group, and is held to change the rest
 	synced  atomic.Uint64 // the version that it has
 	token   string        // the root's, then
 	serial  uint32        // of the last listing
+	byPlace map[Place]*listing
 
 	mutex    sync.RWMutex
 	listings map[uint32]*listing
@@ -39,7 +40,7 @@ type listing struct {
 
 func newDirectory(storage Storage) *Directory {
 	return &Directory{
-		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(),
+		storage: storage, seed: maphash.MakeSeed(), syncing: newLock(), byPlace: map[Place]*listing{},
 		listings: map[uint32]*listing{}, byHash: map[uint64]uint32{},
 	}
 }
@@ -111,26 +112,50 @@ func (d *Directory) read(ctx context.Context, version uint64) error {
 	for _, header := range headers {
 		open[placeOf(header)] = header
 	}
-	known := map[Place]*listing{}
-	for _, l := range d.listings { // only Sync changes them
-		if open[l.Place].GetStatus().GetCreatedUnixNs() == l.created {
-			known[l.Place] = l
-		} else {
+	for place, l := range d.byPlace {
+		if open[place] == nil {
 			d.drop(l)
 		}
 	}
-	for place, header := range open {
-		l := known[place]
-		if l == nil {
-			d.serial++
-			l = &listing{Place: place, created: header.Status.CreatedUnixNs, serial: d.serial}
-		}
-		add := func(entries []*pb.Entry) error { return d.add(l, entries[0]) }
-		if err := readBatches(ctx, d.storage, place, l.batches, int(header.Batches), []string{indexPart}, add); err != nil {
+	for _, header := range headers {
+		if err := d.update(ctx, header); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// SyncOne brings one campaign up to the head. Unlike a listing, that asks only a few shards.
+func (d *Directory) SyncOne(ctx context.Context, place Place) error {
+	if err := d.syncing.acquire(ctx); err != nil {
+		return err
+	}
+	defer d.syncing.release()
+	entries, err := getNewest(ctx, d.storage, place.Tenant, place.openKey())
+	if err != nil || entries[0].Kind == pb.Entry_MISSING {
+		return err
+	}
+	var header pb.CampaignHeader
+	if err := decode(entries[0], &header); err != nil {
+		return err
+	}
+	return d.update(ctx, &header)
+}
+
+// update reads the batches that a header counts, and that the directory lacks.
+func (d *Directory) update(ctx context.Context, header *pb.CampaignHeader) error {
+	place := placeOf(header)
+	l := d.byPlace[place]
+	if l != nil && l.created != header.Status.CreatedUnixNs {
+		d.drop(l)
+	}
+	if l = d.byPlace[place]; l == nil {
+		d.serial++
+		l = &listing{Place: place, created: header.Status.CreatedUnixNs, serial: d.serial}
+		d.byPlace[place] = l
+	}
+	add := func(entries []*pb.Entry) error { return d.add(l, entries[0]) }
+	return readBatches(ctx, d.storage, place, l.batches, int(header.Batches), []string{indexPart}, add)
 }
 
 func (d *Directory) add(l *listing, stored *pb.Entry) error {
@@ -150,6 +175,7 @@ func (d *Directory) add(l *listing, stored *pb.Entry) error {
 }
 
 func (d *Directory) drop(l *listing) {
+	delete(d.byPlace, l.Place)
 	for hashes := range slices.Chunk(l.hashes, 1024) { // lookups go on in between
 		d.mutex.Lock()
 		for _, hash := range hashes {

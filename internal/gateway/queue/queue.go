@@ -51,8 +51,8 @@ type Cluster interface {
 	End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error)
 	// Withdraw has the workers refuse those runs of a tenant's campaigns that wait there.
 	Withdraw(ctx context.Context, tenant string)
-	// Announce has the other gateways call Sync, and waits a short while for them.
-	Announce(ctx context.Context, version uint64)
+	// Announce has the other gateways call Announced, and waits a short while for them.
+	Announce(ctx context.Context, place Place)
 }
 
 // Found is a run that the cluster has accepted. It has no receipt while it is live.
@@ -87,7 +87,7 @@ type Service struct {
 	ctx     context.Context
 	cluster Cluster
 	crew    workpool.Crew
-	parsing chan struct{}
+	parsing lock
 	changed chan struct{}
 
 	mutex      sync.Mutex
@@ -98,16 +98,19 @@ type Service struct {
 func New(ctx context.Context, cluster Cluster) *Service {
 	return &Service{
 		Directory: newDirectory(cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
-		parsing: make(chan struct{}, largeFiles), changed: make(chan struct{}, 1),
+		parsing: make(lock, largeFiles), changed: make(chan struct{}, 1),
 	}
 }
 
-// Changed says that the configuration has changed, or that another gateway has written to a queue.
-func (s *Service) Changed() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
+// Changed says that the configuration may have changed.
+func (s *Service) Changed() { signal(s.changed) }
+
+// Announced says that another gateway has added runs to a campaign.
+func (s *Service) Announced(ctx context.Context, place Place) error {
+	if _, schedules := s.cluster.Tenant(place.Tenant); schedules { // that one has yet to learn of it
+		defer s.Changed()
 	}
+	return s.SyncOne(ctx, place)
 }
 
 // Serve keeps a scheduler going for each queue that is this gateway's.
@@ -131,7 +134,6 @@ func (s *Service) reconcile() error {
 		if _, schedules := s.cluster.Tenant(name); !schedules {
 			t.stop()
 		}
-		t.askToVerify()
 	}
 	s.mutex.Unlock()
 	head, _, err := s.cluster.Head(s.ctx)
@@ -139,7 +141,9 @@ func (s *Service) reconcile() error {
 		err = s.Sync(s.ctx, head)
 	}
 	for _, name := range s.Tenants() {
-		s.scheduler(name)
+		if t := s.scheduler(name); t != nil {
+			signal(t.verifyWanted)
+		}
 	}
 	return err
 }

@@ -18,23 +18,23 @@ const (
 )
 
 // write stores mutations. After any error but a refusal, the scheduler has stopped.
-func (t *scheduler) write(charged bool, mutations []*pb.Mutation) (uint64, error) {
-	version, err := t.writer.write(t.ctx, charged, mutations)
+func (t *scheduler) write(charged bool, mutations []*pb.Mutation) error {
+	err := t.writer.write(t.ctx, charged, mutations)
 	if _, refused := errors.AsType[Refused](err); err != nil && !refused {
 		t.stop()
-		return 0, errors.Join(errMoved, err)
+		return errors.Join(errMoved, err)
 	}
-	return version, err
+	return err
 }
 
-// publish lets every gateway find the runs that a version added.
-func (t *scheduler) publish(version uint64) {
+// publish lets every gateway find the runs that were added to a campaign.
+func (t *scheduler) publish(place Place) {
 	announced := make(chan struct{})
 	go func() {
 		defer close(announced)
-		t.cluster.Announce(t.ctx, version)
+		t.cluster.Announce(t.ctx, place)
 	}()
-	_ = t.Sync(t.ctx, version) // whoever needs more than a hint syncs again
+	_ = t.SyncOne(t.ctx, place) // whoever needs more than a hint calls Sync
 	<-announced
 }
 
@@ -52,7 +52,7 @@ func (c *campaign) changes() change {
 }
 
 // store writes a change, with any other mutations. A campaign whose runs have all ended is then no longer open.
-func (t *scheduler) store(c *campaign, change change, charged bool, mutations []*pb.Mutation) (uint64, error) {
+func (t *scheduler) store(c *campaign, change change, adds bool, mutations []*pb.Mutation) error {
 	for batch, outcomes := range change.outcomes {
 		mutations = append(mutations, put(c.place.batchKey(batch, outcomesPart), outcomes))
 	}
@@ -68,7 +68,10 @@ func (t *scheduler) store(c *campaign, change change, charged bool, mutations []
 	if reopens {
 		mutations = append(mutations, remove(c.place.doneKey()))
 	}
-	version, err := t.write(charged, mutations)
+	if adds || reopens || done {
+		mutations = append(mutations, changeRoot())
+	}
+	err := t.write(adds, mutations)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if err != nil {
@@ -76,7 +79,7 @@ func (t *scheduler) store(c *campaign, change change, charged bool, mutations []
 	} else if done {
 		t.delist(c)
 	}
-	return version, err
+	return err
 }
 
 func (t *scheduler) delist(c *campaign) {
@@ -95,11 +98,11 @@ func (t *scheduler) erase(ctx context.Context, place Place) error {
 	if err != nil {
 		return err
 	}
-	mutations := []*pb.Mutation{remove(place.openKey()), remove(place.doneKey())}
+	mutations := []*pb.Mutation{remove(place.openKey()), remove(place.doneKey()), changeRoot()}
 	for _, entry := range entries {
 		mutations = append(mutations, remove(entry.Name))
 	}
-	if _, err := t.write(false, mutations); err != nil {
+	if err := t.write(false, mutations); err != nil {
 		return err
 	}
 	t.mutex.Lock()
@@ -153,6 +156,6 @@ func (t *scheduler) save(c *campaign) {
 	default:
 		change := c.changes()
 		t.mutex.Unlock()
-		_, _ = t.store(c, change, false, nil)
+		_ = t.store(c, change, false, nil)
 	}
 }

@@ -76,8 +76,6 @@ func signal(wanted chan struct{}) {
 	}
 }
 
-func (t *scheduler) askToVerify() { signal(t.verifyWanted) }
-
 // serve returns once the scheduler has stopped.
 func (t *scheduler) serve() {
 	defer t.stop()

@@ -24,10 +24,10 @@ type Storage interface {
 	List(ctx context.Context, tenant string, version uint64, prefix string, values bool) ([]*pb.Entry, error)
 	// Commit lands what prepare returns for a fork, or fails. After an error other than Refused it may land all the same.
 	// If charged is set, its bytes count toward the tenant's quota.
-	Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) (version uint64, err error)
+	Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) error
 }
 
-// The keys are a stored format. Every write puts the same new token under the first two.
+// The keys are a stored format.
 const (
 	rootKey     = keys.QueuePrefix + "token"
 	tokenPrefix = keys.QueuePrefix + "token/"
@@ -67,6 +67,13 @@ func put(key string, value message) *pb.Mutation {
 	encoded, _ := value.MarshalVT() // none of these messages has a field that can fail
 	return &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: s2.Encode(nil, encoded)}
 }
+
+func putToken(key, token string) *pb.Mutation {
+	return &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: []byte(token)}
+}
+
+// changeRoot goes with any write that changes the ids in open campaigns. Until then no Directory lists those again.
+func changeRoot() *pb.Mutation { return putToken(rootKey, rand.Text()) }
 
 func remove(key string) *pb.Mutation { return &pb.Mutation{Op: pb.Mutation_DELETE_CONTEXT, Key: key} }
 
@@ -160,20 +167,17 @@ func (w *writer) superseded(ctx context.Context) bool {
 	return err == nil && string(entries[0].Content) != w.token
 }
 
-// write returns a version that has the mutations. After a Refused none has, and after any other error the writer is spent.
-func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutation) (uint64, error) {
+// write lands mutations once. After a Refused they have not landed, and after any other error the writer is spent.
+func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutation) error {
 	if err := w.turn.acquire(ctx); err != nil {
-		return 0, err
+		return err
 	}
 	defer w.turn.release()
 	next, tokenKey := rand.Text(), tokenPrefix+w.tenant
-	for _, key := range []string{rootKey, tokenKey} {
-		mutations = append(mutations, &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: key, Value: []byte(next)})
-	}
-	var seenAt uint64
+	mutations = append(mutations, putToken(tokenKey, next))
 	prepare := func(fork uint64) (*pb.Commit, error) {
 		token, err := w.readToken(ctx, fork)
-		switch seenAt = fork; {
+		switch {
 		case err != nil:
 			return nil, err
 		case token == next:
@@ -184,16 +188,16 @@ func (w *writer) write(ctx context.Context, charged bool, mutations []*pb.Mutati
 		return &pb.Commit{Reads: []keys.Key{keys.Context(tokenKey)}, Mutations: mutations}, nil
 	}
 	for first := true; ; first = false {
-		version, err := w.storage.Commit(w.tenant, charged, prepare)
+		err := w.storage.Commit(w.tenant, charged, prepare)
 		_, refused := errors.AsType[Refused](err)
 		switch {
 		case err == nil || errors.Is(err, errLanded):
 			w.token = next
-			return max(version, seenAt), nil
+			return nil
 		case refused && first, errors.Is(err, errSuperseded), connect.CodeOf(err) == connect.CodeInvalidArgument:
-			return 0, err
+			return err
 		case !sleep.For(ctx, retryDelay):
-			return 0, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

@@ -15,7 +15,7 @@ type fakeStorage struct {
 	versions []map[string][]byte
 	changed  map[keys.Key]uint64
 	// deliver stands for the network, on the next commit only.
-	deliver func(land func() (uint64, error)) (uint64, error)
+	deliver func(land func() error) error
 }
 
 func newFakeStorage() *fakeStorage {
@@ -30,16 +30,16 @@ func (s *fakeStorage) Get(_ context.Context, _ string, version uint64, names ...
 	return []*pb.Entry{{Content: s.versions[version][names[0]]}}, nil
 }
 
-func (s *fakeStorage) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit, error)) (uint64, error) {
+func (s *fakeStorage) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit, error)) error {
 	fork := s.head()
 	commit, err := prepare(fork)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	land := func() (uint64, error) {
+	land := func() error {
 		for _, key := range commit.Reads {
 			if s.changed[key] > fork {
-				return 0, errors.New("conflict")
+				return errors.New("conflict")
 			}
 		}
 		next := map[string][]byte{}
@@ -47,7 +47,7 @@ func (s *fakeStorage) Commit(_ string, _ bool, prepare func(uint64) (*pb.Commit,
 		for _, m := range commit.Mutations {
 			next[m.Key], s.changed[keys.Context(m.Key)] = m.Value, s.head()
 		}
-		return s.head(), nil
+		return nil
 	}
 	if deliver := s.deliver; deliver != nil {
 		s.deliver = nil
@@ -61,29 +61,29 @@ func TestAWriteLandsOnceAndOnlyAfterItsWritersOwn(t *testing.T) {
 	first := &writer{storage: storage, tenant: "red", turn: newLock()}
 	write := func(w *writer, wantErr error, wantHead uint64) {
 		t.Helper()
-		if _, err := w.write(t.Context(), false, nil); !errors.Is(err, wantErr) || storage.head() != wantHead {
+		if err := w.write(t.Context(), false, nil); !errors.Is(err, wantErr) || storage.head() != wantHead {
 			t.Fatalf("got %v at version %d, want %v at %d", err, storage.head(), wantErr, wantHead)
 		}
 	}
 
-	storage.deliver = func(land func() (uint64, error)) (uint64, error) { // the reply is lost
-		_, _ = land()
-		return 0, errLost
+	storage.deliver = func(land func() error) error { // the reply is lost
+		_ = land()
+		return errLost
 	}
 	write(first, nil, 1)
 
-	var late func() (uint64, error)
-	storage.deliver = func(land func() (uint64, error)) (uint64, error) { // the request is delayed
+	var late func() error
+	storage.deliver = func(land func() error) error { // the request is delayed
 		late = land
-		return 0, errLost
+		return errLost
 	}
 	write(first, nil, 2)
-	if _, err := late(); err == nil {
+	if err := late(); err == nil {
 		t.Fatal("a late copy landed")
 	}
 
 	second := &writer{storage: storage, tenant: "red", turn: newLock(), token: first.token}
-	storage.deliver = func(land func() (uint64, error)) (uint64, error) { // another writer overtakes it
+	storage.deliver = func(land func() error) error { // another writer overtakes it
 		write(second, nil, 3)
 		return land()
 	}

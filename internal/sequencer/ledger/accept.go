@@ -82,6 +82,7 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 	return &pb.Accepted{
 		Run: accept.Run, Node: accept.Node, Incarnation: accept.Incarnation, Nonce: accept.Nonce, Summary: accept.Summary, TimeoutMs: accept.TimeoutMs,
 		PlainRetry: accept.PlainRetry, DryRun: accept.DryRun, Digest: accept.Digest, MaxAttempts: accept.MaxAttempts, Operators: accept.Operators,
+		Bookkeeping: accept.Bookkeeping,
 	}
 }
 
@@ -122,7 +123,7 @@ func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
 	switch liveRuns := int(cmp.Or(t.MaxLiveRuns, limits.DefaultLiveRuns)); {
 	case t.Paused && !killed:
 		return refuse(t, "paused", 10*time.Second, fmt.Sprintf("tenant %s is paused until the operator resumes it", t.Name))
-	case t.live >= liveRuns && !killed:
+	case t.live-t.bookkeeping >= liveRuns && !killed:
 		return refuse(t, "live_runs", time.Second, fmt.Sprintf("tenant %s has %d live runs, and may have %d", t.Name, t.live, liveRuns))
 	case t.MaxBytes > 0 && t.usedBytes() >= t.MaxBytes && !accept.Bookkeeping:
 		return refuse(t, "bytes", time.Minute, fmt.Sprintf("tenant %s has added %d bytes to the history and %d of output and kept changes, and may add %d in all",

@@ -19,6 +19,9 @@ func TestBookkeepingPassesAPauseAndQuotasAndConflictsWithNoListing(t *testing.T)
 	request := c.acceptance("red", "save")
 	request.GetAccept().Bookkeeping = true
 	serial := c.send(request).ok().Start.Serial
+	c.setTenant(&api.Tenant{Name: "red", Weight: 1, MaxLiveRuns: 2})
+	c.startAs("red", "second") // the write takes no place
+	c.setTenant(&api.Tenant{Name: "red", Weight: 1, Paused: true})
 	put := &pb.Mutation{Op: pb.Mutation_PUT_CONTEXT, Key: keys.QueuePrefix + "x", Value: []byte("x")}
 	c.send(&pb.Request{
 		Tenant:  "red",

@@ -13,6 +13,7 @@ type tenant struct {
 	*api.Tenant
 	number               int // from 0, in this State only. No tenant is ever removed
 	live                 int
+	bookkeeping          int // those of the live runs that the durable queue makes
 	commits, cost, bytes uint64
 	attached             attached
 

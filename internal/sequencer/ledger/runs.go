@@ -106,6 +106,9 @@ func newRun(accepted *pb.Accepted) *run {
 func (s *State) add(r *run, t *tenant) *run {
 	r.tenant, r.fork = t, s.head
 	r.tenant.live++
+	if r.Bookkeeping {
+		r.tenant.bookkeeping++
+	}
 	s.runs.add(r)
 	return r
 }

@@ -357,9 +357,11 @@ type Accepted struct {
 	Digest      uint64 `protobuf:"fixed64,50,opt,name=digest,proto3" json:"digest,omitempty"`
 	MaxAttempts uint32 `protobuf:"varint,51,opt,name=max_attempts,json=maxAttempts,proto3" json:"max_attempts,omitempty"`
 	// Set once the run has been restarted.
-	LostAttempt   uint32 `protobuf:"varint,52,opt,name=lost_attempt,json=lostAttempt,proto3" json:"lost_attempt,omitempty"`
-	LostWorker    string `protobuf:"bytes,53,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
-	Operators     bool   `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	LostAttempt uint32 `protobuf:"varint,52,opt,name=lost_attempt,json=lostAttempt,proto3" json:"lost_attempt,omitempty"`
+	LostWorker  string `protobuf:"bytes,53,opt,name=lost_worker,json=lostWorker,proto3" json:"lost_worker,omitempty"`
+	Operators   bool   `protobuf:"varint,60,opt,name=operators,proto3" json:"operators,omitempty"`
+	// See Accept. It does not count toward the quota of live runs.
+	Bookkeeping   bool `protobuf:"varint,80,opt,name=bookkeeping,proto3" json:"bookkeeping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +504,13 @@ func (x *Accepted) GetLostWorker() string {
 func (x *Accepted) GetOperators() bool {
 	if x != nil {
 		return x.Operators
+	}
+	return false
+}
+
+func (x *Accepted) GetBookkeeping() bool {
+	if x != nil {
+		return x.Bookkeeping
 	}
 	return false
 }
@@ -1700,7 +1709,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06fenced\x18\x1e \x01(\v2\x1a.branchyard.cluster.FencedH\x00R\x06fenced\x12:\n" +
 	"\borphaned\x182 \x01(\v2\x1c.branchyard.cluster.OrphanedH\x00R\borphaned\x12=\n" +
 	"\trestarted\x183 \x01(\v2\x1d.branchyard.cluster.RestartedH\x00R\trestartedB\x06\n" +
-	"\x04kind\"\xc1\x03\n" +
+	"\x04kind\"\xe3\x03\n" +
 	"\bAccepted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\tR\x03run\x12\x16\n" +
@@ -1721,7 +1730,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\flost_attempt\x184 \x01(\rR\vlostAttempt\x12\x1f\n" +
 	"\vlost_worker\x185 \x01(\tR\n" +
 	"lostWorker\x12\x1c\n" +
-	"\toperators\x18< \x01(\bR\toperators\"\"\n" +
+	"\toperators\x18< \x01(\bR\toperators\x12 \n" +
+	"\vbookkeeping\x18P \x01(\bR\vbookkeeping\"\"\n" +
 	"\bOrphaned\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\"]\n" +
 	"\tRestarted\x12\x16\n" +

@@ -196,6 +196,7 @@ func (m *Accepted) CloneVT() *Accepted {
 	r.LostAttempt = m.LostAttempt
 	r.LostWorker = m.LostWorker
 	r.Operators = m.Operators
+	r.Bookkeeping = m.Bookkeeping
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1061,6 +1062,9 @@ func (this *Accepted) EqualVT(that *Accepted) bool {
 		return false
 	}
 	if this.Operators != that.Operators {
+		return false
+	}
+	if this.Bookkeeping != that.Bookkeeping {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2145,6 +2149,18 @@ func (m *Accepted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bookkeeping {
+		i--
+		if m.Bookkeeping {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Operators {
 		i--
@@ -3670,6 +3686,9 @@ func (m *Accepted) SizeVT() (n int) {
 	if m.Operators {
 		n += 3
 	}
+	if m.Bookkeeping {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5185,6 +5204,26 @@ func (m *Accepted) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bookkeeping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bookkeeping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9157,6 +9196,26 @@ func (m *Accepted) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Operators = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bookkeeping", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Bookkeeping = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -648,10 +648,11 @@ func (x *QueueReply) GetRuns() []*api.LiveRun {
 	return nil
 }
 
-// QueueChanged tells a gateway that runs were queued by a version.
+// QueueChanged tells a gateway that runs were added to a campaign.
 type QueueChanged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Campaign      string                 `protobuf:"bytes,2,opt,name=campaign,proto3" json:"campaign,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,11 +687,18 @@ func (*QueueChanged) Descriptor() ([]byte, []int) {
 	return file_branchyard_cluster_queue_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *QueueChanged) GetVersion() uint64 {
+func (x *QueueChanged) GetTenant() string {
 	if x != nil {
-		return x.Version
+		return x.Tenant
 	}
-	return 0
+	return ""
+}
+
+func (x *QueueChanged) GetCampaign() string {
+	if x != nil {
+		return x.Campaign
+	}
+	return ""
 }
 
 var File_branchyard_cluster_queue_proto protoreflect.FileDescriptor
@@ -744,9 +752,10 @@ const file_branchyard_cluster_queue_proto_rawDesc = "" +
 	"\afailure\x18\x01 \x01(\v2\x18.branchyard.v1.RunResultR\afailure\x12<\n" +
 	"\astarted\x18\x02 \x01(\v2\".branchyard.v1.StartCampaignResultR\astarted\x125\n" +
 	"\tcampaigns\x18\x03 \x03(\v2\x17.branchyard.v1.CampaignR\tcampaigns\x12*\n" +
-	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\"(\n" +
-	"\fQueueChanged\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversionB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
+	"\x04runs\x18\x04 \x03(\v2\x16.branchyard.v1.LiveRunR\x04runs\"B\n" +
+	"\fQueueChanged\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\bcampaign\x18\x02 \x01(\tR\bcampaignB8Z6github.com/branchyard/branchyard/internal/workspace/pbb\x06proto3"
 
 var (
 	file_branchyard_cluster_queue_proto_rawDescOnce sync.Once
