@@ -264,3 +264,10 @@ for lose_the_first, kind in (False, Refused), (True, OutcomeUnknown):
     tries.clear(), second_try.clear()
     raises(kind, c.start, "true")`)
 }
+
+func TestChaosChecksQueuedRuns(t *testing.T) {
+	t.Parallel()
+	takeClusterSlot(t)
+	output := newCluster(t).ok("chaos", "--campaign", "--only", "kill:gateway,kill:leader")
+	contains(t, output, "2 faults", api.Committed, api.ReasonExit, "0 violations")
+}
