@@ -102,7 +102,7 @@ func (l *queuedLoad) offer(ctx context.Context, groups [][]*Fault, report *Campa
 func (l *queuedLoad) surely(call func() error) error {
 	return inject.Await(l.ctx, func() (string, error) {
 		if err := call(); err != nil {
-			return err.Error(), nil
+			return err.Error(), nil //nolint:nilerr // it is what the wait is for
 		}
 		return "", nil
 	})
