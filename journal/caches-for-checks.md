@@ -34,7 +34,7 @@ a load of about 50 and the runs had four cores, so only large differences count.
 | `go test` of three packages that did not change | 0.5 s, 0.4 to 0.6 (26) | 0.8 s, 0.8 to 0.9 (18) | 1.8 s, 1.1 to 2.2 (28) |
 | `make` of 101 C files into `/cache` | 0.2 s, 0.1 to 0.2 (2.0) | 0.1 s (0.8) | 2.3 s, 1.8 to 2.8 (2.8) |
 
-A check now makes a sandbox of its own, which is the first row. The last row is the price of the verdict: such a build stays warm only with a
+In the first row a check now makes a sandbox of its own, and also [starts as CI would](a-check-starts-as-ci.md); the two were not timed apart. The last row is the price of the verdict: such a build stays warm only with a
 cache that goes by content. In 0.3 that check let both the broken header and the removal land.
 
 Still open: a tool that goes by content and misses an input, such as cgo with a header outside its package, and landed code that poisons the cache on purpose.
