@@ -1,0 +1,151 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+// Gates
+//
+// On its way to the stores and the leader, a call passes through queues that cannot tell tenants apart: Go's scheduler,
+// sockets and disks. Two gates keep those short, and make the excess wait in the order of start-time fair queuing. One
+// is for runs that start, and one for commits. The window says how many runs may be inside each.
+
+const (
+	starts = iota
+	commits
+	gates
+)
+
+const (
+	// A run that is inside for this long waits for something else, and leaves its room to others.
+	leaseTicks = 10
+	// A tenant that leaves its turns unused keeps credit for this many small runs, for each unit of its weight.
+	creditRuns = 4
+	// unitWork is about the CPU time of all nodes for a unit of commit cost.
+	unitWork = 400 * time.Microsecond
+)
+
+type gate struct {
+	now    float64 // virtual time: the tag of the last run that had its turn
+	credit float64
+	inside int
+	// waiting is kept only for commits.
+	waiting int
+}
+
+// A flow is one tenant at one gate.
+type flow struct {
+	tag      float64 // the cost that it has had, for its weight
+	inside   int
+	insideAt [leaseTicks]int // by the tick at which they entered
+}
+
+// isOpen reports whether a tenant's next run may enter. One that has credit need not wait while it has less than its
+// part inside.
+func (c *Controller) isOpen(number int, l *line) bool {
+	g, f := &c.gates[number], &l.flows[number]
+	return float64(g.inside) < c.window.size ||
+		f.tag < g.now && float64(f.inside) < c.window.size*l.weight/c.weight
+}
+
+// charge adds to a tenant's tag, and returns the tag at which that cost starts.
+func (c *Controller) charge(number int, l *line, cost float64) (start float64) {
+	g, f := &c.gates[number], &l.flows[number]
+	start = max(f.tag, g.now-g.credit)
+	f.tag = start + cost/l.weight
+	return start
+}
+
+// pass takes a run through a gate in its turn.
+func (t *Ticket) pass(number int, cost float64) {
+	c, l := t.controller, t.queue.line
+	g, f := &c.gates[number], &l.flows[number]
+	g.now = max(g.now, c.charge(number, l, cost))
+	t.inside, t.gate, t.since = true, number, c.ticks
+	g.inside, f.inside = g.inside+1, f.inside+1
+	f.insideAt[c.ticks%leaseTicks]++
+}
+
+// exit may be repeated.
+func (t *Ticket) exit() {
+	c, f := t.controller, &t.queue.line.flows[t.gate]
+	if t.inside && c.ticks-t.since < leaseTicks {
+		c.gates[t.gate].inside--
+		f.inside--
+		f.insideAt[t.since%leaseTicks]--
+	}
+	t.inside = false
+}
+
+func (c *Controller) expireLeases() {
+	for _, l := range c.active {
+		for number := range gates {
+			f := &l.flows[number]
+			expired := &f.insideAt[c.ticks%leaseTicks]
+			c.gates[number].inside, f.inside, *expired = c.gates[number].inside-*expired, f.inside-*expired, 0
+		}
+	}
+}
+
+// Commit reports whether the run may submit a commit of some cost now. If not, it calls turn once it may, unless
+// Submitted comes first. That must not block, or call the Controller. A run that holds reservations never waits,
+// since others wait for it.
+func (t *Ticket) Commit(cost float64, turn func()) bool {
+	c, l := t.controller, t.queue.line
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	t.exit()
+	t.commitCost, t.submitted = cost, true
+	l.work.Add(int64(cost * float64(unitWork)))
+	switch {
+	case t.urgent:
+		c.charge(commits, l, cost)
+	case len(l.commits) == 0 && c.isOpen(commits, l):
+		t.pass(commits, cost)
+	default:
+		t.turn, t.since, t.prompt = turn, c.ticks, false
+		l.commits = append(l.commits, t)
+		c.gates[commits].waiting++
+	}
+	c.dispatch()
+	return t.turn == nil
+}
+
+// Submitted says that the leader has answered the run's commit, or that the run no longer waits for its turn.
+func (t *Ticket) Submitted() {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.endCommit()
+}
+
+func (t *Ticket) endCommit() {
+	c, l := t.controller, t.queue.line
+	if t.turn != nil {
+		at := slices.Index(l.commits, t)
+		l.commits, t.turn = slices.Delete(l.commits, at, at+1), nil
+		c.gates[commits].waiting--
+	}
+	t.exit()
+	c.dispatchCommits()
+}
+
+// dispatchCommits lets commits in, lowest tag first.
+func (c *Controller) dispatchCommits() {
+	for g := &c.gates[commits]; g.waiting > 0; g.waiting-- {
+		var next *line
+		for _, l := range c.active {
+			if len(l.commits) > 0 && (next == nil || l.flows[commits].tag < next.flows[commits].tag) && c.isOpen(commits, l) {
+				next = l
+			}
+		}
+		if next == nil {
+			return
+		}
+		t := next.commits[0]
+		next.commits[0], next.commits = nil, next.commits[1:]
+		t.pass(commits, t.commitCost)
+		t.turn()
+		t.turn = nil
+	}
+}

@@ -1,0 +1,98 @@
+package admission
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// Backpressure
+//
+// Only a tenant that keeps asking for more than it gets is refused. A burst, as after a fault, is not: it may be as
+// long as the tenant's usual starts would clear in usualWait, plus the time for which the cluster has stood still,
+// and it may take up to longestWait to clear as long as it does not grow.
+
+const (
+	usualWait, longestWait = 200, 1200 // in ticks
+	// However few of its runs start, a tenant may queue this many, or this many while it has no place.
+	shortestQueue, shortestPlaceQueue = 2048, 32
+	mostExcused                       = 1 << 16
+	// A tenant's runs may hold this much input.
+	inputBytes   = 512 << 20
+	retryAfterMs = 250
+)
+
+// placesAhead returns how many runs may wait for places, however slowly those come free.
+func (c *Controller) placesAhead(q *queue) int { return max(shortestPlaceQueue, int(2*c.places(q))) }
+
+// refusal returns nil if a run may join a queue.
+func (c *Controller) refusal(q *queue, offer *Offer) *pb.Refusal {
+	l, least := q.line, shortestQueue
+	if l.bytes+offer.Bytes > inputBytes {
+		return &pb.Refusal{Quota: "input_bytes", RetryAfterMs: retryAfterMs, Detail: fmt.Sprintf(
+			"the runs of tenant %s hold %d MiB of commands and input on one worker", l.tenant, l.bytes>>20)}
+	}
+	if !c.hasPlace(q) {
+		least = c.placesAhead(q)
+	}
+	ahead := q.foreground.size + q.unplaced - q.excused
+	if offer.Background {
+		ahead += q.background.size
+	}
+	if offer.Restart || ahead < max(least, int(q.started.at(c.progress)*float64(usualWait+c.stalled))) {
+		return nil
+	}
+	return c.overShare(q)
+}
+
+func (c *Controller) overShare(q *queue) *pb.Refusal {
+	l, refusal := q.line, &pb.Refusal{Quota: api.QuotaShare, RetryAfterMs: retryAfterMs}
+	switch {
+	case !c.hasPlace(q):
+		refusal.Quota = [...]string{inline: "inline_runs", sandboxes: api.QuotaSandboxes}[q.kind]
+		refusal.Detail = fmt.Sprintf("tenant %s has %d runs going and %d waiting on one worker, where its share is %.0f",
+			l.tenant, q.placed, q.len(), max(c.places(q), 1))
+	case !c.hasMemory(q):
+		refusal.Quota = api.QuotaSandboxes
+		refusal.Detail = fmt.Sprintf("tenant %s has %d runs of about %.0f MiB on one worker, which has no memory for more",
+			l.tenant, q.placed, c.expectedBytes(l)/(1<<20))
+	default:
+		refusal.Detail = fmt.Sprintf("the cluster is saturated, and tenant %s asks for more than its share", l.tenant)
+	}
+	return refusal
+}
+
+// shed refuses the runs that have waited too long, if their queue is longer than it has been.
+// A full worker makes everyone wait, so only the tenant with the longest queue for its weight is to blame.
+func (c *Controller) shed(q *queue) {
+	waited := q.foreground.waited(c.progress)
+	if q.foreground.size > q.peak || waited <= backlogTicks {
+		if waited > usualWait && c.isLongest(q) {
+			c.dropOlder(q, &q.foreground, usualWait)
+		}
+		q.peak = q.foreground.size
+	}
+}
+
+func (c *Controller) isLongest(q *queue) bool {
+	return !slices.ContainsFunc(c.active, func(l *line) bool {
+		return float64(l.queues[q.kind].foreground.size)/l.weight > float64(q.foreground.size)/q.line.weight
+	})
+}
+
+// withinPart reports whether a tenant waits only for places or memory that are its due. Each is due one place at least.
+func (c *Controller) withinPart(q *queue) bool {
+	runs := float64(q.placed + q.len())
+	return !c.hasPlace(q) && runs <= max(c.places(q), 1) ||
+		!c.hasMemory(q) && runs*c.expectedBytes(q.line) <= c.memoryPart(q.line)
+}
+
+func (c *Controller) dropOlder(q *queue, from *lane, ticks int) {
+	for from.waited(c.progress) > ticks && !c.withinPart(q) {
+		offer := c.take(from)
+		q.line.runs, q.line.bytes = q.line.runs-1, q.line.bytes-offer.Bytes
+		offer.Refuse(c.overShare(q))
+	}
+}
