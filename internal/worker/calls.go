@@ -62,7 +62,8 @@ func (w *worker) execute(request *pb.Execute, reply func(*pb.Executed, error)) {
 	w.queue.add(queued)
 	lease := w.link.Leased()
 	w.admission.Offer(&admission.Offer{
-		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart, Bytes: request.SizeVT(),
+		Tenant: request.Spec.GetTenant(), Sandbox: w.needsSandbox(request), Detach: request.Detach, Restart: request.Restart,
+		Background: request.Background, Bytes: request.SizeVT(),
 		Refuse: func(refusal *pb.Refusal) {
 			if w.queue.claim(queued) {
 				w.queue.remove(queued)
@@ -111,7 +112,7 @@ func (w *worker) carry(request *pb.Execute, admission *admission.Ticket, waited 
 		defer run.open.End()
 	}
 	var failed *pb.Executed
-	if run.Run, failed = w.newRun(request, meter.Host(w.host, admission), machine{w, run}); failed != nil {
+	if run.Run, failed = w.newRun(request, meter.Host(w.host, admission, await), machine{w, run}); failed != nil {
 		return failed
 	}
 	run.AddWait(waited)

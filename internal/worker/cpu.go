@@ -16,12 +16,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
-const (
-	// An inline script burns CPU in turns of this length.
-	burnTurn = 2 * time.Millisecond
-	// CPU weights are kept to within one part in this many.
-	weightSteps = 32
-)
+// An inline script burns CPU in turns of this length.
+const burnTurn = 2 * time.Millisecond
 
 // cpuShares divides the worker's CPU among tenants: by cgroup for sandboxes, and by a fair gate for inline scripts.
 type cpuShares struct {
@@ -54,6 +50,14 @@ func (c *cpuShares) use() (use []*pb.TenantUse) {
 	return use
 }
 
+// used returns one tenant's part of use.
+func (c *cpuShares) used(tenant string) time.Duration {
+	inSandboxes := c.groups.Used(tenant)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return inSandboxes + c.burned[tenant]
+}
+
 // inlineClock is the clock of an inline script.
 type inlineClock struct {
 	script.RealClock
@@ -70,7 +74,8 @@ func (c inlineClock) Sleep(d time.Duration) error {
 
 func (c inlineClock) Burn(d time.Duration) error {
 	if d > burnTurn {
-		c.admission.Computing(d)
+		c.admission.Computing(true)
+		defer c.admission.Computing(false)
 	}
 	for ; d > 0; d -= burnTurn {
 		turn := min(d, burnTurn)
@@ -90,32 +95,31 @@ func (c inlineClock) Burn(d time.Duration) error {
 	return nil
 }
 
-// follow keeps the worker's weights up to date with the configuration, and with each tenant's lag across the cluster.
+// follow keeps the tenants' weights up to date with the configuration.
 func (w *worker) follow(ctx context.Context) {
-	ticker := time.NewTicker(fairqueue.Step)
-	defer ticker.Stop()
-	applied := map[string]float64{}
 	for {
 		changed := w.link.Changed()
 		settings, _ := w.sequencer.Settings(ctx, 0) // it does not wait, so it cannot fail
-		lag := admission.Lags(w.link.Use())
 		for name, tenant := range settings.Tenants {
-			weight := w.admission.SetShare(name, tenant.Weight, lag(name))
-			if math.Abs(weight-applied[name]) < weight/weightSteps || w.cpu.fifo {
-				continue
-			}
-			applied[name] = weight
-			w.cpu.gate.SetWeight(name, uint32(weight*weightSteps))
-			w.searches.Pages.SetWeight(name, uint32(weight*weightSteps))
-			if err := w.cpu.groups.SetWeight(name, weight); err != nil {
-				w.node.Log.Warn("cannot set a tenant's CPU weight", "tenant", name, "error", err)
+			w.admission.SetWeight(name, tenant.Weight)
+			if !w.cpu.fifo {
+				w.cpu.gate.SetWeight(name, tenant.Weight)
+				w.searches.Pages.SetWeight(name, tenant.Weight)
 			}
 		}
 		select {
 		case <-changed:
-		case <-ticker.C:
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// shareCPU gives the kernel the weights that admission asks for.
+func (w *worker) shareCPU() {
+	for _, change := range w.admission.ShareCPU(w.cpu.used) {
+		if err := w.cpu.groups.SetWeight(change.Tenant, change.Weight); err != nil {
+			w.node.Log.Warn("cannot set a tenant's CPU weight", "tenant", change.Tenant, "error", err)
 		}
 	}
 }

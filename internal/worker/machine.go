@@ -57,14 +57,14 @@ func (m machine) Run(ctx context.Context, c *lifecycle.Command) (lifecycle.Exit,
 		}
 		command.Proxy = allowed.Serve
 	}
-	naps := &napWatch{admission: m.run.admission}
-	command.Started = naps.start
+	samples := &sampler{admission: m.run.admission}
+	command.Started = samples.start
 	run := m.runner.Run
 	if c.Open != nil {
 		run = m.run.open.Supervising(c.Open, run)
 	}
 	result, err := run(ctx, command)
-	naps.end()
+	samples.end()
 	m.run.admission.Charge(meter.SandboxCost)
 	m.run.admission.Computed(result.CPU)
 	if errors.Is(err, sandbox.ErrCannotStart) {
@@ -87,3 +87,17 @@ func (m machine) ScriptClock(ctx context.Context) script.Clock {
 }
 
 func (m machine) NewSpill() (branch.Spill, error) { return m.spills.open(m.run.spec.Tenant) }
+
+// await is a meter.Await.
+func await(ctx context.Context, ready func(wake func()) bool) error {
+	woken := make(chan struct{})
+	if ready(func() { close(woken) }) {
+		return nil
+	}
+	select {
+	case <-woken:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -22,7 +22,8 @@ func branchMemory(memory int64) int64 {
 // cacheBytes is the memory for cached entries and file content.
 func cacheBytes(memory int64) int64 { return min(768<<20, memory/5) }
 
-// shareMemory keeps one tenant's sandboxes from taking the memory that another's, or the worker, need.
+// shareMemory tells admission how much memory is free, and keeps one tenant's sandboxes from taking what another's, or
+// the worker, need.
 func (w *worker) shareMemory(ctx context.Context) {
 	groups := w.runner.Groups()
 	claim := func(tenant string) cgroup.Claim {
@@ -35,6 +36,8 @@ func (w *worker) shareMemory(ctx context.Context) {
 		if rest, err = groups.ShareMemory(w.branchMemory.Used(), claim); err != nil && !failed && ctx.Err() == nil {
 			w.node.Log.Warn("cannot share memory among tenants", "error", err)
 		}
-		failed = err != nil
+		if failed = err != nil; !failed {
+			w.admission.SetFreeMemory(groups.FreeBytes())
+		}
 	}
 }

@@ -29,12 +29,17 @@ func newMetrics(w *worker) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_waiting_attempts", Help: "Attempts that wait for a slot.", ConstLabels: labels},
 			func() float64 { return float64(places().Waiting) })
 	}
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_window_seats", Help: "The window of busy runs. It shrinks while the cluster answers slowly."},
-		func() float64 { return float64(w.admission.Load().Window) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_unadmitted_runs", Help: "New runs that wait for their turn to start."},
-		func() float64 { return float64(w.admission.Load().Queued) })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_seats_taken_ratio", Help: "How busy the worker is. At 1 or more, new runs wait."},
-		func() float64 { load := w.admission.Load(); return float64(load.Seated) / float64(load.Window) })
+	gauge := func(name, help string, value func(admission.Load) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return value(w.admission.Load()) })
+	}
+	gauge("branchyard_worker_window_seats", "How many runs may be starting, and how many committing. It shrinks while the cluster answers slowly.",
+		func(load admission.Load) float64 { return float64(load.Window) })
+	gauge("branchyard_worker_seats_taken_ratio", "How much of that window is in use. At 1 or more, runs wait to start or to commit.",
+		func(load admission.Load) float64 { return float64(load.InWindow) / float64(load.Window) })
+	gauge("branchyard_worker_unadmitted_runs", "New runs that wait for their turn to start.",
+		func(load admission.Load) float64 { return float64(load.Queued) })
+	gauge("branchyard_worker_queued_commits", "Finished attempts that wait for their turn to commit.",
+		func(load admission.Load) float64 { return float64(load.Commits) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "branchyard_worker_borrowed_bytes", Help: "Memory that branches and sockets hold beyond their first MiB."},
 		func() float64 { return float64(w.branchMemory.Used()) })
 	return &metrics{

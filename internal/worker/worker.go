@@ -127,7 +127,7 @@ func (w *worker) room() disk.Level {
 
 func (w *worker) report(beat *pb.Heartbeat, serving <-chan struct{}) {
 	beat.Node.Slots, beat.Use = uint32(w.sandboxes), w.cpu.use()
-	beat.Demands = w.admission.Report(beat.Use)
+	beat.Demands = w.admission.Report()
 	unusable := w.node.DiskError()
 	if w.room() != disk.Fine {
 		beat.DiskLow, beat.Note = true, "its disk is nearly full"
@@ -158,6 +158,7 @@ func (w *worker) tickAdmission(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
+			w.shareCPU()
 			w.admission.Tick()
 			w.behind.Store(w.admission.Load().Behind)
 		case <-ctx.Done():

@@ -38,7 +38,8 @@ type Tree struct {
 	memoryBounds []bound
 	meminfo      string
 	// limited is whether any tenant may have a memory limit. Only ShareMemory uses it.
-	limited bool
+	limited   bool
+	freeBytes atomic.Int64
 
 	sandboxes atomic.Uint64
 	mu        sync.Mutex
@@ -167,6 +168,18 @@ func (t *Tree) Usage() map[string]time.Duration {
 		}
 	}
 	return usage
+}
+
+// Used returns one tenant's part of Usage, or zero.
+func (t *Tree) Used(name string) time.Duration {
+	t.mu.Lock()
+	tenant := t.tenants[name]
+	t.mu.Unlock()
+	if tenant == nil {
+		return 0
+	}
+	used, _ := tenant.used() // its callers take only increases
+	return used
 }
 
 func (t *Tenant) used() (time.Duration, error) {

@@ -55,6 +55,7 @@ func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (re
 	if err != nil {
 		return longestRest, err
 	}
+	t.freeBytes.Store(free)
 	held += heapBytes
 	rest = time.Duration(float64(free-held/heldPerFree) / fillRate / float64(runtime.NumCPU()) * float64(time.Second))
 	rest = min(max(rest, shortestRest), longestRest)
@@ -82,6 +83,9 @@ func (t *Tree) ShareMemory(heapBytes int64, claim func(tenant string) Claim) (re
 	t.limited = !calm || err != nil
 	return rest, err
 }
+
+// FreeBytes returns how much more memory sandboxes could have taken when ShareMemory last looked.
+func (t *Tree) FreeBytes() int64 { return t.freeBytes.Load() }
 
 func (t *Tree) holders(claim func(string) Claim) (holders []*holder) {
 	t.mu.Lock()

@@ -112,6 +112,20 @@ func (s *Sandbox) HoldsMemory() bool {
 	return err != nil || used > s.memoryBytes/16
 }
 
+// HeldBytes returns the group's memory, less its caches. Telling those apart costs more, so a small group's are included.
+func (s *Sandbox) HeldBytes() int64 {
+	const small = 8 << 20
+	version := s.tenant.tree.version
+	if version == nil {
+		return 0
+	}
+	used, _ := peekNumber(s.path(memory, version.memoryUsed), "") // a group that is gone holds none
+	if used < small {
+		return int64(used)
+	}
+	return version.held(s.path(memory, ""))
+}
+
 // Runnable reports whether any thread in the group is running, or waiting for a CPU or a disk.
 func (s *Sandbox) Runnable() bool {
 	if !s.tenant.tree.Enabled() {

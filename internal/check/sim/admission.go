@@ -19,19 +19,15 @@ import (
 func (n *workerNode) startAdmission() {
 	n.admission = admission.New(admission.Options{Cores: 1, Sandboxes: n.sim.shape.sandboxes})
 	n.Every(admission.TickInterval, func() {
-		lagOf := admission.Lags(n.link.use)
 		for _, tenant := range n.link.config.Tenants {
-			lag := lagOf(tenant.Name)
-			if n.admission.SetShare(tenant.Name, tenant.Weight, lag); lag != admission.WithinShare && lag != 0 {
-				n.sim.Events[Reweighed]++
-			}
+			n.admission.SetWeight(tenant.Name, tenant.Weight)
 		}
 		n.admission.Tick()
 	})
 }
 
 func (n *workerNode) report(beat *pb.Heartbeat) {
-	beat.Ready, beat.Demands = true, n.admission.Report(nil)
+	beat.Ready, beat.Demands = true, n.admission.Report()
 	slices.SortFunc(beat.Demands, func(a, b *pb.Demand) int { return cmp.Compare(a.Tenant, b.Tenant) })
 }
 
@@ -55,10 +51,10 @@ func (n *workerNode) execute(request *pb.Execute, reply func(*pb.Executed, error
 	})
 }
 
-// idle reports whether every place and seat is free.
+// idle reports whether every place is free, and both gates are empty.
 func (n *workerNode) idle() bool {
 	load := n.admission.Load()
-	return load.Queued == 0 && load.Seated == 0 && load.Sandboxes == admission.Places{}
+	return load.Queued == 0 && load.Commits == 0 && load.InWindow == 0 && load.Sandboxes == admission.Places{}
 }
 
 // A runMachine implements lifecycle.Machine for one run.
@@ -87,6 +83,18 @@ func (m runMachine) Enter(ctx context.Context, urgent bool) (leave func(), err e
 	return m.ticket.Leave, nil
 }
 
+// awaitTurn is a meter.Await.
+func (s *simulation) awaitTurn(ctx context.Context, ready func(wake func()) bool) error {
+	woken, wake := false, func() {}
+	if ready(func() { woken = true; wake() }) {
+		return nil
+	}
+	for !woken && ctx.Err() == nil {
+		s.Await(poll, func(w func()) { wake = w })
+	}
+	return context.Cause(ctx)
+}
+
 func (runMachine) Run(context.Context, *lifecycle.Command) (lifecycle.Exit, error) {
 	return lifecycle.Exit{}, errNotSimulated
 }
@@ -106,6 +114,7 @@ type scriptClock struct {
 
 func (c scriptClock) Sleep(duration time.Duration) error {
 	c.ticket.Idle()
+	c.ticket.Computing(false)
 	defer c.ticket.Busy()
 	return c.Burn(duration)
 }

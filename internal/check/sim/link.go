@@ -18,7 +18,6 @@ type link struct {
 	machine      *world.Machine
 	target       *sequencerNode
 	config       *pb.Config
-	use          []*pb.TenantUse // as of the last heartbeat
 	incarnation  uint64
 	registered   bool
 	registration leaderclient.Registration
@@ -60,7 +59,7 @@ func (l *link) beat(role string, report func(*pb.Heartbeat)) (answered bool) {
 		}
 		return false
 	}
-	l.registered, l.use = l.registered || response.Status == pb.Response_OK, response.Use
+	l.registered = l.registered || response.Status == pb.Response_OK
 	if response.Config.GetEpoch() > l.config.Epoch {
 		l.config = response.Config
 	}

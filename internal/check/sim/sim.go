@@ -67,7 +67,6 @@ const (
 
 	Queued           Event = "run waited for admission"
 	Shed             Event = "run refused by admission"
-	Reweighed        Event = "weight corrected for lag"
 	Paced            Event = "commit paced"
 	PacedAndStale    Event = "paced commit went stale"
 	PacedAcrossTerms Event = "paced commit landed under another leader"
@@ -80,7 +79,7 @@ func Events() []Event {
 		Committed, Refused, Merged, Conflicted, Reserved, Parked, Repaired, SixthAttempt, Imported, Collected, WorkerLost, RestartBegan, Restarted, WideCommitted,
 		SnapshotSent, GroupChanged, BodyFetched, BodyRepaired, ShardRebuilt, ShardMoved, StoreSetAside,
 		Rewritten, LateCopy, StagedAgain, LostInTurn, ShardReturned, CopyOutlived, GroupShrank, ZoneLost, NodeExcluded,
-		Queued, Shed, Reweighed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
+		Queued, Shed, Paced, PacedAndStale, PacedAcrossTerms, Yielded,
 	}
 	for _, kind := range faultKinds {
 		events = append(events, kind.name)

@@ -57,7 +57,7 @@ func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.E
 		return &pb.Executed{Status: pb.Response_FENCED}, nil
 	}
 	host := lifecycle.Host{Name: n.Name, InlineBytes: n.sim.shape.inlineBytes, Sequencer: n, Stores: n, Clock: n}
-	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket), runMachine{n.sim, ticket}, request)
+	run, err := lifecycle.New(n.link.lease, n.link.incarnation, meter.Host(host, ticket, n.sim.awaitTurn), runMachine{n.sim, ticket}, request)
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,11 @@ func (c *Controller) isOpen(number int, l *line) bool {
 // charge adds to a tenant's tag, and returns the tag at which that cost starts.
 func (c *Controller) charge(number int, l *line, cost float64) (start float64) {
 	g, f := &c.gates[number], &l.flows[number]
-	start = max(f.tag, g.now-g.credit)
+	credit := g.credit
+	if kGateBack > 1 && c.backlogged(l) {
+		credit *= kGateBack
+	}
+	start = max(f.tag, g.now-credit)
 	f.tag = start + cost/l.weight
 	return start
 }
@@ -96,9 +100,12 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	t.exit()
-	t.commitCost, t.submitted = cost, true
-	l.work.Add(int64(cost * float64(unitWork)))
+	again := t.submitted
+	if t.commitCost, t.submitted = cost, true; !again {
+		l.work.Add(int64(cost * float64(unitWork)))
+	}
 	switch {
+	case again: // its searches have been followed to the head, and would fall behind
 	case t.urgent:
 		c.charge(commits, l, cost)
 	case len(l.commits) == 0 && c.isOpen(commits, l):
@@ -111,6 +118,12 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	c.dispatch()
 	return t.turn == nil
 }
+
+// Queued takes how long a commit waited for its turn.
+func (t *Ticket) Queued(wait time.Duration) { t.queued.Store(int64(wait)) }
+
+// Landed is Answered for a small commit. Its latency includes the wait for its turn.
+func (t *Ticket) Landed(latency time.Duration) { t.Answered(latency - time.Duration(t.queued.Load())) }
 
 // Submitted says that the leader has answered the run's commit, or that the run no longer waits for its turn.
 func (t *Ticket) Submitted() {

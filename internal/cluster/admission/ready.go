@@ -24,6 +24,10 @@ var (
 	kCredit       = K("credit", 2)
 	kRefund       = K("refund", 0)
 	kOwn          = K("own", 0)
+	kBack         = K("back", 20)
+	kGateBack     = K("gback", 20)
+	kDisc         = K("disc", 1)
+	kAhead        = K("ahead", 1000)
 	kPace         = K("pace", 0)
 )
 

@@ -21,7 +21,9 @@ func (c *Controller) Report() (demands []*pb.Demand) {
 				runs, waiting = runs+q.len(), waiting+time.Duration(q.len())*(q.usualWork+q.usualCPU)
 			}
 		}
-		if work := time.Duration(l.work.Swap(0)); work != 0 || waiting > 0 {
+		work := time.Duration(l.work.Load() - l.reported)
+		l.reported += int64(work)
+		if work != 0 || waiting > 0 {
 			demands = append(demands, &pb.Demand{
 				Tenant: l.tenant, WorkUs: work.Microseconds(), WaitingUs: waiting.Microseconds(), WaitingRuns: uint32(runs),
 			})

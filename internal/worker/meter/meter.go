@@ -17,7 +17,6 @@ import (
 const (
 	callCost    = 60 * time.Microsecond
 	nameCost    = 8 * time.Microsecond
-	commitCost  = 400 * time.Microsecond // for each unit of a commit's cost
 	SandboxCost = 3 * time.Millisecond
 	bytesPerUs  = 500
 )
@@ -25,9 +24,15 @@ const (
 // smallRead is the most names in a read that says anything about how fast the stores are.
 const smallRead = 16
 
-// Host returns the host as one run sees it: its ports charge the run's ticket, and say when it is busy.
-func Host(host lifecycle.Host, admission *admission.Ticket) *lifecycle.Host {
-	host.Sequencer, host.Stores = meteredSequencer{host.Sequencer, admission, host.Clock}, meteredStores{host.Stores, admission, host.Clock}
+// Await offers a function to wait on, and returns once that has been called, unless ready returned true. It fails if ctx
+// ends first.
+type Await func(ctx context.Context, ready func(wake func()) bool) error
+
+// Host returns the host as one run sees it: its ports charge the run's ticket, say when it is busy, and have its
+// commits wait their turn.
+func Host(host lifecycle.Host, admission *admission.Ticket, await Await) *lifecycle.Host {
+	host.Sequencer = meteredSequencer{host.Sequencer, admission, host.Clock, await}
+	host.Stores = meteredStores{host.Stores, admission, host.Clock}
 	host.Charge = admission.Charge
 	return &host
 }
@@ -36,21 +41,23 @@ type meteredSequencer struct {
 	lifecycle.Sequencer
 	admission *admission.Ticket
 	clock     lifecycle.Clock
+	await     Await
 }
 
 func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	s.admission.Charge(callCost)
-	switch call := request.Call.(type) {
+	switch request.Call.(type) {
 	case *pb.Request_Accept:
 		s.admission.Asking()
 		defer func(start time.Time) { s.admission.Heard(s.clock.Now().Sub(start)) }(s.clock.Now())
 	case *pb.Request_Submit:
-		s.admission.Charge(commitCost * time.Duration(cost.Of(call.Submit.Commit)))
+		return s.submit(ctx, request)
 	case *pb.Request_Retry:
 		s.admission.Leave() // a run that reserves before its first attempt still has the place that it started with
 		s.admission.Idle()
 		defer s.admission.Busy()
 	case *pb.Request_Reserve:
+		s.admission.Reserved()
 		s.admission.Idle()
 		defer s.admission.Busy()
 	}
@@ -58,7 +65,18 @@ func (s meteredSequencer) Call(ctx context.Context, request *pb.Request) (*pb.Re
 	if err == nil && response.Status == pb.Response_OK && len(request.GetRetry().GetConflicts()) > 0 {
 		s.admission.Lost(response.Start.GetLostToOthers())
 	}
-	if response.GetStatus() == pb.Response_WAITING && request.GetSubmit() != nil {
+	return response, err
+}
+
+func (s meteredSequencer) submit(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	defer s.admission.Submitted()
+	size, start := float64(cost.Of(request.GetSubmit().Commit)), s.clock.Now()
+	if err := s.await(ctx, func(wake func()) bool { return s.admission.Commit(size, wake) }); err != nil {
+		return nil, err
+	}
+	s.admission.Queued(s.clock.Now().Sub(start))
+	response, err := s.Sequencer.Call(ctx, request)
+	if response.GetStatus() == pb.Response_WAITING {
 		// The commit is parked, and waits for another run.
 		s.admission.Idle()
 		defer s.admission.Busy()
@@ -131,7 +149,7 @@ func (s meteredSnapshot) charged(entries []*pb.Entry, err error) ([]*pb.Entry, e
 // Settle ends a run's ticket. Only a small commit says anything about how fast the cluster is.
 func Settle(admission *admission.Ticket, result *pb.Executed) {
 	if receipt := result.Receipt; receipt.GetCost() == 1 && result.CommitUs > receipt.ParkedUs {
-		admission.Answered(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
+		admission.Landed(time.Duration(result.CommitUs-receipt.ParkedUs) * time.Microsecond)
 	}
 	admission.Done()
 }

@@ -32,9 +32,8 @@ type Command struct {
 	// Proxy serves one connection to $HTTPS_PROXY in the same way. If it is nil, there is no proxy.
 	Proxy func(context.Context, net.Conn)
 
-	// Started, if set, is called as the command is handed to its sandbox. Until the command ends, runnable
-	// reports whether any of its threads wants a CPU. Without cgroups it always says no.
-	Started func(runnable func() bool)
+	// Started, if set, is called as the command is handed to its sandbox. The probe serves until the command ends.
+	Started func(Probe)
 	// Metered, if set, is called then too. Until the command ends, used returns its CPU time so far.
 	Metered func(used func() time.Duration)
 	// Limited, if set, is called then too. Until the command ends, outOfMemory says what its Result would.
@@ -51,6 +50,14 @@ type Command struct {
 	CacheBytes uint64
 	// Layer, if set, is mounted in place of the cache that the tenant's agents share.
 	Layer *buildcache.Layer
+}
+
+// A Probe samples a running command. Without cgroups it finds one that sleeps and holds nothing.
+type Probe interface {
+	// Runnable reports whether any of its threads wants a CPU.
+	Runnable() bool
+	// HeldBytes returns its memory and scratch files, less caches.
+	HeldBytes() int64
 }
 
 // Limits bounds one command. A zero field means its default in package limits.

@@ -112,7 +112,7 @@ func (r *Runner) Run(ctx context.Context, command *Command) (Result, error) {
 	}
 
 	if s.cpuBefore = s.group.Used(); command.Started != nil {
-		command.Started(s.group.Runnable)
+		command.Started(s.group)
 	}
 	if command.Limited != nil {
 		command.Limited(s.group.OutOfMemory)

@@ -1,0 +1,60 @@
+package worker
+
+import (
+	"sync"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/cluster/admission"
+	"github.com/branchyard/branchyard/internal/worker/sandbox"
+)
+
+// A sandbox is first sampled after firstSample. The wait then doubles, up to rarestSample.
+const firstSample, rarestSample = 20 * time.Millisecond, time.Second
+
+// A sampler tells admission whether a sandbox computes or sleeps, and how much memory it holds.
+type sampler struct {
+	admission *admission.Ticket
+
+	mutex         sync.Mutex
+	timer         *time.Timer
+	asleep, ended bool
+}
+
+func (s *sampler) start(probe sandbox.Probe) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	wait := firstSample
+	s.timer = time.AfterFunc(wait, func() {
+		runnable, bytes := probe.Runnable(), probe.HeldBytes()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.ended {
+			return
+		}
+		s.admission.Holds(bytes) // first, since a run that sleeps lets another start
+		s.note(!runnable)
+		s.admission.Computing(runnable)
+		wait = min(2*wait, rarestSample)
+		s.timer.Reset(wait)
+	})
+}
+
+func (s *sampler) note(asleep bool) {
+	if asleep && !s.asleep {
+		s.admission.Idle()
+	} else if s.asleep && !asleep {
+		s.admission.Busy()
+	}
+	s.asleep = asleep
+}
+
+func (s *sampler) end() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ended = true
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.note(false)
+	s.admission.Computing(false)
+}
