@@ -6,12 +6,30 @@ import (
 	"time"
 )
 
+// CPU
+//
+// The kernel divides the cores by weight among the threads that are runnable. It forgets at once, and it does not see
+// what the worker and other nodes do for a tenant. So each tenant has a tag: all its work, over its weight. Those whose
+// tags are behind virtual time go first, and those that are ahead get what the others leave.
+
+const (
+	// A tenant's weight is multiplied or divided by cpuPriority.
+	cpuPriority = 32
+	// A tag stays within idleTicks behind virtual time, or debtTicks with a backlog, and within debtTicks ahead of it.
+	idleTicks, debtTicks = 3, 20
+	// Attempts that lost to other tenants are refunded, up to this part of what the tenant goes on to use.
+	refundPart = 0.3
+	// A tenant that leaves turns at the gate for commits unused pays this part of its work. The promise owes it
+	// those commits unless it has had its whole share of CPU, and a queue errs by a few percent.
+	discount = 0.85
+)
+
 type cpuAccount struct {
 	tag     float64
-	used    time.Duration // by its agents, in total
-	charged int64         // of its work
+	used    time.Duration // by its agents
+	charged int64         // the part of its work that the tag has
 	refund  float64
-	weight  float64
+	weight  float64 // the kernel's
 }
 
 // A CPUWeight is a tenant's new weight for the kernel's scheduler.
@@ -20,55 +38,72 @@ type CPUWeight struct {
 	Weight float64
 }
 
+// ShareCPU must be called before each Tick. used returns all the CPU time that a tenant's agents have had on this worker.
 func (c *Controller) ShareCPU(used func(tenant string) time.Duration) (changes []CPUWeight) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	if c.fifo {
 		return nil
 	}
-	for _, l := range c.active {
-		a := &l.cpu
-		if total := used(l.tenant); total > a.used {
-			l.work.Add(int64(total - a.used))
-			a.used = total
-		}
-		work := l.work.Load()
-		cost := float64(work - a.charged)
-		if l.flows[commits].tag < c.gates[commits].now {
-			cost *= kDisc
-		}
-		refunded := min(a.refund, kRefund*cost)
-		a.tag, a.charged, a.refund = a.tag+(cost-refunded)/l.weight, work, a.refund-refunded
+	c.mutex.Lock()
+	lines := slices.Clone(c.active)
+	c.mutex.Unlock()
+	totals := make([]time.Duration, len(lines))
+	for i, l := range lines {
+		totals[i] = used(l.tenant)
 	}
-	c.cpuTime = c.cpuLevel()
-	tick := float64(c.cores) * float64(TickInterval) / max(c.weight, 1)
-	for _, l := range c.active {
-		credit := kCredit
-		if c.backlogged(l) {
-			credit = kBack
-		}
-		l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-(1+credit)*tick), c.cpuTime+kAhead*tick)
-		weight := l.weight
-		if l.cpu.tag < c.cpuTime-tick {
-			weight *= kBoost
-		} else if l.cpu.tag > c.cpuTime+tick {
-			weight /= kBoost
-		}
-		if weight != l.cpu.weight {
+
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i, l := range lines {
+		c.chargeCPU(l, totals[i])
+	}
+	c.advanceCPUTime(lines)
+	for _, l := range lines {
+		if weight := c.weighCPU(l); weight != l.cpu.weight {
 			l.cpu.weight, changes = weight, append(changes, CPUWeight{l.tenant, weight})
 		}
 	}
 	return changes
 }
 
-func (c *Controller) cpuLevel() float64 {
-	byTag := slices.SortedStableFunc(slices.Values(c.active), func(a, b *line) int { return cmp.Compare(a.cpu.tag, b.cpu.tag) })
-	level, computing := c.cpuTime, 0
-	for _, l := range byTag {
-		level = l.cpu.tag
-		if computing += l.queues[inline].computing + l.queues[sandboxes].computing; computing >= c.cores+1 {
-			break
+func (c *Controller) chargeCPU(l *line, total time.Duration) {
+	a := &l.cpu
+	work := l.work.Add(int64(max(total-a.used, 0)))
+	cost := float64(work - a.charged)
+	if l.flows[commits].tag < c.gates[commits].now {
+		cost *= discount
+	}
+	refunded := min(a.refund, refundPart*cost)
+	a.used, a.charged, a.refund = max(a.used, total), work, a.refund-refunded
+	a.tag += (cost - refunded) / l.weight
+}
+
+// advanceCPUTime moves virtual time to the tag of the last tenant that is needed to fill the cores, in order of tags.
+func (c *Controller) advanceCPUTime(lines []*line) {
+	slices.SortStableFunc(lines, func(a, b *line) int { return cmp.Compare(a.cpu.tag, b.cpu.tag) })
+	computing := 0
+	for _, l := range lines {
+		c.cpuTime = max(c.cpuTime, l.cpu.tag)
+		computing += l.queues[inline].computing + l.queues[sandboxes].computing
+		if computing > c.cores {
+			return
 		}
 	}
-	return max(level, c.cpuTime)
+}
+
+// weighCPU bounds a tenant's credit and debt, and returns its weight for the next tick. One that has no runs left keeps
+// that weight until the tick after its next has started.
+func (c *Controller) weighCPU(l *line) float64 {
+	tick := float64(c.cores) * float64(TickInterval) / c.weight // of virtual time, if all tenants compute
+	credit := idleTicks * tick
+	if c.backlogged(l) {
+		credit = debtTicks * tick
+	}
+	l.cpu.tag = min(max(l.cpu.tag, c.cpuTime-credit), c.cpuTime+debtTicks*tick)
+	switch {
+	case l.runs == 0 || l.cpu.tag < c.cpuTime-tick:
+		return l.weight * cpuPriority
+	case l.cpu.tag > c.cpuTime+tick:
+		return l.weight / cpuPriority
+	}
+	return l.weight
 }

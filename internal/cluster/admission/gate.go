@@ -21,7 +21,8 @@ const (
 	// A run that is inside for this long waits for something else, and leaves its room to others.
 	leaseTicks = 10
 	// A tenant that leaves its turns unused keeps credit for this many small runs, for each unit of its weight.
-	creditRuns = 4
+	// One with a backlog keeps this many times as much, since its runs come to the gates unevenly.
+	creditRuns, backlogCredit = 4, 20
 	// unitWork is about the CPU time of all nodes for a unit of commit cost.
 	unitWork = 400 * time.Microsecond
 )
@@ -53,8 +54,8 @@ func (c *Controller) isOpen(number int, l *line) bool {
 func (c *Controller) charge(number int, l *line, cost float64) (start float64) {
 	g, f := &c.gates[number], &l.flows[number]
 	credit := g.credit
-	if kGateBack > 1 && c.backlogged(l) {
-		credit *= kGateBack
+	if c.backlogged(l) {
+		credit *= backlogCredit
 	}
 	start = max(f.tag, g.now-credit)
 	f.tag = start + cost/l.weight
@@ -100,6 +101,9 @@ func (t *Ticket) Commit(cost float64, turn func()) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	t.exit()
+	t.count(-1)
+	t.committing = true
+	t.count(1)
 	again := t.submitted
 	if t.commitCost, t.submitted = cost, true; !again {
 		l.work.Add(int64(cost * float64(unitWork)))
@@ -126,11 +130,7 @@ func (t *Ticket) Queued(wait time.Duration) { t.queued.Store(int64(wait)) }
 func (t *Ticket) Landed(latency time.Duration) { t.Answered(latency - time.Duration(t.queued.Load())) }
 
 // Submitted says that the leader has answered the run's commit, or that the run no longer waits for its turn.
-func (t *Ticket) Submitted() {
-	t.controller.mutex.Lock()
-	defer t.controller.mutex.Unlock()
-	t.endCommit()
-}
+func (t *Ticket) Submitted() { t.update(t.endCommit) }
 
 func (t *Ticket) endCommit() {
 	c, l := t.controller, t.queue.line
@@ -139,8 +139,8 @@ func (t *Ticket) endCommit() {
 		l.commits, t.turn = slices.Delete(l.commits, at, at+1), nil
 		c.gates[commits].waiting--
 	}
+	t.committing = false
 	t.exit()
-	c.dispatchCommits()
 }
 
 // dispatchCommits lets commits in, lowest tag first.

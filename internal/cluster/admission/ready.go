@@ -1,76 +1,42 @@
 package admission
 
-import (
-	"container/list"
-	"os"
-	"strconv"
-	"time"
+import "container/list"
+
+// Ready work
+//
+// A fair queue gives a tenant its share only while the tenant has work in it. More work than that gains nothing: the
+// runs only share the cores, all end late, and meanwhile go stale. So a tenant starts a run when its own queues for CPU
+// and for the cluster are short, whatever other tenants do. Its runs then end in about the order in which they came.
+
+const (
+	// A tenant's queue for CPU has one run more than the cores, and as many more as it ends in queueTicks, or in the
+	// time of callsPerRun calls to an idle cluster.
+	queueTicks, callsPerRun = 5, 4
+	// It has one more for each ageTicks that its youngest run has lasted, so that long runs do not keep a short one out.
+	ageTicks = 40
+	// Its runs that wait for the cluster may come to this many windows.
+	callingWindows = 4
 )
 
-func K(name string, d float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("K_"+name), 64); err == nil {
-		return v
-	}
-	return d
-}
-
-var (
-	standingTicks = K("h", 5)
-	kThink        = K("think", 2)
-	kCap          = K("cap", 100)
-	kOverrun      = K("overrun", 4)
-	kFloor        = K("floor", 1)
-	kBoost        = K("boost", 32)
-	kCredit       = K("credit", 2)
-	kRefund       = K("refund", 0)
-	kOwn          = K("own", 0)
-	kBack         = K("back", 20)
-	kGateBack     = K("gback", 20)
-	kDisc         = K("disc", 1)
-	kAhead        = K("ahead", 1000)
-	kPace         = K("pace", 0)
-)
-
-// ageTicks
-const ageTicks = 40
-
+// ready counts what a queue's started runs do.
 type ready struct {
 	computing, calling int
-	live               int
-	attempts           list.List
+	running            list.List // the tickets that have places, oldest first
 	ends               rate
-	sleep              float64
-	left               int
-	budget             float64
-	budgetAt           int
-}
-
-func (c *Controller) keepsPace(q *queue) bool {
-	return float64(q.live) < q.ends.at(c.ticks)*kThink*min(q.sleep, kCap)
-}
-
-func (c *Controller) wantsAttempt(q *queue) bool { return c.wantsCPU(q) || c.keepsPace(q) }
-
-func (c *Controller) wantsRun(q *queue) bool {
-	if c.keepsPace(q) {
-		return true
-	}
-	if kPace > 0 && q.budget+float64(c.ticks-q.budgetAt)*c.pace(q) <= 0 {
-		return false
-	}
-	return c.wantsCPU(q) && float64(q.calling) < kOverrun*c.window.size
-}
-
-func (c *Controller) pace(q *queue) float64 {
-	return kPace * float64(c.cores) * float64(TickInterval) / float64(max(q.usualCPU+q.usualWork, 10*time.Millisecond/time.Duration(1+q.ended)))
 }
 
 func (c *Controller) wantsCPU(q *queue) bool {
-	most := kFloor*float64(c.cores) + 1 + q.ends.at(c.ticks)*(standingTicks+4*c.window.unloaded/float64(TickInterval))
-	if youngest := q.ready.attempts.Back(); youngest != nil {
-		most += float64((c.ticks - youngest.Value.(*Ticket).placedAt) / ageTicks)
+	ticks := queueTicks + callsPerRun*c.window.unloaded/float64(TickInterval)
+	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks)
+	if youngest := q.running.Back(); youngest != nil {
+		most += (c.ticks - youngest.Value.(*Ticket).placedAt) / ageTicks
 	}
-	return float64(q.computing+1) <= most
+	return q.computing < most
 }
 
-func (c *Controller) waitsForOwnRuns(q *queue) bool { return !c.hasRoom(q) || !c.wantsCPU(q) }
+func (c *Controller) wantsCalls(q *queue) bool {
+	return float64(q.calling) < callingWindows*c.window.size
+}
+
+// mayPlace reports whether an attempt may begin.
+func (c *Controller) mayPlace(q *queue) bool { return c.wantsCPU(q) && c.hasRoom(q) }

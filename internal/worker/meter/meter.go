@@ -78,6 +78,7 @@ func (s meteredSequencer) submit(ctx context.Context, request *pb.Request) (*pb.
 	response, err := s.Sequencer.Call(ctx, request)
 	if response.GetStatus() == pb.Response_WAITING {
 		// The commit is parked, and waits for another run.
+		s.admission.Submitted()
 		s.admission.Idle()
 		defer s.admission.Busy()
 		for response.GetStatus() == pb.Response_WAITING {
