@@ -15,6 +15,7 @@ type model struct {
 	done, refused map[string]int
 	longestWait   map[string]int // in ticks
 	longestQueue  int
+	computes      bool // agents in sandboxes do, until they end
 }
 
 type modelRun struct {
@@ -22,6 +23,7 @@ type modelRun struct {
 	cost             time.Duration
 	offered, started int
 	ticket           *Ticket
+	sampled          bool
 }
 
 const modelCores = 2
@@ -39,13 +41,26 @@ func (m *model) offerAs(offer Offer, count int, cost time.Duration) {
 	for range count {
 		run := &modelRun{tenant: tenant, cost: cost, offered: m.ticks}
 		m.Offer(&Offer{
-			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach,
+			Tenant: tenant, Sandbox: offer.Sandbox, Detach: offer.Detach, Background: offer.Background,
 			Refuse: func(*pb.Refusal) { m.refused[tenant]++ },
 			Start: func(ticket *Ticket) {
 				run.ticket, run.started, m.queue = ticket, m.ticks, append(m.queue, run)
 				m.longestQueue = max(m.longestQueue, len(m.queue))
 			},
 		})
+		if offer.Sandbox && !m.computes {
+			m.sample()
+		}
+	}
+}
+
+// sample finds that no run's agent computes, as a worker would soon after each has started.
+func (m *model) sample() {
+	for i := 0; i < len(m.queue); i++ {
+		if run := m.queue[i]; !run.sampled {
+			run.sampled = true
+			run.ticket.Computing(false)
+		}
 	}
 }
 
@@ -58,7 +73,9 @@ func (m *model) step() {
 		m.longestWait[run.tenant] = max(m.longestWait[run.tenant], m.ticks-run.offered)
 		run.ticket.Charge(run.cost)
 		run.ticket.Answered(time.Duration(m.ticks-run.started) * TickInterval)
-		run.ticket.Done()
+		if run.ticket.Done(); run.sampled {
+			m.sample()
+		}
 	}
 	m.work = min(m.work, 0)
 	m.Tick()
@@ -68,7 +85,7 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 	for _, floodCost := range []time.Duration{time.Millisecond, 5 * time.Millisecond} {
 		for _, fifo := range []bool{false, true} {
 			m := newModel(fifo)
-			m.SetShare("quiet", 3, 0)
+			m.SetWeight("quiet", 3)
 			const ticks = 600
 			for tick := range ticks {
 				if tick == ticks/10 { // by when the flood's cost is known
@@ -83,7 +100,7 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 				t.Errorf("FIFO %v, flood of %v: done %v, refused %v, longest waits %v", fifo, floodCost, m.done, m.refused, m.longestWait)
 			}
 			used := time.Duration(m.done["quiet"])*time.Millisecond + time.Duration(m.done["noisy"])*floodCost
-			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > 2*int(m.window.most) || m.queued > 110*patience {
+			if used < ticks*modelCores*TickInterval*99/100 || m.longestQueue > 2*int(m.window.most) || m.queued > 110*usualWait {
 				t.Errorf("FIFO %v: the resource worked %v with a queue of %d, and %d runs wait", fifo, used, m.longestQueue, m.queued)
 			}
 		}
@@ -92,7 +109,7 @@ func TestAFloodTakesOnlyWhatIsLeftUnlessServedInOrderOfArrival(t *testing.T) {
 
 func TestBusyTenantsShareByCostAndWeight(t *testing.T) {
 	m := newModel(false)
-	m.SetShare("costly", 2, 0)
+	m.SetWeight("costly", 2)
 	for range 200 {
 		m.offer("cheap", 200, time.Millisecond)
 		m.offer("costly", 200, 8*time.Millisecond)
@@ -123,11 +140,11 @@ func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
 	for perTick, refused := range map[int]bool{1: false, 3: true} {
 		m := newModel(false)
 		m.offer("late", 600, 50*time.Millisecond)
-		for range 3 * patience {
+		for range 3 * usualWait {
 			m.offer("late", perTick, 50*time.Millisecond)
 			m.step()
 		}
-		if m.refused["late"] > 0 != refused || m.longestWait["late"] <= patience {
+		if m.refused["late"] > 0 != refused || m.longestWait["late"] <= usualWait {
 			t.Errorf("with %d more in each tick, %d were refused, and one waited %d ticks", perTick, m.refused["late"], m.longestWait["late"])
 		}
 	}
@@ -136,12 +153,15 @@ func TestABurstIsRefusedForItsWaitOnlyIfItIsNotBeingWorkedOff(t *testing.T) {
 // The quiet tenant has more runs waiting than the flood, but fewer for its weight.
 func TestOnlyTheLongestQueueForItsWeightIsRefusedForItsWait(t *testing.T) {
 	m := newModel(false)
-	m.SetShare("quiet", 3, 0)
+	m.SetWeight("quiet", 3)
 	flood, quiet := Offer{Tenant: "flood", Sandbox: true}, Offer{Tenant: "quiet", Sandbox: true}
 	m.offerAs(flood, 8+10, 0)
 	m.offerAs(quiet, 6+12, 0)
+	for _, run := range m.queue {
+		run.ticket.Idle()
+	}
 	m.queue = nil // those that started sleep in their sandboxes
-	for range patience + 1 {
+	for range usualWait + 1 {
 		m.offer("inline", 1, time.Millisecond)
 		m.step()
 	}
@@ -159,66 +179,6 @@ func (m *model) started(tenant string) (count int) {
 		}
 	}
 	return count
-}
-
-func TestLagCorrectsWeightsWithinBounds(t *testing.T) {
-	for lag, want := range map[float64]float64{doublingLag: 2, -doublingLag: 0.5, 1: mostBoost, -1: 1.0 / mostBoost} {
-		m := newModel(false)
-		m.SetShare("lagging", 1, lag)
-		for tick := range 100 {
-			if tick == 20 {
-				clear(m.done)
-			}
-			m.offer("lagging", 200, time.Millisecond)
-			m.offer("other", 200, time.Millisecond)
-			m.step()
-		}
-		if ratio := float64(m.done["lagging"]) / float64(m.done["other"]); ratio < 0.95*want || ratio > 1.05*want {
-			t.Errorf("at a lag of %v the tenant got %.2f times the other's work", lag, ratio)
-		}
-	}
-}
-
-func TestATenantThatLagsOrIsWithinItsShareGoesFirstForCPU(t *testing.T) {
-	m := newModel(false)
-	over := []*pb.TenantUse{{Tenant: "ahead", WorkLag: -1}, {Tenant: "lagging", WorkLag: 1}}
-	m.offer("unheard", 1000, 5*time.Millisecond)
-	for range 2 * backlogTicks {
-		m.step()
-	}
-	for tenant, want := range map[string]float64{"ahead": 3, "lagging": 3 * mostBoost, "unheard": 3, "quiet": 3 * withinBoost} {
-		if got := m.SetShare(tenant, 3, Lags(over)(tenant)); got != want {
-			t.Errorf("%s has the weight %v, want %v", tenant, got, want)
-		}
-	}
-}
-
-// Each takes 10 ms when it wakes, so two cores can serve 10 in a tick.
-func TestSleepersStartNoFasterThanTheCoresCouldServeThem(t *testing.T) {
-	m := newModel(false)
-	m.Controller = New(Options{Cores: modelCores, Sandboxes: 10_000})
-	m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 2000, 0)
-	for asleep := 0; m.ticks < 60; m.Tick() {
-		for ; asleep < len(m.queue); asleep++ {
-			m.queue[asleep].ticket.Idle()
-		}
-	}
-	if started := m.started("flood"); started < 600 || started > 750 {
-		t.Errorf("%d started in 3 s", started)
-	}
-}
-
-// The flood's runs wait for something slow, and use none of the work by which turns are taken.
-func TestATenantThatIsAheadKeepsSomeSeats(t *testing.T) {
-	m := newModel(false)
-	m.offer("ahead", 1, maxCharge)
-	m.step()
-	m.line("ahead").queues[inline].cost = inlineGuess
-	m.offer("flood", 1000, 0)
-	m.offer("ahead", 10, 0)
-	if m.started("ahead") != 10 {
-		t.Errorf("%d of its runs started", m.started("ahead"))
-	}
 }
 
 // The runs that a silent gateway kept arrive together, at a worker that has been idle.
@@ -251,8 +211,9 @@ func TestAnAttemptThatLostToAnotherTenantIsFree(t *testing.T) {
 		run.Enter(false, nil)
 		run.Charge(3 * time.Millisecond)
 		run.Done()
-		if work, tag := m.Report(nil)[0].WorkUs, m.line("red").tag; work != want || tag != float64(want*1000) {
-			t.Errorf("lost to others %v: its work is %d µs and its tag %v", toOthers, work, tag)
+		work, usual := m.Report()[0].WorkUs, m.line("red").queues[inline].usualWork
+		if work != want || usual.Microseconds() != want {
+			t.Errorf("lost to others %v: its work is %d µs, and its next start costs %v", toOthers, work, usual)
 		}
 	}
 }
@@ -265,7 +226,7 @@ func TestWokenRunsHoldBackAFloodAndNoOtherTenant(t *testing.T) {
 			m.queue[i].ticket.Idle()
 		}
 	}
-	if load := m.Load(); load.Queued != 0 || load.Seated != 0 {
+	if load := m.Load(); load.Queued != 0 || load.InWindow != 0 {
 		t.Fatalf("with every run asleep, the load is %+v", load)
 	}
 	for _, run := range m.queue {
@@ -278,48 +239,20 @@ func TestWokenRunsHoldBackAFloodAndNoOtherTenant(t *testing.T) {
 	}
 }
 
-func TestTenantsWhoseRunsComputeForLongDivideTheCoresByWeight(t *testing.T) {
-	m := newModel(false)
-	m.SetShare("steady", 3, 0)
-	for _, tenant := range []string{"flood", "steady"} {
-		m.line(tenant).queues[inline].cost = time.Second
-		m.offer(tenant, 100, time.Second)
-		for range 2 * patience {
-			m.Tick()
-		}
-	}
-	const most = modelCores * computingPerCore
-	if m.started("flood") != most || m.started("steady") != most*3/4 || len(m.refused) > 0 {
-		t.Errorf("%d and %d runs started, and %v were refused", m.started("flood"), m.started("steady"), m.refused)
-	}
-}
-
-func TestACostIsLearnedBeforeAnyRunEnds(t *testing.T) {
-	m := newModel(false)
-	m.offer("flood", 1, 0)
-	m.queue[0].ticket.Computing(time.Second)
-	m.offer("flood", 1000, 0)
-	for range 2 * patience {
-		m.Tick()
-	}
-	if most := 2 * modelCores * computingPerCore; m.started("flood") > most {
-		t.Errorf("%d runs compute at once", m.started("flood"))
-	}
-}
-
 func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
 	for fifo, want := range map[bool]int{false: 6, true: 0} {
 		m := newModel(fifo)
-		m.SetShare("quiet", 3, 0)
+		m.SetWeight("quiet", 3)
 		m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 20, 0)
 		m.offerAs(Offer{Tenant: "quiet", Sandbox: true}, 10, 0)
 		m.offer("flood", 1, 0) // it needs no sandbox
 		if m.started("flood") != 8+1 || m.started("quiet") != want {
 			t.Fatalf("FIFO %v: the flood runs %d and the other tenant %d", fifo, m.started("flood"), m.started("quiet"))
 		}
-		// The overdraft drains before the flood starts more.
+		// The pool is back under its capacity before the flood starts more.
 		for _, run := range m.queue[:4] {
 			run.ticket.Done()
+			m.sample()
 		}
 		if got := m.Load().Sandboxes.Running; got != max(8, 4+want) {
 			t.Errorf("FIFO %v: %d sandboxes run", fifo, got)
@@ -327,33 +260,16 @@ func TestAFloodOfLongRunsLeavesOthersTheirSandboxes(t *testing.T) {
 	}
 }
 
-func TestALaggingTenantDrawsOnThePartsThatOthersLeave(t *testing.T) {
-	for lag, want := range map[float64]int{0: 8, doublingLag / 2: 12, 1: 16} {
-		m := newModel(false)
-		m.SetShare("inline", 16, 0)
-		m.offer("inline", 1, 0)
-		m.SetShare("sleepers", 1, lag)
-		m.offerAs(Offer{Tenant: "sleepers", Sandbox: true}, 30, 0)
-		for range 3 * longTicks {
-			m.Tick()
-		}
-		m.offerAs(Offer{Tenant: "quiet", Sandbox: true}, 1, 0)
-		if m.started("sleepers") != want || m.started("quiet") != 1 {
-			t.Errorf("at a lag of %v, %d sleepers started, and %d others", lag, m.started("sleepers"), m.started("quiet"))
-		}
-	}
-}
-
-// Each tenant outweighs all before it and lags, and urgent attempts follow, so they take every overdraft that there is.
-func TestNoOverdraftPassesTheMostSandboxes(t *testing.T) {
+// Each tenant outweighs all before it, and urgent attempts follow, so they take every place that there is.
+func TestNoTenantPassesTheMostSandboxes(t *testing.T) {
 	for _, most := range []int{40, 41, 50, 79, 100, 120} {
 		m := newModel(false)
 		m.Controller = New(Options{Cores: modelCores, Sandboxes: 40, MostSandboxes: most})
 		asleep := 0
 		for i, tenant := range []string{"flood", "quiet", "third", "fourth", "fifth"} {
-			m.SetShare(tenant, 1<<(3*i), 1)
+			m.SetWeight(tenant, 1<<(3*i))
 			m.offerAs(Offer{Tenant: tenant, Sandbox: true}, 60, 0)
-			for range 2 * burstTicks {
+			for range leaseTicks {
 				for m.Tick(); asleep < len(m.queue); asleep++ {
 					m.queue[asleep].ticket.Idle()
 				}
@@ -375,6 +291,7 @@ func TestAnAttemptWaitsForASandboxBeforeNewRunsAndAnUrgentOneNotAtAll(t *testing
 	again, urgent, cancelled, placed := m.queue[0].ticket, m.queue[1].ticket, m.queue[2].ticket, 0
 	for _, run := range []*Ticket{again, urgent, cancelled} {
 		run.Leave()
+		m.sample()
 	}
 	if cancelled.Enter(false, nil) || again.Enter(false, func() { placed++ }) || !urgent.Enter(true, nil) {
 		t.Fatal("only the urgent attempt should have a sandbox")
@@ -404,7 +321,7 @@ func TestTheWindowFollowsTheClustersSpeed(t *testing.T) {
 	for _, c := range []struct {
 		perCall, delay time.Duration
 		least, most    int
-	}{{0, time.Millisecond, 192, 192}, {2 * time.Millisecond, 0, 30, 50}, {0, 300 * time.Millisecond, 192, 192}, {50 * time.Millisecond, 0, fewestSeats, 4 * fewestSeats}} {
+	}{{0, time.Millisecond, 192, 192}, {2 * time.Millisecond, 0, 30, 50}, {0, 300 * time.Millisecond, 192, 192}, {50 * time.Millisecond, 0, smallestWindow, 4 * smallestWindow}} {
 		m := newModel(false)
 		for range 2000 {
 			m.offer("lone", 200, time.Millisecond)
@@ -414,7 +331,7 @@ func TestTheWindowFollowsTheClustersSpeed(t *testing.T) {
 			m.step()
 		}
 		if size := m.Load().Window; size < c.least || size > c.most {
-			t.Errorf("%+v: the window has %d seats", c, size)
+			t.Errorf("%+v: the window is %d", c, size)
 		}
 	}
 }

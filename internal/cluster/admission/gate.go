@@ -21,8 +21,7 @@ const (
 	// A run that is inside for this long waits for something else, and leaves its room to others.
 	leaseTicks = 10
 	// A tenant that leaves its turns unused keeps credit for this many small runs, for each unit of its weight.
-	// One with a backlog keeps this many times as much, since its runs come to the gates unevenly.
-	creditRuns, backlogCredit = 4, 20
+	creditRuns = 4
 	// unitWork is about the CPU time of all nodes for a unit of commit cost.
 	unitWork = 400 * time.Microsecond
 )
@@ -53,11 +52,7 @@ func (c *Controller) isOpen(number int, l *line) bool {
 // charge adds to a tenant's tag, and returns the tag at which that cost starts.
 func (c *Controller) charge(number int, l *line, cost float64) (start float64) {
 	g, f := &c.gates[number], &l.flows[number]
-	credit := g.credit
-	if c.backlogged(l) {
-		credit *= backlogCredit
-	}
-	start = max(f.tag, g.now-credit)
+	start = max(f.tag, g.now-g.credit)
 	f.tag = start + cost/l.weight
 	return start
 }

@@ -15,7 +15,7 @@ const (
 	// It has one more for each ageTicks that its youngest run has lasted, so that long runs do not keep a short one out.
 	ageTicks = 40
 	// Its runs that wait for the cluster may come to this many windows.
-	callingWindows = 4
+	callingWindows = 2
 )
 
 // ready counts what a queue's started runs do.

@@ -44,20 +44,21 @@ func TestARestartNeedsNoTurn(t *testing.T) {
 	}
 }
 
-func TestRunsThatWaitForTheLeaderKeepTheirSeats(t *testing.T) {
+func TestOnlyAFewWindowsOfRunsWaitForTheLeader(t *testing.T) {
 	m := newModel(false)
 	m.offer("a", 2000, 0)
-	for asked := 0; m.ticks < 10*longTicks; m.Tick() {
+	for asked := 0; m.ticks < 10*leaseTicks; m.Tick() {
 		for ; asked < len(m.queue); asked++ {
 			m.queue[asked].ticket.Asking()
 		}
 	}
 	before := len(m.queue)
-	if before > int(m.window.most) {
+	if before > callingWindows*int(m.window.most) {
 		t.Errorf("%d runs wait at the leader", before)
 	}
 	for _, run := range m.queue {
 		run.ticket.Heard(0)
+		run.ticket.Idle()
 	}
 	if m.Tick(); len(m.queue) == before {
 		t.Error("no run starts once the leader has answered")

@@ -10,7 +10,7 @@ import (
 
 // Two tenants offer twice what a worker can do, in runs that sleep for seconds and do all their work when they wake.
 // A third offers one run in each tick.
-func TestRunsThatWorkWhenTheyWakeStartSteadily(t *testing.T) {
+func TestRunsThatWorkWhenTheyWakeWaitAtTheGate(t *testing.T) {
 	const (
 		cost               = 5 * time.Millisecond
 		perTick            = int(modelCores * TickInterval / cost)
@@ -42,18 +42,22 @@ func TestRunsThatWorkWhenTheyWakeStartSteadily(t *testing.T) {
 		}
 		for _, ticket := range wakes[turn] {
 			ticket.Busy()
-			awake = append(awake, ticket)
+			if commit := func() { awake = append(awake, ticket) }; ticket.Commit(1, commit) {
+				commit()
+			}
 		}
 		if turn == settled {
 			done, longestQueue = 0, 0
 		}
 		if longestQueue = max(longestQueue, len(awake)); len(awake) > 0 {
-			awake[0].Charge(cost)
-			awake[0].Done()
+			first := awake[0]
 			awake, done = awake[1:], done+1
+			first.Charge(cost)
+			first.Landed(time.Duration(len(awake))*cost/modelCores + 1)
+			first.Done()
 		}
 	}
-	// With seats alone, 11,000 woken runs queue at once, and the quiet tenant waits half a minute.
+	// Without the gate for commits, 5,000 woken runs queue in the cluster at once.
 	if done < (last-settled)*85/100 || longestQueue > 10*perTick || quietWait > nap {
 		t.Errorf("%d runs ended in %d turns, %d queued at once, and the quiet tenant waited %d turns", done, last-settled, longestQueue, quietWait)
 	}

@@ -1,0 +1,70 @@
+package admission
+
+import "testing"
+
+const megabyte, workerBytes = 1 << 20, 4000 * megabyte
+
+// fill has each run that has started take some memory and sleep, until no more start. It returns what they all hold.
+func (m *model) fill(sizes map[string]int64) (held int64) {
+	for i := 0; i < len(m.queue); i++ {
+		run := m.queue[i]
+		held += sizes[run.tenant]
+		run.ticket.Holds(sizes[run.tenant])
+		run.ticket.Computing(false)
+	}
+	m.SetFreeMemory(workerBytes - held)
+	return held
+}
+
+func TestRunsThatDoNotFitInMemoryWaitTheirTurn(t *testing.T) {
+	m, sizes := computingModel(), map[string]int64{"agents": 200 * megabyte}
+	m.SetFreeMemory(workerBytes)
+	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 100, 0)
+	for ended := 0; ended < 100; ended++ {
+		held := m.fill(sizes)
+		if held > workerBytes*3/4 || held < min(workerBytes/2, int64(100-ended)*sizes["agents"]) {
+			t.Fatalf("after %d runs, %d hold %d MB, and %v were refused", ended, len(m.queue), held/megabyte, m.refused)
+		}
+		first := m.queue[0]
+		m.queue = m.queue[1:]
+		first.ticket.Done()
+	}
+}
+
+func TestRunsThatGrowLateClaimWhatEarlierOnesNeeded(t *testing.T) {
+	m := computingModel()
+	m.SetFreeMemory(workerBytes)
+	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 1, 0)
+	m.queue[0].ticket.Holds(200 * megabyte)
+	m.queue[0].ticket.Done()
+	m.queue = nil
+	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 100, 0)
+	if m.fill(map[string]int64{"agents": megabyte}); len(m.queue) != 14 {
+		t.Errorf("%d runs started", len(m.queue))
+	}
+	for range 2 * memoryTicks / 3 {
+		m.Tick()
+	}
+	if m.fill(map[string]int64{"agents": megabyte}); len(m.queue) <= 14 {
+		t.Error("they stayed small, and no more started")
+	}
+}
+
+func TestMemoryThatComesFreeGoesToTheTenantBelowItsPart(t *testing.T) {
+	m, sizes := computingModel(), map[string]int64{"first": 200 * megabyte, "second": 200 * megabyte}
+	m.SetFreeMemory(workerBytes)
+	m.offerAs(Offer{Tenant: "first", Sandbox: true}, 100, 0)
+	m.fill(sizes)
+	m.offerAs(Offer{Tenant: "second", Sandbox: true}, 100, 0)
+	for range 14 {
+		if held := m.fill(sizes); held > workerBytes*7/8 {
+			t.Fatalf("the runs hold %d MB", held/megabyte)
+		}
+		first := m.queue[0]
+		m.queue = m.queue[1:]
+		first.ticket.Done()
+	}
+	if m.started("first") > 7 || m.started("second") < 7 {
+		t.Errorf("they have %d and %d runs", m.started("first"), m.started("second"))
+	}
+}

@@ -1,0 +1,95 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+func computingModel() *model {
+	m := newModel(false)
+	m.Controller, m.computes = New(Options{Cores: modelCores, Sandboxes: 1000}), true
+	return m
+}
+
+// The cores are shared among the runs that have started, and each needs a second.
+func TestHeavyRunsSentAtOnceRunAFewAtATime(t *testing.T) {
+	m := computingModel()
+	m.offerAs(Offer{Tenant: "codemod", Sandbox: true}, 100, time.Second)
+	for len(m.queue) > 0 {
+		each := modelCores * TickInterval / time.Duration(max(len(m.queue), modelCores))
+		for _, run := range slices.Clone(m.queue) {
+			if run.cost -= each; run.cost <= 0 {
+				m.queue = slices.DeleteFunc(m.queue, func(other *modelRun) bool { return other == run })
+				m.done[run.tenant]++
+				run.ticket.Done()
+			}
+		}
+		m.Tick()
+	}
+	if took := time.Duration(m.ticks) * TickInterval; m.done["codemod"] != 100 || m.longestQueue > 2*modelCores || took > 55*time.Second {
+		t.Errorf("%v ended in %v, with up to %d at once", m.done, took, m.longestQueue)
+	}
+}
+
+func TestATenantThatFillsTheCoresKeepsNoOtherFromStarting(t *testing.T) {
+	m := computingModel()
+	m.offerAs(Offer{Tenant: "flood", Sandbox: true}, 100, 0)
+	m.offerAs(Offer{Tenant: "other", Sandbox: true}, 100, 0)
+	if m.started("flood") != modelCores+1 || m.started("other") != modelCores+1 {
+		t.Errorf("%d and %d runs started", m.started("flood"), m.started("other"))
+	}
+}
+
+func TestLongRunsDoNotKeepOutTheirTenantsNext(t *testing.T) {
+	m := computingModel()
+	m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 4*modelCores, 0)
+	for range longestWait {
+		m.Tick()
+	}
+	if m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 1, 0); len(m.queue) != 4*modelCores+1 {
+		t.Errorf("%d runs have started", len(m.queue))
+	}
+}
+
+func TestBackgroundRunsGoLastAndGetNoOtherRefused(t *testing.T) {
+	m := newModel(false)
+	m.offerAs(Offer{Tenant: "red", Sandbox: true, Background: true}, 100, 0)
+	refused := m.refused["red"]
+	m.offerAs(Offer{Tenant: "red", Sandbox: true}, 1, time.Hour)
+	m.queue[0].ticket.Done()
+	if last := m.queue[len(m.queue)-1]; refused == 0 || m.refused["red"] != refused || last.cost != time.Hour {
+		t.Errorf("%d and then %d were refused, and the next to start was %+v", refused, m.refused["red"], last)
+	}
+}
+
+func TestRunsBehindTheirTenantsSleepersAreRefusedAfterAMinute(t *testing.T) {
+	m := newModel(false)
+	m.offerAs(Offer{Tenant: "red", Sandbox: true}, 20, 0)
+	for _, run := range m.queue {
+		run.ticket.Idle()
+	}
+	for range longestWait + 1 {
+		m.Tick()
+	}
+	if m.refused["red"] != 12 {
+		t.Errorf("%d were refused", m.refused["red"])
+	}
+}
+
+func TestARunCanComeToNeedASandbox(t *testing.T) {
+	m := newModel(false)
+	m.offerAs(Offer{Tenant: "red", Sandbox: true}, 8, 0)
+	var ticket *Ticket
+	m.Offer(&Offer{Tenant: "red", Start: func(started *Ticket) { ticket = started }, Refuse: func(*pb.Refusal) {}})
+	placed := false
+	if ticket.NeedSandbox(); ticket.Enter(false, func() { placed = true }) {
+		t.Fatal("it took a ninth sandbox")
+	}
+	m.queue[0].ticket.Done()
+	if load := m.Load(); !placed || load.Sandboxes != (Places{Running: 8}) || load.Inline != (Places{}) {
+		t.Errorf("placed %v: %+v", placed, load)
+	}
+}
