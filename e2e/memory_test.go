@@ -46,9 +46,15 @@ var hoards = map[string]string{
 	"branches":  `for i in $(seq 32); do head -c 250000 /dev/zero >$i; done; head -c $(($1-8))M /dev/zero >/tmp/hoard; echo held; sleep 600`,
 }
 
-// hoard returns once a run holds its memory, or has ended.
-func (c *cluster) hoard(tenant, id, script string, mebibytes int) {
-	c.ok("run", "--detach", "--tenant", tenant, "--id", id, "--", "sh", "-ec", script, "sh", fmt.Sprint(mebibytes))
+// openSmall starts a run that holds no memory yet, so the worker cannot know that it ought to wait.
+func (c *cluster) openSmall(tenant, id string) {
+	c.ok("branch", "open", "--tenant", tenant, "--id", id)
+	c.ok("branch", "exec", id, "--", "true")
+}
+
+// hoard returns once an open branch holds its memory, or has ended.
+func (c *cluster) hoard(id, script string, mebibytes int) {
+	c.try("branch", "exec", id, "--", "sh", "-ec", "("+script+") & sleep 0.1", "sh", fmt.Sprint(mebibytes))
 	eventually(c.t, id+" holds its memory", func() bool {
 		return strings.Contains(c.try("logs", id).stdout, "held") || !c.isLive(id)
 	})
@@ -74,21 +80,27 @@ func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
 			c.ok("tenant", "set", "modest")
 			t.Cleanup(func() { _, _ = c.try("kill", "--tenant", "greedy"), c.try("kill", "--tenant", "modest") })
 			const runs, size, alone = 24, 50, 11
+			for i := range runs {
+				c.openSmall("greedy", fmt.Sprint("greedy-", i))
+			}
+			c.openSmall("modest", "large")
+			c.openSmall("modest", "small")
 			fill := func(from, to int) {
 				for i := from; i < to; i++ {
-					c.hoard("greedy", fmt.Sprint("greedy-", i), script, size)
+					c.hoard(fmt.Sprint("greedy-", i), script, size)
 				}
 			}
 			fill(0, alone)
-			if live := decode[*api.RunList](t, c.ok("runs", "--live", "--json")).Live; len(live) != alone {
-				t.Fatalf("with the worker to itself, a tenant kept %d runs of %d", len(live), alone)
+			if live := decode[*api.RunList](t, c.ok("runs", "--live", "--json")).Live; len(live) != runs+2 {
+				t.Fatalf("with room for all, %d runs of %d are live", len(live), runs+2)
 			}
 
-			// The modest tenant comes to a full worker, and has the largest process, which the kernel would choose.
+			// The modest tenant grows on a full worker, and has the largest process, which the kernel would choose.
 			fill(alone, runs-6)
-			c.hoard("modest", "large", hoards["processes"], 300)
+			c.hoard("large", hoards["processes"], 300)
 			fill(runs-6, runs)
-			c.sh("head -c 20M /dev/zero >/tmp/more; touch done", "--tenant", "modest")
+			c.ok("branch", "exec", "small", "--", "sh", "-ec", "head -c 20M /dev/zero >/tmp/more; touch done")
+			c.ok("branch", "commit", "small")
 			if !c.isLive("large") {
 				t.Fatalf("the modest tenant's run ended: %v", c.receipt("large"))
 			}
@@ -105,6 +117,23 @@ func TestATenantThatFillsAWorkerLosesOnlyItsOwnRuns(t *testing.T) {
 				t.Error("no receipt says that the tenant held too much")
 			}
 		})
+	}
+}
+
+func TestRunsThatDoNotFitInMemoryWaitTheirTurn(t *testing.T) {
+	needCgroups(t)
+	needTrueSizes(t)
+	c := up(t, oneOfEach...)
+	c.confineWorker(1024)
+	const runs = 24
+	ids := make([]string, runs)
+	for i := range ids {
+		ids[i] = fmt.Sprint("agent-", i)
+		c.ok("run", "--detach", "--id", ids[i], "--", "sh", "-ec", "head -c 60M /dev/zero >/tmp/held; sleep 3; touch "+ids[i])
+	}
+	for _, id := range ids {
+		c.ok("receipt", "--wait", id)
+		ended(t, c.receipt(id), api.Committed, "")
 	}
 }
 

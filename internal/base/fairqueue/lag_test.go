@@ -20,7 +20,7 @@ func TestLagIsThePartOfAMaxMinShareThatIsLacking(t *testing.T) {
 	short, modest, flood := &Account{Weight: 3, Waiting: 1e6}, &Account{Weight: 4}, &Account{Weight: 1, Waiting: 1e6}
 	play(&Book{}, []*Account{short, modest, flood}, 45, 20, 35) // the modest tenant leaves 80, of which 60 and 20 are due
 	for a, want := range map[*Account]float64{short: 0.25, modest: 0, flood: -15.0 / 35} {
-		if got := a.Lag(0); math.Abs(got-want) > 0.01 {
+		if got := a.Lag(); math.Abs(got-want) > 0.01 {
 			t.Errorf("the tenant of weight %v lags by %.3f, want %.3f", a.Weight, got, want)
 		}
 	}
@@ -31,38 +31,24 @@ func TestNeitherIdlingNorAStallMakesLag(t *testing.T) {
 	play(book, []*Account{idle, flood}, 0, 100)
 	idle.Waiting = 1e6
 	play(book, []*Account{idle, flood}, 0, 0)
-	if idle.Lag(0) != 0 || flood.Lag(0) != 0 {
-		t.Errorf("the lags are %v and %v", idle.Lag(0), flood.Lag(0))
+	if idle.Lag() != 0 || flood.Lag() != 0 {
+		t.Errorf("the lags are %v and %v", idle.Lag(), flood.Lag())
 	}
 }
 
 func TestATenantIsOwedNoMoreThanItHasWaiting(t *testing.T) {
 	parked, flood := &Account{Weight: 1, Waiting: 3}, &Account{Weight: 1, Waiting: 1e6}
 	play(&Book{}, []*Account{parked, flood}, 0, 100)
-	if parked.Owed() != 3 || parked.Lag(0) != 1 {
-		t.Errorf("with three waiting it is owed %v, and lags by %v", parked.Owed(), parked.Lag(0))
+	if parked.Owed() != 3 || parked.Lag() != 1 {
+		t.Errorf("with three waiting it is owed %v, and lags by %v", parked.Owed(), parked.Lag())
 	}
 }
 
-func TestOnlyATenantThatAsksForLessThanItCouldHaveIsWithinItsShare(t *testing.T) {
-	book, quiet, near, flood := &Book{}, &Account{Weight: 1}, &Account{Weight: 1}, &Account{Weight: 1, Waiting: 1e6}
-	accounts := []*Account{quiet, near, flood}
-	play(book, accounts, 20, 39, 41)
-	if !quiet.Within() || near.Within() || flood.Within() {
-		t.Errorf("within their shares: %v, %v and %v", quiet.Within(), near.Within(), flood.Within())
-	}
-	for waiting, want := range map[float64]bool{100: true, 1000: false} {
-		if quiet.Waiting = waiting; quiet.Within() != want {
-			t.Errorf("with %v waiting, it is within its share: %v", waiting, !want)
-		}
-	}
-}
-
-func TestAModestClaimCouldHaveAsMuchAsTheOthers(t *testing.T) {
+func TestAModestClaimLeavesTheRestToTheOthers(t *testing.T) {
 	modest, flood := Claim{Want: 10, Weight: 1}, Claim{Want: 1000, Weight: 3}
 	d := Divide(100, []Claim{flood, modest})
-	got := [...]float64{d.Gives(modest), d.Gives(flood), d.WouldGive(modest), d.WouldGive(flood), d.WouldGive(Claim{Weight: 2})}
-	if want := [...]float64{10, 90, 25, 90, 36}; got != want {
+	got := [...]float64{d.Gives(modest), d.Gives(flood)}
+	if want := [...]float64{10, 90}; got != want {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -77,8 +63,8 @@ func TestClaimsThatAddUpToTheTotalAreAllMet(t *testing.T) {
 		}
 		d := Divide(total, claims)
 		for _, c := range claims {
-			if got, most := d.Gives(c), d.WouldGive(c); !(math.Abs(got-c.Want) < 1e-9 && most > got-1e-9 && most < total+1e-9) {
-				t.Fatalf("of %v, %v gets %v and could have %v", claims, c, got, most)
+			if got := d.Gives(c); !(math.Abs(got-c.Want) < 1e-9) {
+				t.Fatalf("of %v, %v gets %v", claims, c, got)
 			}
 		}
 	}

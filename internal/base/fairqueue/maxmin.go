@@ -10,20 +10,18 @@ type Claim struct{ Want, Weight float64 }
 
 // A Division of something by weighted max-min gives the modest all that they want, and the others the rest by weight.
 type Division struct {
-	total, weight    float64
 	rest, restWeight float64
 }
 
 // Divide divides a total among some claims, which it reorders.
 func Divide(total float64, claims []Claim) Division {
-	d := Division{total: max(total, 0), rest: max(total, 0)}
+	d := Division{rest: max(total, 0)}
 	slices.SortStableFunc(claims, func(x, y Claim) int { return cmp.Compare(x.Want/x.Weight, y.Want/y.Weight) })
 	for _, c := range claims {
 		if c.Want > 0 {
-			d.weight += c.Weight
+			d.restWeight += c.Weight
 		}
 	}
-	d.restWeight = d.weight
 	for _, c := range claims {
 		if c.Want > 0 && d.satisfies(c) {
 			d.rest, d.restWeight = max(d.rest-c.Want, 0), d.restWeight-c.Weight // rounding may take a little too much
@@ -40,14 +38,4 @@ func (d Division) Gives(c Claim) float64 {
 		return max(c.Want, 0)
 	}
 	return d.rest * c.Weight / d.restWeight
-}
-
-// WouldGive returns about what a claim would get if it wanted everything. It need not be one of those that were divided among.
-func (d Division) WouldGive(c Claim) float64 {
-	if c.Want <= 0 {
-		return c.Weight * max(d.rest/(d.restWeight+c.Weight), d.total/(d.weight+c.Weight))
-	} else if !d.satisfies(c) {
-		return d.Gives(c)
-	}
-	return c.Weight * max((d.rest+c.Want)/(d.restWeight+c.Weight), d.total/max(d.weight, c.Weight))
 }

@@ -11,9 +11,9 @@ const listedRuns = 100_000
 func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	s := l.state
 	if l.use = nil; inspect.UseOnly {
-		return &pb.Response{Use: l.recentUse().all}
+		return &pb.Response{Use: l.recentUse()}
 	}
-	response := &pb.Response{Config: s.config, Use: l.recentUse().all}
+	response := &pb.Response{Config: s.config, Use: l.recentUse()}
 	if inspect.Nodes {
 		for _, node := range s.config.Nodes {
 			if beat := l.members[node.Name].heartbeat; beat != nil {
@@ -40,22 +40,15 @@ func (l *Leader) inspect(inspect *pb.Inspect) *pb.Response {
 	return response
 }
 
-// tenantUse has every tenant's totals, and the little of them that each of a thousand workers needs.
-type tenantUse struct{ all, lags []*pb.TenantUse }
-
-// recentUse is as of the last second.
-func (l *Leader) recentUse() *tenantUse {
+// recentUse has every tenant's totals, as of the last second.
+func (l *Leader) recentUse() []*pb.TenantUse {
 	if l.use == nil {
-		l.use = &tenantUse{}
 		for _, settings := range l.state.config.Tenants {
 			t := l.state.tenants[settings.Name]
-			l.use.all = append(l.use.all, &pb.TenantUse{
+			l.use = append(l.use, &pb.TenantUse{
 				Tenant: t.Name, CpuUs: t.cpuUs, Commits: t.commits, CommitCost: t.cost, Bytes: t.usedBytes(),
-				LiveRuns: uint32(t.live), Refused: t.refused, WorkLag: float32(t.startLag()), CommitLag: float32(t.lag()),
+				LiveRuns: uint32(t.live), Refused: t.refused, CommitLag: float32(t.lag()),
 			})
-			if !t.work.Within() {
-				l.use.lags = append(l.use.lags, &pb.TenantUse{Tenant: t.Name, WorkLag: float32(t.startLag())})
-			}
 		}
 	}
 	return l.use

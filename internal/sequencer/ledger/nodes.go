@@ -97,11 +97,8 @@ func (l *Leader) heartbeat(beat *pb.Heartbeat) *pb.Response {
 		l.diskLow = l.findLowDisks()
 	}
 	response := &pb.Response{KnowsUse: m.knowsUse, Stall: node.Stall}
-	switch node.Role {
-	case roleWorker:
-		response.Use = l.recentUse().lags
-	case roleGateway:
-		response.Use = l.recentUse().all
+	if node.Role == roleGateway {
+		response.Use = l.recentUse()
 	}
 	if beat.ConfigEpoch < s.config.Epoch {
 		response.Config = l.configFor(node.Role)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/base/fairqueue"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
@@ -211,20 +210,6 @@ func TestAnOutrunTenantStaysOutOfABatchThatIsSlowerThanItsRuns(t *testing.T) {
 	elsewhere, there := c.start("elsewhere"), c.start("there")
 	same(t, elsewhere.began(elsewhere.loseToFlood()).start.Reserving, true)
 	same(t, there.began(there.loseToFlood("hot")).start.Reserving, false)
-}
-
-func TestWorkersHearWhoLags(t *testing.T) {
-	c := newCluster(t, Options{})
-	c.setTenant(&api.Tenant{Name: "heavy", Weight: 3})
-	c.beats[0].Demands = []*pb.Demand{{Tenant: "heavy", WorkUs: 1e7, WaitingUs: 1e9}, {Tenant: api.DefaultTenant, WorkUs: 1e7, WaitingUs: 1e9}}
-	c.pass(4 * fairqueue.Horizon)
-	lags := map[string]float32{}
-	for _, use := range c.beat(c.beats[0]).ok().Use {
-		lags[use.Tenant] = use.WorkLag
-	}
-	if heavy, light := lags["heavy"], lags[api.DefaultTenant]; heavy < 0.3 || heavy > 0.36 || light > -0.45 {
-		t.Errorf("with weights of 3 and 1 and equal work, the lags are %v", lags)
-	}
 }
 
 func TestALaggingFloodKeepsOnlyItsNarrowReservations(t *testing.T) {

@@ -630,7 +630,7 @@ type Response struct {
 	Reservations []*api.Reservation `protobuf:"bytes,13,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	// Inspect: each node's last heartbeat.
 	Heartbeats []*Heartbeat `protobuf:"bytes,14,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	// Heartbeat and inspect. A worker gets only work_lag, of the tenants that ask for more than their shares.
+	// A gateway's heartbeat, and inspect.
 	Use []*TenantUse `protobuf:"bytes,15,rep,name=use,proto3" json:"use,omitempty"`
 	// Recall: the ids that may have been accepted.
 	Known []string `protobuf:"bytes,16,rep,name=known,proto3" json:"known,omitempty"`
@@ -2318,8 +2318,7 @@ type TenantUse struct {
 	Bytes      uint64                 `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	LiveRuns   uint32                 `protobuf:"varint,6,opt,name=live_runs,json=liveRuns,proto3" json:"live_runs,omitempty"`
 	Refused    uint64                 `protobuf:"varint,7,opt,name=refused,proto3" json:"refused,omitempty"`
-	// The parts of its shares of work and of commits that it has lately lacked. They are negative if it got more.
-	WorkLag       float32 `protobuf:"fixed32,14,opt,name=work_lag,json=workLag,proto3" json:"work_lag,omitempty"`
+	// The part of its share of commits that it has lately lacked.
 	CommitLag     float32 `protobuf:"fixed32,15,opt,name=commit_lag,json=commitLag,proto3" json:"commit_lag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2400,13 +2399,6 @@ func (x *TenantUse) GetLiveRuns() uint32 {
 func (x *TenantUse) GetRefused() uint64 {
 	if x != nil {
 		return x.Refused
-	}
-	return 0
-}
-
-func (x *TenantUse) GetWorkLag() float32 {
-	if x != nil {
-		return x.WorkLag
 	}
 	return 0
 }
@@ -3053,7 +3045,7 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\x12#\n" +
 	"\rdurable_index\x18\x04 \x01(\x04R\fdurableIndex\x12!\n" +
 	"\fcopied_index\x18\x05 \x01(\x04R\vcopiedIndex\x12\x14\n" +
-	"\x05steps\x18\x06 \x01(\x04R\x05steps\"\xfc\x01\n" +
+	"\x05steps\x18\x06 \x01(\x04R\x05steps\"\xe7\x01\n" +
 	"\tTenantUse\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x15\n" +
 	"\x06cpu_us\x18\x02 \x01(\x04R\x05cpuUs\x12\x18\n" +
@@ -3062,10 +3054,9 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"commitCost\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x12\x1b\n" +
 	"\tlive_runs\x18\x06 \x01(\rR\bliveRuns\x12\x18\n" +
-	"\arefused\x18\a \x01(\x04R\arefused\x12\x19\n" +
-	"\bwork_lag\x18\x0e \x01(\x02R\aworkLag\x12\x1d\n" +
+	"\arefused\x18\a \x01(\x04R\arefused\x12\x1d\n" +
 	"\n" +
-	"commit_lag\x18\x0f \x01(\x02R\tcommitLag\"\t\n" +
+	"commit_lag\x18\x0f \x01(\x02R\tcommitLagJ\x04\b\x0e\x10\x0f\"\t\n" +
 	"\aGetHead\".\n" +
 	"\x06GetRun\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\tR\x03run\x12\x12\n" +

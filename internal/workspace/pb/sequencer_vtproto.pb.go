@@ -814,7 +814,6 @@ func (m *TenantUse) CloneVT() *TenantUse {
 	r.Bytes = m.Bytes
 	r.LiveRuns = m.LiveRuns
 	r.Refused = m.Refused
-	r.WorkLag = m.WorkLag
 	r.CommitLag = m.CommitLag
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2460,9 +2459,6 @@ func (this *TenantUse) EqualVT(that *TenantUse) bool {
 		return false
 	}
 	if this.Refused != that.Refused {
-		return false
-	}
-	if this.WorkLag != that.WorkLag {
 		return false
 	}
 	if this.CommitLag != that.CommitLag {
@@ -4989,12 +4985,6 @@ func (m *TenantUse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7d
 	}
-	if m.WorkLag != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.WorkLag))))
-		i--
-		dAtA[i] = 0x75
-	}
 	if m.Refused != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Refused))
 		i--
@@ -6456,9 +6446,6 @@ func (m *TenantUse) SizeVT() (n int) {
 	}
 	if m.Refused != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Refused))
-	}
-	if m.WorkLag != 0 {
-		n += 5
 	}
 	if m.CommitLag != 0 {
 		n += 5
@@ -12115,17 +12102,6 @@ func (m *TenantUse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WorkLag", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.WorkLag = float32(math.Float32frombits(v))
 		case 15:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitLag", wireType)
@@ -18663,17 +18639,6 @@ func (m *TenantUse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WorkLag", wireType)
-			}
-			var v uint32
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-			m.WorkLag = float32(math.Float32frombits(v))
 		case 15:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommitLag", wireType)
