@@ -1,5 +1,7 @@
 # One measure of lag
 
+**The workers' half of this is superseded** by [a-queue-for-each-resource](a-queue-for-each-resource.md).
+
 **Problem.** Fairness had grown a rule for each case: 2,344 lines and 110 named constants that decided shares, with three meanings of
 "saturated" and four controllers of CPU. It was still unfair without any fault. A tenant that rewrote four hot files left a reader of three times its weight
 42% of its share, and a tenant whose runs waited to reserve landed nothing in 120 s.

@@ -145,7 +145,7 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [A reservation stopped a tenant for ten seconds after a burst](squatter-after-a-burst.md) | load | fixed |
 | [Last attempts were killed for a jam](last-attempt-killed-for-a-jam.md) | load | fixed |
 | [`chaos` blamed a run that had started again](chaos-misses-a-restart.md) | load | fixed |
-| [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | open |
+| [A queued run waits for minutes](queued-run-waits-for-minutes.md) | load | fixed |
 | [The judge of shares is more lenient than the promise](judge-is-lenient.md) | load | open |
 | [The audit excused too much](audit-excuses-too-much.md) | load | fixed |
 | [Some tenants get less than their share](short-shares.md) | load | open |

@@ -44,7 +44,6 @@ func TestKnownShortShares(t *testing.T) {
 		"a flood that reserves":                                 {27, reserving, false},
 		"a wide commit":                                         {19, ordinary, false},
 		"two unlike floods":                                     {15, "", false},
-		"a tenant that never floods, after an outage":           {24, "", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

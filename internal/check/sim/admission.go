@@ -14,7 +14,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/script"
 )
 
-// A worker's admission is the real one. It takes every run to need a sandbox, so that a few runs can fill a worker.
+// A worker's admission is the real one. It takes every run to need a sandbox, so that a few runs can fill a worker,
+// and none to need a core.
 
 func (n *workerNode) startAdmission() {
 	n.admission = admission.New(admission.Options{Cores: 1, Sandboxes: n.sim.shape.sandboxes})
@@ -67,6 +68,7 @@ type runMachine struct {
 const poll = 100 * time.Millisecond
 
 func (m runMachine) Enter(ctx context.Context, urgent bool) (leave func(), err error) {
+	defer m.ticket.Computing(false)
 	placed, wake := false, func() {}
 	if m.ticket.Enter(urgent, func() { placed = true; wake() }) {
 		return m.ticket.Leave, nil
@@ -114,7 +116,6 @@ type scriptClock struct {
 
 func (c scriptClock) Sleep(duration time.Duration) error {
 	c.ticket.Idle()
-	c.ticket.Computing(false)
 	defer c.ticket.Busy()
 	return c.Burn(duration)
 }
