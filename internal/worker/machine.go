@@ -25,7 +25,11 @@ type machine struct {
 }
 
 func (m machine) Enter(ctx context.Context, urgent bool) (func(), error) {
-	ticket, placed := m.run.admission, make(chan struct{})
+	ticket := m.run.admission
+	if m.run.NeedsSandbox() {
+		ticket.NeedSandbox()
+	}
+	placed := make(chan struct{})
 	if ticket.Enter(urgent, func() { close(placed) }) {
 		return ticket.Leave, nil
 	}
