@@ -23,7 +23,7 @@ type sampler struct {
 func (s *sampler) start(probe sandbox.Probe) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	wait := firstSample
+	wait, before := firstSample, int64(0)
 	s.timer = time.AfterFunc(wait, func() {
 		runnable, bytes := probe.Runnable(), probe.HeldBytes()
 		s.mutex.Lock()
@@ -31,7 +31,10 @@ func (s *sampler) start(probe sandbox.Probe) {
 		if s.ended {
 			return
 		}
-		s.admission.Holds(bytes) // first, since a run that sleeps lets another start
+		// One that is runnable may have had no core, so it has longer to show that it grows.
+		grown := bytes <= before+before/8 && (!runnable || wait == rarestSample)
+		s.admission.Holds(bytes, grown) // first, since a run that sleeps lets another start
+		before = bytes
 		s.note(!runnable)
 		s.admission.Computing(runnable)
 		wait = min(2*wait, rarestSample)

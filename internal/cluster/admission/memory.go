@@ -4,15 +4,18 @@ import "math"
 
 // Memory
 //
-// A run does not say how much memory it will need. So each claims what its tenant's runs have lately needed, or what it
-// holds if that is more, and a run starts only if its claim fits. As in a pool, the last part is kept for tenants that
-// claim less than their parts. A wrong estimate ends in an eviction: see package cgroup.
+// A run does not say how much memory it will need. So each claims what its tenant's runs have lately needed, and a run
+// starts only if its claim fits. As in a pool, the last part is kept for tenants that claim less than their parts.
+// A wrong estimate ends in an eviction: see package cgroup.
 
 const (
 	// Claims may come to these parts of the memory: anyone's, and those of tenants below their parts. Evictions begin at 8/9.
 	memoryCapacity, memoryLimit = 0.7, 0.85
 	// What ended runs needed is forgotten over this many ticks, in case later ones are smaller and do not end.
 	memoryTicks = 1200
+	// A burst may be unlike the runs before it. So until they stop growing, runs claim at least unknownBytes,
+	// except for as many as their tenant usually ends in usualTicks.
+	unknownBytes = 256 << 20
 )
 
 type memory struct {
@@ -23,12 +26,31 @@ type memory struct {
 
 // A memoryAccount is about one tenant's sandboxes.
 type memoryAccount struct {
-	held     float64 // by those that have been measured
-	measured int
-	claimed  float64
+	all, grown sizes
+	claimed    float64
 	// usual is the mean peak of those that have ended, as of a tick.
 	usual       float64
 	asOf, ended int
+}
+
+// sizes sums up some sandboxes that have been measured.
+type sizes struct{ count, bytes float64 }
+
+func (s sizes) mean() float64 { return s.bytes / max(s.count, 1) }
+
+// A footprint is one sandbox's memory.
+type footprint struct {
+	measured, grown bool
+	bytes, peak     float64
+}
+
+func (m *memoryAccount) add(f footprint, sign float64) {
+	if f.measured {
+		m.all = sizes{m.all.count + sign, m.all.bytes + sign*f.bytes}
+	}
+	if f.grown {
+		m.grown = sizes{m.grown.count + sign, m.grown.bytes + sign*f.bytes}
+	}
 }
 
 // SetFreeMemory takes how many more bytes sandboxes could take now.
@@ -37,37 +59,33 @@ func (c *Controller) SetFreeMemory(bytes int64) {
 	defer c.mutex.Unlock()
 	c.memory.total = float64(max(bytes, 1))
 	for _, l := range c.active {
-		c.memory.total += l.memory.held
+		c.memory.total += l.memory.all.bytes
 	}
 }
 
-// Holds says how much memory the run's sandbox has now.
-func (t *Ticket) Holds(bytes int64) {
-	c, m := t.controller, &t.queue.line.memory
+// Holds says how much memory the run's sandbox has now, and whether it seems to have stopped growing.
+func (t *Ticket) Holds(bytes int64, grown bool) {
+	c, f := t.controller, &t.footprint
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !t.hasPlace {
+	if !t.hasPlace || t.queue.kind != sandboxes {
 		return
 	}
-	if t.peakBytes == 0 {
-		m.measured++
-	}
-	m.held += float64(bytes) - t.heldBytes
-	t.heldBytes, t.peakBytes = float64(bytes), max(t.peakBytes, float64(bytes), 1)
-	c.claim(t.queue.line)
+	t.line.memory.add(*f, -1)
+	*f = footprint{measured: true, grown: f.grown || grown, bytes: float64(bytes), peak: max(f.peak, float64(bytes))}
+	t.line.memory.add(*f, 1)
+	c.updateClaim(t.line)
 }
 
 // releaseMemory is called as a run leaves its sandbox. One that was too brief to be measured needed none.
 func (t *Ticket) releaseMemory() {
-	c, m := t.controller, &t.queue.line.memory
-	if t.peakBytes > 0 {
-		m.held, m.measured = m.held-t.heldBytes, m.measured-1
-	}
+	c, m := t.controller, &t.line.memory
+	m.add(t.footprint, -1)
 	m.ended++
 	m.fade(c.ticks)
-	average(&m.usual, t.peakBytes, m.ended)
-	t.heldBytes, t.peakBytes = 0, 0
-	c.claim(t.queue.line)
+	average(&m.usual, t.footprint.peak, m.ended)
+	t.footprint = footprint{}
+	c.updateClaim(t.line)
 }
 
 func (m *memoryAccount) fade(now int) {
@@ -78,20 +96,21 @@ func (m *memoryAccount) fade(now int) {
 
 func (c *Controller) expectedBytes(l *line) float64 {
 	l.memory.fade(c.ticks)
-	return max(l.memory.usual, l.memory.held/float64(max(l.memory.measured, 1)))
+	return max(l.memory.usual, l.memory.grown.mean(), l.memory.all.mean())
 }
 
-// claim brings a tenant's claim up to date.
-func (c *Controller) claim(l *line) {
-	claimed := float64(l.queues[sandboxes].placed) * c.expectedBytes(l)
+// claim returns what a tenant would claim with some more sandboxes.
+func (c *Controller) claim(l *line, more int) float64 {
+	q, each := &l.queues[sandboxes], c.expectedBytes(l)
+	runs := float64(q.placed + more)
+	unknown := max(runs-l.memory.grown.count-q.ends.at(c.ticks)*usualTicks, 0)
+	return runs*each + unknown*max(unknownBytes-each, 0)
+}
+
+func (c *Controller) updateClaim(l *line) {
+	claimed := c.claim(l, 0)
 	c.memory.claimed += claimed - l.memory.claimed
 	l.memory.claimed = claimed
-}
-
-func (c *Controller) countMemory() {
-	for _, l := range c.active {
-		c.claim(l)
-	}
 }
 
 // hasMemory is always true for a tenant's first sandbox, which others' long runs would otherwise keep out for good.
@@ -99,9 +118,10 @@ func (c *Controller) hasMemory(q *queue) bool {
 	if q.kind == inline || q.placed == 0 || c.memory.total == 0 {
 		return true
 	}
-	needed := c.memory.claimed + c.expectedBytes(q.line)
+	l := q.line
+	needed := c.memory.claimed - l.memory.claimed + c.claim(l, 1)
 	return needed <= memoryCapacity*c.memory.total ||
-		needed <= memoryLimit*c.memory.total && q.line.memory.claimed < c.memoryPart(q.line)
+		needed <= memoryLimit*c.memory.total && l.memory.claimed < c.memoryPart(l)
 }
 
 func (c *Controller) memoryPart(l *line) float64 {

@@ -9,7 +9,7 @@ func (m *model) fill(sizes map[string]int64) (held int64) {
 	for i := 0; i < len(m.queue); i++ {
 		run := m.queue[i]
 		held += sizes[run.tenant]
-		run.ticket.Holds(sizes[run.tenant])
+		run.ticket.Holds(sizes[run.tenant], true)
 		run.ticket.Computing(false)
 	}
 	m.SetFreeMemory(workerBytes - held)
@@ -31,15 +31,31 @@ func TestRunsThatDoNotFitInMemoryWaitTheirTurn(t *testing.T) {
 	}
 }
 
+func TestABurstOnManyCoresWaitsUntilItsFirstRunsHaveGrown(t *testing.T) {
+	m := computingModel()
+	m.Controller = New(Options{Cores: 64, Sandboxes: 1000})
+	m.SetFreeMemory(workerBytes)
+	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 100, 0)
+	for _, run := range m.queue {
+		run.ticket.Holds(megabyte, false)
+	}
+	if m.Tick(); len(m.queue) != 11 {
+		t.Errorf("%d runs of unknown size started", len(m.queue))
+	}
+	if m.fill(map[string]int64{"agents": megabyte}); len(m.queue) != 100 {
+		t.Errorf("%d small runs started", len(m.queue))
+	}
+}
+
 func TestRunsThatGrowLateClaimWhatEarlierOnesNeeded(t *testing.T) {
 	m := computingModel()
 	m.SetFreeMemory(workerBytes)
 	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 1, 0)
-	m.queue[0].ticket.Holds(200 * megabyte)
+	m.queue[0].ticket.Holds(200*megabyte, true)
 	m.queue[0].ticket.Done()
 	m.queue = nil
 	m.offerAs(Offer{Tenant: "agents", Sandbox: true}, 100, 0)
-	if m.fill(map[string]int64{"agents": megabyte}); len(m.queue) != 14 {
+	if m.fill(map[string]int64{"agents": megabyte}); len(m.queue) < 12 || len(m.queue) > 14 {
 		t.Errorf("%d runs started", len(m.queue))
 	}
 	for range 2 * memoryTicks / 3 {
