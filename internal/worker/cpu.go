@@ -74,8 +74,8 @@ func (c inlineClock) Sleep(d time.Duration) error {
 
 func (c inlineClock) Burn(d time.Duration) error {
 	if d > burnTurn {
-		c.admission.Computing(true)
-		defer c.admission.Computing(false)
+		c.admission.Computing(1)
+		defer c.admission.Computing(0)
 	}
 	for ; d > 0; d -= burnTurn {
 		turn := min(d, burnTurn)

@@ -25,18 +25,18 @@ func (s *sampler) start(probe sandbox.Probe) {
 	defer s.mutex.Unlock()
 	wait, before := firstSample, int64(0)
 	s.timer = time.AfterFunc(wait, func() {
-		runnable, bytes := probe.Runnable(), probe.HeldBytes()
+		threads, bytes := probe.Runnable(), probe.HeldBytes()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.ended {
 			return
 		}
 		// One that is runnable may have had no core, so it has longer to show that it grows.
-		grown := bytes <= before+before/8 && (!runnable || wait == rarestSample)
+		grown := bytes <= before+before/8 && (threads == 0 || wait == rarestSample)
 		s.admission.Holds(bytes, grown) // first, since a run that sleeps lets another start
 		before = bytes
-		s.note(!runnable)
-		s.admission.Computing(runnable)
+		s.note(threads == 0)
+		s.admission.Computing(threads)
 		wait = min(2*wait, rarestSample)
 		s.timer.Reset(wait)
 	})
@@ -59,5 +59,5 @@ func (s *sampler) end() {
 		s.timer.Stop()
 	}
 	s.note(false)
-	s.admission.Computing(false)
+	s.admission.Computing(0)
 }

@@ -42,11 +42,11 @@ func (c *census) close() (err error) {
 	return err
 }
 
-// runnable reports whether any thread in a group's folder is running, or waiting for a CPU or a disk.
-func (c *census) runnable(folder string) bool {
+// runnable returns how many threads in a group's folder are running, or waiting for a CPU or a disk.
+func (c *census) runnable(folder string) int {
 	fd, err := unix.Open(folder, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return false // a group that is gone has none
+		return 0 // a group that is gone has none
 	}
 	defer unix.Close(fd)
 	answer, err := c.ask(unix.CGROUPSTATS_CMD_GET, unix.CGROUPSTATS_CMD_ATTR_FD, binary.NativeEndian.AppendUint32(nil, uint32(fd)),
@@ -55,7 +55,10 @@ func (c *census) runnable(folder string) bool {
 	if err == nil {
 		_, err = binary.Decode(answer, binary.NativeEndian, &counts)
 	}
-	return err == nil && counts.Running+counts.Uninterruptible+counts.Io_wait > 0
+	if err != nil {
+		return 0
+	}
+	return int(counts.Running + counts.Uninterruptible + counts.Io_wait)
 }
 
 // ask sends a command with one attribute, and returns one of the answer's. The kernel answers before the write returns.

@@ -126,10 +126,10 @@ func (s *Sandbox) HeldBytes() int64 {
 	return version.held(s.path(memory, ""))
 }
 
-// Runnable reports whether any thread in the group is running, or waiting for a CPU or a disk.
-func (s *Sandbox) Runnable() bool {
+// Runnable returns how many threads in the group are running, or waiting for a CPU or a disk.
+func (s *Sandbox) Runnable() (count int) {
 	if !s.tenant.tree.Enabled() {
-		return false
+		return 0
 	}
 	if census := s.tenant.tree.census; census != nil {
 		return census.runnable(s.path(pids, ""))
@@ -137,10 +137,10 @@ func (s *Sandbox) Runnable() bool {
 	threads, _ := os.ReadFile(s.path(pids, s.tenant.tree.version.threads)) // a group that is gone has none
 	for thread := range strings.FieldsSeq(string(threads)) {
 		if runnable(thread) {
-			return true
+			count++
 		}
 	}
-	return false
+	return count
 }
 
 // runnable makes three system calls, where os.ReadFile would make nine.

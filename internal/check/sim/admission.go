@@ -68,7 +68,7 @@ type runMachine struct {
 const poll = 100 * time.Millisecond
 
 func (m runMachine) Enter(ctx context.Context, urgent bool) (leave func(), err error) {
-	defer m.ticket.Computing(false)
+	defer m.ticket.Computing(0)
 	placed, wake := false, func() {}
 	if m.ticket.Enter(urgent, func() { placed = true; wake() }) {
 		return m.ticket.Leave, nil

@@ -53,7 +53,7 @@ func (n *workerNode) carry(request *pb.Execute, ticket *admission.Ticket) (*pb.E
 	carrying := n.carrying
 	carrying[request.Spec.Id]++
 	defer func() { carrying[request.Spec.Id]-- }()
-	ticket.Computing(false)
+	ticket.Computing(0)
 	if !n.link.serves() {
 		return &pb.Executed{Status: pb.Response_FENCED}, nil
 	}

@@ -59,7 +59,7 @@ func (m *model) sample() {
 	for i := 0; i < len(m.queue); i++ {
 		if run := m.queue[i]; !run.sampled {
 			run.sampled = true
-			run.ticket.Computing(false)
+			run.ticket.Computing(0)
 		}
 	}
 }

@@ -10,7 +10,7 @@ func (m *model) fill(sizes map[string]int64) (held int64) {
 		run := m.queue[i]
 		held += sizes[run.tenant]
 		run.ticket.Holds(sizes[run.tenant], true)
-		run.ticket.Computing(false)
+		run.ticket.Computing(0)
 	}
 	m.SetFreeMemory(workerBytes - held)
 	return held

@@ -9,7 +9,7 @@ import "container/list"
 // and for the cluster are short, whatever other tenants do. Its runs then end in about the order in which they came.
 
 const (
-	// A tenant's queue for CPU has one run more than the cores, and as many more as it ends in queueTicks, or in the
+	// A tenant's queue for CPU has one thread more than the cores, and one more for each run that it ends in queueTicks, or in the
 	// time of callsPerRun calls to an idle cluster.
 	queueTicks, callsPerRun = 5, 4
 	// It has one more for each ageTicks that its youngest run has lasted, so that long runs do not keep a short one out.
@@ -20,9 +20,10 @@ const (
 
 // ready counts what a queue's started runs do.
 type ready struct {
-	computing, calling int
-	running            list.List // the tickets that have places, oldest first
-	ends               rate
+	computing int       // threads
+	calling   int       // runs that wait for the cluster
+	running   list.List // the tickets that have places, oldest first
+	ends      rate
 }
 
 func (c *Controller) wantsCPU(q *queue) bool {

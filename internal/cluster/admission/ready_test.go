@@ -43,6 +43,15 @@ func TestATenantThatFillsTheCoresKeepsNoOtherFromStarting(t *testing.T) {
 	}
 }
 
+func TestARunCountsForEachThreadUpToTheCores(t *testing.T) {
+	m := computingModel()
+	m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 1, 0)
+	m.queue[0].ticket.Computing(64)
+	if m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 10, 0); len(m.queue) != 2 {
+		t.Errorf("%d runs started", len(m.queue))
+	}
+}
+
 func TestLongRunsDoNotKeepOutTheirTenantsNext(t *testing.T) {
 	m := computingModel()
 	m.offerAs(Offer{Tenant: "builds", Sandbox: true}, 4*modelCores, 0)

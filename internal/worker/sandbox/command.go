@@ -54,8 +54,8 @@ type Command struct {
 
 // A Probe samples a running command. Without cgroups it finds one that sleeps and holds nothing.
 type Probe interface {
-	// Runnable reports whether any of its threads wants a CPU.
-	Runnable() bool
+	// Runnable returns how many of its threads want a CPU.
+	Runnable() int
 	// HeldBytes returns its memory and scratch files, less caches.
 	HeldBytes() int64
 }

@@ -252,7 +252,7 @@ func TestASleepingCommandIsNotRunnable(t *testing.T) {
 	for script, want := range map[string]bool{"echo; sleep 1000": false, "echo; (while :; do :; done) & sleep 1000": true} {
 		var runnable func() bool
 		command := shell(script)
-		command.Started = func(probe Probe) { runnable = probe.Runnable }
+		command.Started = func(probe Probe) { runnable = func() bool { return probe.Runnable() > 0 } }
 		kill := background(t, runner, command)
 		for agreed := 0; agreed < 20; time.Sleep(time.Millisecond) { // the test times out if that never happens
 			if agreed++; runnable() != want {
