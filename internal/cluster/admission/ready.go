@@ -1,6 +1,10 @@
 package admission
 
-import "container/list"
+import (
+	"container/list"
+	"os"
+	"strconv"
+)
 
 // Ready work
 //
@@ -20,19 +24,51 @@ const (
 
 // ready counts what a queue's started runs do.
 type ready struct {
-	computing int       // threads
-	calling   int       // runs that wait for the cluster
-	running   list.List // the tickets that have places, oldest first
-	ends      rate
+	computing     int       // threads
+	calling       int       // runs that wait for the cluster
+	running       list.List // the tickets that have places, oldest first
+	sleep, budget float64
+	ends          rate
 }
 
-func (c *Controller) wantsCPU(q *queue) bool {
+func K(name string, d float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv("K_"+name), 64); err == nil {
+		return v
+	}
+	return d
+}
+
+var kS, kSure, kCap, kGrow = K("s", 1.5), K("sure", 1), K("cap", 1.25), K("grow", 0)
+
+func (c *Controller) excess(q *queue) int {
 	ticks := queueTicks + callsPerRun*c.window.unloaded/float64(TickInterval)
 	most := c.cores + 1 + int(q.ends.at(c.ticks)*ticks)
 	if youngest := q.running.Back(); youngest != nil {
 		most += (c.ticks - youngest.Value.(*Ticket).placedAt) / ageTicks
 	}
-	return q.computing < most
+	return q.computing + 1 - most
+}
+
+func (c *Controller) wantsCPU(q *queue) bool {
+	if kGrow > 0 && q.sleep > 2*queueTicks && c.backlogged(q.line) {
+		return q.budget > 0
+	}
+	return c.excess(q) <= 0 || q.budget > 0
+}
+
+func (c *Controller) pace(q *queue) {
+	full := float64(c.cores) * float64(TickInterval) / float64(q.usualCPU+q.usualWork)
+	rate := max(q.ends.at(c.ticks), kSure*full*q.line.weight/c.weight)
+	stock := rate * kS * min(max(q.sleep-queueTicks, 0), 100)
+	excess := float64(max(c.excess(q), 0))
+	pace := min(kCap*full, rate*stock/max(excess, 0.5))
+	if kGrow > 0 {
+		pace = rate * max(1+kGrow*(1-excess/max(stock, 1)), 0)
+	}
+	if excess >= 2*stock && excess > 0 {
+		pace = 0
+	}
+	q.budget = min(max(q.budget, -1)+pace, 2*pace)
 }
 
 func (c *Controller) wantsCalls(q *queue) bool {
