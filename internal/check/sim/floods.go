@@ -50,11 +50,13 @@ func (s *simulation) flood(flooder, bystander func() *trace.Run) {
 	}
 }
 
-// pacedRun reads a file that the bystander changes, so its commit may go stale while it is held.
+// pacedRun reads all the files that the bystander changes, or none. So its commit may go stale while it is held, or outlast a leader.
 func (s *simulation) pacedRun() *trace.Run {
-	return s.newRun(pacedLabel, steps{
-		s.think(6000), {Op: script.Read, Path: s.some("shelf/%d", 8)}, {Op: script.Write, Path: fmt.Sprint("own/", len(s.workload.runs)), Text: "{sum}\n"},
-	})
+	do := steps{s.think(6000)}
+	for shelf := range 8 * (len(s.workload.runs) % 2) {
+		do = append(do, steps{{Op: script.Read, Path: fmt.Sprint("shelf/", shelf)}}...)
+	}
+	return s.newRun(pacedLabel, append(do, steps{{Op: script.Write, Path: fmt.Sprint("own/", len(s.workload.runs)), Text: "{sum}\n"}}...))
 }
 
 func (s *simulation) shelvingRun() *trace.Run {

@@ -63,6 +63,30 @@ func TestLongRunsDoNotKeepOutTheirTenantsNext(t *testing.T) {
 	}
 }
 
+// Each needs 10 ms when it wakes, so two cores can serve 10 in a tick.
+func TestABacklogOfSleepersStartsAtAboutTheRateThatTheCoresCouldServe(t *testing.T) {
+	m, flood := computingModel(), Offer{Tenant: "flood", Sandbox: true}
+	m.offerAs(flood, 1, 0)
+	first := m.queue[0].ticket
+	first.Idle()
+	for range usualTicks {
+		m.Tick()
+	}
+	first.Charge(time.Microsecond)
+	first.Computed(10 * time.Millisecond)
+	first.Done()
+	m.offerAs(flood, 2000, 0)
+	for asleep, end := 1, m.ticks+60; m.ticks < end; m.Tick() {
+		for started := len(m.queue); asleep < started; asleep++ {
+			m.queue[asleep].ticket.Computing(0)
+			m.queue[asleep].ticket.Idle()
+		}
+	}
+	if started := len(m.queue); started < 600 || started > 950 {
+		t.Errorf("%d started in 3 s", started)
+	}
+}
+
 func TestBackgroundRunsGoLastAndGetNoOtherRefused(t *testing.T) {
 	m := newModel(false)
 	m.offerAs(Offer{Tenant: "red", Sandbox: true, Background: true}, 100, 0)
