@@ -40,8 +40,10 @@ func (c *Controller) excess(q *queue) int {
 	return max(q.computing+1-most, 0) + max(q.calling+1-int(callingWindows*c.window.size), 0)
 }
 
+func (r *ready) sleeps() bool { return r.sleep > 2*queueTicks }
+
 func (c *Controller) wantsRun(q *queue) bool {
-	if q.sleep <= 2*queueTicks {
+	if !q.sleeps() {
 		return c.excess(q) == 0
 	}
 	return q.tokens > 0 || c.excess(q) == 0 && !c.backlogged(q.line)
@@ -50,6 +52,10 @@ func (c *Controller) wantsRun(q *queue) bool {
 // refill gives a tenant whose runs sleep its starts for one tick. They settle at the rate at which its runs end, with a
 // queue that would last as long as they sleep. Its weight's part of the cores is the least rate to begin from.
 func (c *Controller) refill(q *queue) {
+	if !q.sleeps() {
+		q.tokens = 0
+		return
+	}
 	part := float64(c.cores) * q.line.weight / c.weight
 	rate := max(q.ends.at(c.ticks), part*float64(TickInterval)/float64(q.usualCPU+q.usualWork))
 	length := float64(c.excess(q)) / max(rate*min(q.sleep-queueTicks, usualWait/2), 1)
