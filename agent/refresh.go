@@ -87,7 +87,8 @@ func Summarize(stale []Stale, size int) string {
 	if brief.Len() == 0 {
 		return whole.String()
 	}
-	return whole.String() + "# These changed too. `branchyard refresh --last PATH...` prints their diffs.\n" + brief.String()
+	const heading = "# These changed too. `branchyard refresh --last PATH...` prints their diffs.\n"
+	return whole.String() + heading + brief.String()
 }
 
 func (s Stale) whole() string {

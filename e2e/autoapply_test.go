@@ -33,7 +33,8 @@ func TestAutoApply(t *testing.T) {
 		return receipt, log
 	}
 
-	receipt, log := race("reads", "echo ours >> a; git commit -qam Mine", "echo 2 > lib", "--check", "echo checked $(cat lib)")
+	receipt, log := race("reads", "echo ours >> a; git commit -qam Mine", "echo 2 > lib",
+		"--check", "echo checked $(cat lib)")
 	if receipt.Outcome != api.Committed || receipt.AppliedFrom != "reads" || receipt.Message != "Mine" {
 		t.Errorf("got %v", receipt)
 	}
@@ -42,10 +43,12 @@ func TestAutoApply(t *testing.T) {
 
 	checking := newGate()
 	c.ok("run", "--detach", "--auto-apply", "--id", "again", "--check",
-		`echo checked $(cat lib); [ $BRANCHYARD_ATTEMPT != 1 ] || `+checking.script(), "--", "sh", "-c", "echo PAID | tee paid")
+		`echo checked $(cat lib); [ $BRANCHYARD_ATTEMPT != 1 ] || `+checking.script(),
+		"--", "sh", "-c", "echo PAID | tee paid")
 	c.awaitOutput("again", "checked 2") // it is stopped when the rival commits
 	c.put("lib", "3\n")
-	if receipt, log := c.receipt("again"), c.ok("logs", "again"); receipt.Version == 0 || log != "PAID\nchecked 2\nchecked 3\n" {
+	receipt, log = c.receipt("again"), c.ok("logs", "again")
+	if receipt.Version == 0 || log != "PAID\nchecked 2\nchecked 3\n" {
 		t.Errorf("got %v, and the log %q", receipt, log)
 	}
 
@@ -66,7 +69,8 @@ func TestAutoApply(t *testing.T) {
 	c.prints("kept\n", "cat", "c")
 	contains(t, c.exits(1, "apply", "clash", "--repair", "true").stderr, "already")
 
-	receipt, _ = race("repaired", "echo 1 >> a; branchyard context put k ours", "echo 2 >> a; branchyard context put k theirs",
+	receipt, _ = race("repaired", "echo 1 >> a; branchyard context put k ours",
+		"echo 2 >> a; branchyard context put k theirs",
 		"--repair", "echo 1 >> a; branchyard context put k $(branchyard context get k)+ours")
 	if receipt.Outcome != api.Committed || receipt.Repairs != 1 {
 		t.Errorf("got %v", receipt)

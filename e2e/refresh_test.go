@@ -17,7 +17,8 @@ func (b openBranch) refresh(arguments ...string) string {
 
 // awaitFile is a script that waits, as an agent between turns does, until a refresh tells it of a path.
 func awaitFile(path string) string {
-	return fmt.Sprintf("test ! -e %[1]s; echo waiting; until test -e %[1]s; do sleep 0.02; branchyard refresh; done\n", path)
+	return fmt.Sprintf("test ! -e %[1]s; echo waiting\n"+
+		"until test -e %[1]s; do sleep 0.02; branchyard refresh; done\n", path)
 }
 
 func TestRefresh(t *testing.T) {
@@ -36,7 +37,8 @@ func TestRefresh(t *testing.T) {
 		c.sh("echo longer > src/a; rm src/gone; echo y > src/new; sed -i s/e/E/ text; echo 1 > unread", "--id", "rival")
 		b.exec("touch a.o") // as a build would, from the old source
 		got := b.refresh()
-		contains(t, got, "# src/a was changed", "by run rival", "-old\n+longer\n", "-gone\n+new\n", "+y\n", "-e\n+E\n", "-src/a:old")
+		contains(t, got, "# src/a was changed", "by run rival", "-old\n+longer\n")
+		contains(t, got, "-gone\n+new\n", "+y\n", "-e\n+E\n", "-src/a:old")
 		if strings.Contains(got, "unread") || b.refresh() != "" {
 			t.Errorf("it told of something twice, or of what was not read:\n%s", got)
 		}
@@ -136,6 +138,61 @@ func TestRefresh(t *testing.T) {
 		b.commit(0)
 	})
 
+	t.Run("is answered by a gateway, and still shows the head", func(t *testing.T) {
+		c := c.with(t)
+		answered := func() (sum float64) {
+			for _, gateway := range c.withRole("gateway") {
+				sum += c.metric(gateway, "branchyard_gateway_refreshes_answered_total")
+			}
+			return sum
+		}
+		c.put("seen", "0\n", "unseen", "0\n")
+		b := c.open()
+		b.exec("cat seen")
+		c.put("seen", "1\n")
+		contains(t, b.refresh(), "+1\n")
+		before := answered()
+		c.sh("echo 1 > unseen; branchyard context put unseen 1", "-m", "Unseen")
+		b.prints("1\n1", b.script("branchyard refresh; cat unseen; branchyard context get unseen | tr -d '\\n'")...)
+		c.sh("touch later", "-m", "Later")
+		contains(t, c.ok(b.script("branchyard refresh; git log -1 --oneline")...), "Later")
+		eventually(t, "a gateway answers", func() bool { return b.refresh() == "" && answered() > before })
+		b.commit(0)
+	})
+
+	t.Run("repeats a result that was not heard", func(t *testing.T) {
+		c := c.with(t)
+		const deaf = `python3 -c '
+import os, select, socket
+link = socket.socket(socket.AF_UNIX)
+link.connect(os.environ["BRANCHYARD_SOCKET"])
+link.shutdown(socket.SHUT_RD)
+link.sendall(b"7\nrefresh")
+closed = select.poll()
+closed.register(link, select.POLLHUP)
+closed.poll()'`
+		c.put("missed", "0\n")
+		b := c.open()
+		b.exec("cat missed")
+		c.put("missed", "1\n")
+		b.exec(deaf)
+		contains(t, b.refresh(), "-0\n+1\n")
+		c.put("missed", "2\n")
+		b.exec(deaf)
+		contains(t, b.loses("missed").Stale[0].Diff, "-1\n+2\n")
+		b.exec("true")
+		b.commit(0)
+
+		gate := newGate()
+		c.ok("run", "--detach", "--id", "deaf", "--", "sh", "-ec",
+			"branchyard refresh; cp missed heard; grep -q 2 heard || exit 0; "+gate.script()+"; "+deaf)
+		gate.await(t)
+		c.put("missed", "3\n")
+		gate.open(t)
+		c.receipt("deaf")
+		c.prints("3\n", "cat", "heard")
+	})
+
 	t.Run("as a hook", func(t *testing.T) {
 		c := c.with(t)
 		b := c.open()
@@ -148,7 +205,8 @@ func TestRefresh(t *testing.T) {
 		if got := hook(`{"hook_event_name": "PostToolUse", "agent_id": "helper"}`); got != "" {
 			t.Errorf("a subagent was given %q", got)
 		}
-		contains(t, hook(event), `{"hookSpecificOutput":{"additionalContext":"Other`, `+news\n`, `"hookEventName":"PostToolUse"`)
+		contains(t, hook(event), `{"hookSpecificOutput":{"additionalContext":"Other`, `+news\n`,
+			`"hookEventName":"PostToolUse"`)
 		if got := hook(event); got != "" {
 			t.Errorf("it printed %q", got)
 		}
@@ -202,7 +260,8 @@ branch.submit_or_refresh()`)
 	b.commit(0)
 }
 
-// Agents that all rewrite one file displace each other's edits as they refresh, while other programs of theirs go on reading.
+// Agents that all rewrite one file displace each other's edits as they refresh, while other programs of theirs go on
+// reading.
 func TestRefreshingRivalsAllLand(t *testing.T) {
 	c := up(t)
 	c.put("n", "0\n")
@@ -217,7 +276,8 @@ func TestRefreshingRivalsAllLand(t *testing.T) {
 	}
 	for i := range agents {
 		id := fmt.Sprint("agent-", i)
-		if receipt, log := c.receipt(id), c.ok("logs", id); receipt.Version == 0 || receipt.ConflictAborts > 5 || log != "PAID\n" {
+		receipt, log := c.receipt(id), c.ok("logs", id)
+		if receipt.Version == 0 || receipt.ConflictAborts > 5 || log != "PAID\n" {
 			t.Errorf("got %v, and the log %q", receipt, log)
 		}
 	}

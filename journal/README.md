@@ -27,6 +27,8 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [hung-runs-and-floods](hung-runs-and-floods.md) | What did the slowest runs wait for, and why did long runs not land on full workers? |
 | [wide-runs](wide-runs.md) | Why did the backlog of wide runs grow, when the model said that it would not? |
 | [protected-reads-and-patient-agents](protected-reads-and-patient-agents.md) | Why does a writer pass protected reads after a minute? |
+| [refresh](refresh.md) | How does an agent that works for minutes keep its work, and what does asking cost? |
+| [auto-apply](auto-apply.md) | How do agents whose builds read everything land side by side? |
 | [calls](calls.md) | How do nodes call each other? |
 | [pushing-conflicts](pushing-conflicts.md) | How does an attempt learn that it is doomed, without polling the leader? |
 | [what-outlives-its-time](what-outlives-its-time.md) | What keeps an old proof, copy, call or voter from counting? |

@@ -21,7 +21,11 @@ That counts as reading them again, so show the output to whatever decides the ne
 scratch files and edits. An edit that another run's change displaces is dropped and printed, which counts as one abort.
 Every path is named, and diffs are left out once they come to --size. With --last, it prints an earlier result again.`
 
-const refreshOutside = "`branchyard branch refresh ID` refreshes an open branch"
+// What to use in place of each command, outside a run.
+const (
+	refreshOutside = "`branchyard branch refresh ID` refreshes an open branch"
+	submitOutside  = "`branchyard branch commit ID` lands an open branch"
+)
 
 type refreshFlags struct {
 	last bool
@@ -55,7 +59,7 @@ func newRefresh() *cobra.Command {
 		Example: "  branchyard refresh\n  branchyard refresh --last src/parser.go",
 	}
 	flags := addRefreshFlags(command)
-	hook := command.Flags().Bool("hook", false, "act as a hook of Claude Code or Codex, which give the output to the model")
+	hook := command.Flags().Bool("hook", false, "act as a hook of Claude Code or Codex, so that the model is told")
 	command.MarkFlagsMutuallyExclusive("hook", "last")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if err := flags.check(paths); err != nil {
@@ -87,12 +91,12 @@ func newSubmit() *cobra.Command {
 	return &cobra.Command{
 		Use:   "submit",
 		Short: "Commit this run's work, or refresh if the commit is turned back",
-		Long: `Commit this run's work, as exiting 0 would. If it lands, the sandbox ends. If the commit is turned back, this does
-what refresh does and exits 6, so that the agent can go on with its memory intact.`,
+		Long: `Commit this run's work, as exiting 0 would. If it lands, the sandbox ends. If the commit is turned back,
+this does what refresh does and exits 6, so that the agent can go on with its memory intact.`,
 		Example: `  until news=$(branchyard submit); do ./agent --continue "$news"; done`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			stale, err := callOwnBranch(command, "`branchyard branch commit ID` lands an open branch", (*agent.Client).SubmitOrRefresh)
+			stale, err := callOwnBranch(command, submitOutside, (*agent.Client).SubmitOrRefresh)
 			if err != nil || len(stale) == 0 {
 				return err
 			}
@@ -101,8 +105,10 @@ what refresh does and exits 6, so that the agent can go on with its memory intac
 	}
 }
 
+type refreshCall = func(*agent.Client) ([]agent.Stale, error)
+
 // callOwnBranch makes a call on the branch of the run that the command is in. The hint is for those who are in none.
-func callOwnBranch(command *cobra.Command, hint string, call func(*agent.Client) ([]agent.Stale, error)) ([]agent.Stale, error) {
+func callOwnBranch(command *cobra.Command, hint string, call refreshCall) ([]agent.Stale, error) {
 	branch, err := agent.Connect()
 	if errors.Is(err, agent.ErrOutsideRun) {
 		return nil, UsageError("%s works only inside a run. %s", command.Name(), hint)
@@ -110,7 +116,8 @@ func callOwnBranch(command *cobra.Command, hint string, call func(*agent.Client)
 		return nil, err
 	}
 	defer branch.Close()
-	defer context.AfterFunc(command.Context(), func() { os.Exit(exitFailed) })() // nothing else interrupts a call that waits
+	// Nothing else interrupts a call that waits.
+	defer context.AfterFunc(command.Context(), func() { os.Exit(exitFailed) })()
 	return call(branch)
 }
 

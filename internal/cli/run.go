@@ -113,6 +113,7 @@ func newApply() *cobra.Command {
 		Long: `Land the changes that a run kept, as a new run of its tenant with its message. A dry run keeps them, and so does
 one that exited non-zero, failed a check or lost to conflicts. Each changed file must still be as that run found it,
 or merge under its rule. What else it read is checked only through --depends. The changes land at most once.
+With --repair, a command redoes those that no longer fit: $BRANCHYARD_STALE names them, and refresh prints their diffs.
 ` + runExitCodes,
 		Example: "  branchyard apply explore-1 --depends 'api/**' --check 'go test ./...'",
 		Args:    cobra.ExactArgs(1),

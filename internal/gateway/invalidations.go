@@ -22,7 +22,12 @@ func (g *gateway) serveInvalidations(ctx context.Context) {
 		return response
 	})
 	invalidation.Screen.HandleAsync(g.node.Server, func(call *pb.Subscription, reply func(*pb.Screened, error)) {
-		follower.Screen(call, func(screened *pb.Screened) { reply(screened, nil) })
+		follower.Screen(call, func(screened *pb.Screened) {
+			if screened.Unchanged {
+				g.metrics.screened.Inc()
+			}
+			reply(screened, nil)
+		})
 	})
 	go follower.Run(ctx)
 }

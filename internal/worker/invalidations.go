@@ -22,7 +22,7 @@ type invalidations struct {
 
 func newInvalidations(l *leaderclient.Link) invalidations { return invalidations{newSubscriber(l), l} }
 
-func (i invalidations) Screen(ctx context.Context, serial, since uint64, read []keys.Key) (head uint64, unchanged bool) {
+func (i invalidations) Screen(ctx context.Context, serial, since uint64, read []keys.Key) (uint64, bool) {
 	gateway := i.link.Gateway()
 	if gateway == nil || len(read) > invalidation.MaxKeys {
 		return 0, false

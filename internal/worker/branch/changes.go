@@ -1,6 +1,7 @@
 package branch
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 
@@ -28,12 +29,29 @@ func (b *Branch) DependOnPast(path string) error {
 		}
 		defer b.liftQuota()()
 		e, err := b.find(path, excusable)
-		if b.refreshes { // its history may move on, and it must not be stopped
+		switch {
+		case err != nil || e.isDir() || e.base.GetVersion() <= b.options.Version || b.guard.Token:
+			return err
+		case b.refreshes: // it must not be stopped
 			b.options.Version = b.version
+			return errHistoryMoved
 		}
-		if err == nil && !e.isDir() && e.base.GetVersion() > b.options.Version && !b.guard.Token {
-			return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})
+		return b.fail(&Conflict{[]*pb.Stale{{Key: keys.File(path), Version: e.base.Version}}})
+	})
+}
+
+var errHistoryMoved = withErrno(errors.New("it has just changed, so ask again"), syscall.EAGAIN)
+
+// AdvanceOrigin comes before the history is shown. For an agent that refreshes, that follows the snapshot.
+func (b *Branch) AdvanceOrigin() error {
+	return b.do(nil, "read the history of", ".", func() (err error) {
+		if !b.refreshes {
+			return nil
 		}
+		if b.shouldAdvance() {
+			err = b.check()
+		}
+		b.options.Version = b.version
 		return err
 	})
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// OweMisfits leaves the branch as after a repair, for kept changes that it could take only in part. The stale names have
-// changed since those changes' fork, and are owed. Among them, leftOut are those whose changes were not made.
+// OweMisfits leaves the branch as after a repair, for kept changes that it could take only in part. The stale names
+// have changed since those changes' fork, and are owed. Among them, leftOut are those whose changes were not made.
 func (b *Branch) OweMisfits(kept *pb.Kept, stale, leftOut []string) ([]agent.Stale, error) {
 	return call(b, nil, "compare", ".", func() (items []agent.Stale, err error) {
 		defer b.liftQuota()()

@@ -25,7 +25,8 @@ func (r *rebase) vouchedForBy(e *entry, c *change) (others []*entry) {
 	return others
 }
 
-// keepsPlace reports whether what the branch did at and under a stale path still stands: no file was there, and none is.
+// keepsPlace reports whether what the branch did at and under a stale path still stands: no file was there, and none
+// is.
 func (r *rebase) keepsPlace(e *entry, c *change) bool {
 	kind := c.after.stored.Kind
 	if !r.refreshing || e.wasFile() || kind == pb.Entry_FILE {
@@ -76,7 +77,8 @@ func (b *Branch) removedDirs(dir string) (removed []*entry) {
 	return removed
 }
 
-// restoreDirs brings back the directories at and above a path. The files that the branch removed from them stay removed.
+// restoreDirs brings back the directories at and above a path. The files that the branch removed from them stay
+// removed.
 func (r *rebase) restoreDirs(dir string, changedAt uint64) error {
 	for _, e := range r.removedDirs(dir) {
 		switch {

@@ -14,15 +14,15 @@ import (
 )
 
 // errRefreshFirst ends a wait for a message that only a refresh can reach. Any other agent is stopped for that.
-var errRefreshFirst = withErrno(errors.New("a message has come, but so has a change to what was read: refresh, and ask again"),
-	syscall.EAGAIN)
+var errRefreshFirst = withErrno(
+	errors.New("a message has come, but so has a change to what was read: refresh, and ask again"), syscall.EAGAIN)
 
 // Refresh moves the branch to the head, and returns the change to everything that the agent had read, but for the names
 // of the runs. Those reads stay recorded. It also pays whatever a repair has left owed.
 //
-// It drops no write. If it would have to, it leaves the branch as it is and returns a *Conflict, which the caller counts
-// as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none.
-// The screen may be nil.
+// It drops no write. If it would have to, it leaves the branch as it is and returns a *Conflict, which the caller
+// counts as an abort before it calls RefreshAfterAbort. The judge is the guard's, or stands in if that has none. The
+// screen may be nil.
 func (b *Branch) Refresh(judge Judge, screen Screen) ([]agent.Stale, error) {
 	if current, err := b.advance(judge, screen); current || err != nil {
 		return nil, err

@@ -19,9 +19,9 @@ import (
 )
 
 // refresh does as a run does, and reports whether it counted an abort.
-func refresh(w *branchtest.Workspace, b *branch.Branch, next branch.Guard) (stale []agent.Stale, aborted bool, err error) {
-	stale, err = b.Refresh(w, nil)
-	if _, aborted = errors.AsType[*branch.Conflict](err); !aborted {
+func refresh(w *branchtest.Workspace, b *branch.Branch, next branch.Guard) ([]agent.Stale, bool, error) {
+	stale, err := b.Refresh(w, nil)
+	if _, aborted := errors.AsType[*branch.Conflict](err); !aborted {
 		return stale, false, err
 	}
 	next.Judge = w
@@ -77,10 +77,14 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 			says: []string{"+a=3\n", "+a=2\n"}, leaves: map[string]string{"deps.lock": "a=3\nm=1\n"},
 		},
 		{name: "a listing", ours: look("ls", "dir/*"), rival: write("dir/new", ""), says: []string{"# dir/ was", "+new\n"}},
-		{name: "an empty file", ours: look("Read", "new"), rival: write("new", ""), says: []string{"was missing, and is now a file"}},
 		{
-			name: "a directory that both made", ours: all(do("mkdir", "new", ""), do("creat", "new/a", "")), rival: write("new/b", "b"),
-			says: []string{"is now a directory", "+b\n"}, leaves: map[string]string{"new/a": "", "new/b": "b"},
+			name: "an empty file", ours: look("Read", "new"), rival: write("new", ""),
+			says: []string{"was missing, and is now a file"},
+		},
+		{
+			name: "a directory that both made", ours: all(do("mkdir", "new", ""), do("creat", "new/a", "")),
+			rival: write("new/b", "b"),
+			says:  []string{"is now a directory", "+b\n"}, leaves: map[string]string{"new/a": "", "new/b": "b"},
 		},
 		{
 			name: "a file in a removed directory", ours: rmdir, rival: write("dir/new", "x"),
@@ -88,11 +92,16 @@ func TestWhatARefreshSaysAndKeeps(t *testing.T) {
 		},
 		{
 			name: "a file in a directory's place", ours: write("new/a", "a\n"), rival: write("new", "x"), aborts: true,
-			says: []string{"Your change to new/a was dropped", "+a\n"}, leaves: map[string]string{"new": "x", "new/a": "missing"},
+			says:   []string{"Your change to new/a was dropped", "+a\n"},
+			leaves: map[string]string{"new": "x", "new/a": "missing"},
 		},
-		{name: "a counter", ours: all(do("Count", "a", ""), do("Add", "a", "")), rival: do("Add", "a", ""), says: []string{"-0\n+1\n"}},
 		{
-			name: "a context key", ours: all(do("Get", "k", ""), do("Put", "k", "ours")), rival: do("Put", "k", "theirs"), aborts: true,
+			name: "a counter", ours: all(do("Count", "a", ""), do("Add", "a", "")), rival: do("Add", "a", ""),
+			says: []string{"-0\n+1\n"},
+		},
+		{
+			name: "a context key", ours: all(do("Get", "k", ""), do("Put", "k", "ours")),
+			rival: do("Put", "k", "theirs"), aborts: true,
 			says: []string{"# context:k was", "+theirs\n", "+ours\n"},
 		},
 		{name: "context keys", ours: do("Keys", "d/", ""), rival: do("Put", "d/k", "v"), says: []string{"+d/k: v\n"}},

@@ -10,8 +10,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// A run with auto_apply has two parts, each in sessions of its own. It explores as a dry run does, and then applies what
-// it kept. To the sequencer both are one attempt, and only the second can meet a conflict.
+// A run with auto_apply has two parts, each in sessions of its own. It explores as a dry run does, and then applies
+// what it kept. To the sequencer both are one attempt, and only the second can meet a conflict.
 
 // explored is what the first part leaves to the second.
 type explored struct {
@@ -33,7 +33,8 @@ func (r *Run) applying() *api.Apply {
 	return r.spec.Apply
 }
 
-// mayAutoApply refuses a run before its agent has been paid for. The agent is the tenant's, even if the operator started it.
+// mayAutoApply refuses a run before its agent has been paid for. The agent is the tenant's, even if the operator
+// started it.
 func (r *Run) mayAutoApply() error {
 	if r.spec.AutoApply == nil {
 		return nil
@@ -65,7 +66,7 @@ func (s *session) keepForApply() error {
 func (r *Run) withExplored(e *ending) *ending {
 	if explored := r.explored.Load(); explored != nil {
 		e.kept, e.ignored = explored.kept, explored.ignored
-		e.detail += fmt.Sprintf(" See its changes with `branchyard diff %s`, or use `branchyard apply %[1]s --repair`.", r.spec.Id)
+		e.detail += fmt.Sprintf(" Its changes are kept for `branchyard diff %s` and `apply --repair`.", r.spec.Id)
 	}
 	return e
 }

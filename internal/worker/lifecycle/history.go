@@ -17,7 +17,10 @@ func (k socket) past() history.Past {
 	return history.Past{History: s.host.Stores, Rules: access.Rules{Tenant: s.currentTenant()}, Head: k.Origin()}
 }
 
-func (k socket) Trunk() (version uint64, checking bool, err error) { return k.Origin(), false, nil }
+func (k socket) Trunk() (version uint64, checking bool, err error) {
+	err = k.AdvanceOrigin()
+	return k.Origin(), false, err
+}
 
 func (k socket) InTrunk(path string) (bool, error) { return k.past().Has(k.session.ctx, path) }
 
