@@ -43,8 +43,9 @@ var gitCases = map[string]string{
 		land 'echo agent >> NEWS; sed -i s/1/x/ list'; commit 'echo person >> NEWS; sed -i s/5/y/ list'; by import r
 		is 'old agent person' by cat NEWS; is 'x 2 3 4 y' by cat list
 		(cd r; echo more >> NEWS; git commit -qa --amend --no-edit); fails conflict by import r; is 'old agent person' by cat NEWS`,
-	"a rule with a check": `printf '[[merge]]\npath = "list"\nrule = "lines"\ncheck = "true"\n' > policy; by policy set policy
-		commit 'seq 5 > list'; by import r; land 'sed -i s/1/x/ list'; commit 'sed -i s/5/y/ list'; fails conflict by import r`,
+	"a rule with a check": `printf '[[merge]]\npath = "list"\nrule = "lines"\ncheck = "! grep x list || ! grep y list"\n' > policy; by policy set policy
+		commit 'seq 5 > list'; by import r; land 'sed -i s/1/x/ list'; commit 'sed -i s/5/y/ list'; fails check_failed by import r
+		is 'x 2 3 4 5' by cat list; commit 'sed -i s/y/z/ list'; by import r; is 'x 2 3 4 z' by cat list`,
 	"deletions, renames and directories": `commit 'seq 50 > long; seq 100 150 > other'; by import r
 		land 'rm a; echo 1 > b; mv long moved; echo 1 >> moved; rm other; mkdir dir; echo > dir/f; echo > file'
 		for change in 'echo 1 > a' 'rm b' 'rm b; ln -s a b' 'rm long' 'mv long elsewhere' 'mv other kept' 'echo > dir' 'mkdir file; echo > file/f'; do
