@@ -98,8 +98,12 @@ func openOrCreate(ctx context.Context, dir, branch string) (repository, error) {
 		}
 	}
 	repo, err := open(ctx, dir)
-	if err == nil {
-		_, err = repo.run("check-ref-format", "refs/heads/"+branch)
+	if err != nil {
+		return repo, err
+	}
+	_, valid, err := repo.ask("check-ref-format", "refs/heads/"+branch)
+	if err == nil && !valid {
+		err = fmt.Errorf("git takes no branch named %q: choose another with --branch", branch)
 	}
 	return repo, err
 }
