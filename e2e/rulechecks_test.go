@@ -67,3 +67,33 @@ func TestAnImportMergesUnderARuleWithACheck(t *testing.T) {
 		t.Errorf("the file is\n%s", got)
 	}
 }
+
+func TestTheOperatorKeepsItsRightsUnderARulesCheckWhichHasNone(t *testing.T) {
+	c := upSmall(t)
+	c.put("list", "a\n", "notes/a", "a\n")
+	c.ok("tenant", "set", "red")
+	c.sh("branchyard context put private/red/key secret", "--tenant", "red")
+	c.sh("echo b >> list; touch made; branchyard context put private/red/key x", "--tenant", "red", "--id", "reds")
+	const check = `! branchyard context get private/red/key && ! branchyard context list private/ | grep red && ` +
+		`! grep bad list && (! grep stray list || touch stray)`
+	c.setPolicy("[[merge]]\npath = 'list'\nrule = 'lines'\ncheck = '" + check + "'\n")
+	c.ok("tenant", "set", "default", "--write-prefix", "notes", "--required-check", "false", "--dry-runs-only")
+
+	c.ok("revert", "reds")
+	c.ok("append", "list", "c")
+	c.prints("a\nc\n", "cat", "list")
+	repository := writeFiles(t, "list", "a\nc\n")
+	for _, script := range []string{"git init -q", "echo d | tee new >> list"} {
+		shell(t, repository, script+"; git add -A; git -c user.name=a -c user.email=a@example.com commit -qm change")
+		c.ok("import", repository)
+	}
+	c.prints("list\nnew\nnotes/\n", "ls")
+
+	contains(t, c.exits(1, "import", writeFiles(t, "list", "bad\n")).stderr, "merge rule's check")
+	contains(t, c.exits(1, "append", "list", "stray").stderr, `may not change "stray"`)
+	c.exits(1, "import", writeFiles(t, "list", "e\n"), "--tenant", "default")
+	c.ok("tenant", "set", "default", "--read-prefix", "notes")
+	c.exits(1, "append", "list", "bad") // the check could not read it
+	c.prints("a\nc\nd\n", "cat", "list")
+	c.ok("verify")
+}

@@ -159,6 +159,7 @@ func (g *gateway) importOnWorker(
 		return nil, err
 	}
 	spec.Apply = &api.Apply{Imported: encoded} // which no client may send
+	e.Request.Operator = early.rules.Operator
 	ended, err := e.run(ctx)
 	if err != nil {
 		return nil, err

@@ -105,6 +105,8 @@ type Branch struct {
 	sealed   *Effects
 	// lostWrite is set once the seal has refused a write whose program cannot be told.
 	lostWrite bool
+	// granted has the files that a check's branch may change outside its tenant's prefixes.
+	granted map[string]bool
 	// checking is set on a branch that ForCheck made, and leftOut is what was scratch in the one before.
 	checking bool
 	leftOut  Ignored

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/filetime"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -15,11 +16,13 @@ import (
 // effects with each edit merged into the current file. Scratch is left behind. No rule excuses a read made on the
 // new branch, so if that commits, whatever ran on it has seen exactly what lands.
 //
+// A check may run an agent's code, so it never has the operator's rights. What the operator changed still lands.
+//
 // This branch stays as it is, ready for another check, and must outlive the new one. The error is a *Conflict
 // if this branch's own reads are stale. The guard needs a Judge. Every file is shown as newer than cachedNs.
 func (b *Branch) ForCheck(ctx context.Context, world World, guard Guard, cachedNs int64) (*Branch, error) {
 	options := b.options
-	options.Guard = guard
+	options.Guard, options.Operator = guard, false
 	c := New(ctx, world, options)
 	c.mu.Lock()
 	c.times.View = filetime.Checkout(c.started, cachedNs, b.Version())
@@ -57,6 +60,7 @@ func (b *Branch) inherit(from *Branch) error {
 		return err
 	}
 	b.data.awaited, b.data.own = maps.Clone(from.data.awaited), maps.Clone(from.data.own)
+	b.granted = from.grantedToCheck()
 	b.sealed = &Effects{Mutations: from.sealed.Mutations, spared: map[*entry]bool{}}
 	for _, old := range from.entries {
 		e := b.entryAt(old.path)
@@ -86,6 +90,21 @@ func (b *Branch) inherit(from *Branch) error {
 		}
 	}
 	return nil
+}
+
+// grantedToCheck returns the files that the operator has changed. It leaves out one whose rule has a check that could
+// not read it, and might pass for that reason.
+func (b *Branch) grantedToCheck() map[string]bool {
+	if !b.options.Operator {
+		return b.granted
+	}
+	granted, tenant := map[string]bool{}, access.Rules{Tenant: b.rules.Tenant}
+	for _, e := range b.entries {
+		if e.changed && (tenant.CanRead(e.path) || !b.hasRuleCheck(e)) {
+			granted[e.path] = true
+		}
+	}
+	return granted
 }
 
 func (b *Branch) inheritFile(from *Branch, m *pb.Mutation) error {

@@ -255,7 +255,8 @@ func (b *Branch) ContextList(prefix string) ([]agent.Pair, error) {
 			}
 		}
 		for _, m := range b.data.mutations {
-			if m.Op == pb.Mutation_PUT_CONTEXT && m.Key != "" && strings.HasPrefix(m.Key, prefix) {
+			listed := m.Op == pb.Mutation_PUT_CONTEXT && m.Key != "" && strings.HasPrefix(m.Key, prefix)
+			if listed && b.rules.CanUseContext(m.Key) { // a check's branch has the operator's changes too
 				pairs = append(pairs, agent.Pair{Key: m.Key, Value: m.Value})
 			}
 		}

@@ -128,7 +128,7 @@ func (s *sealer) settle(e *entry) error {
 }
 
 func (s *sealer) account(path string, logged int) error {
-	if !s.unfinished && !s.rules.CanWrite(path) {
+	if !s.unfinished && !s.rules.CanWrite(path) && !s.granted[path] {
 		return s.forbid("change", path)
 	}
 	s.effects.LoggedBytes += int64(len(path) + logged)

@@ -13,6 +13,7 @@ import (
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/cluster/accept"
 	"github.com/branchyard/branchyard/internal/worker/branch"
+	"github.com/branchyard/branchyard/internal/workspace/access"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
@@ -296,9 +297,11 @@ func (r *Run) branchOptions(version uint64) branch.Options {
 	return options
 }
 
-// unbound reports whether the run has the operator's rights. The operator's check may well run an agent's code,
-// so no program gets them. Nor do applied changes, which are their tenant's.
-func (r *Run) unbound() bool { return r.request.Operator && r.spec.Apply == nil && !r.NeedsSandbox() }
+// unbound reports whether the run's built-in agent has the operator's rights. Applied changes do not, since they are
+// their tenant's. Nor does any check: see Branch.ForCheck.
+func (r *Run) unbound() bool {
+	return r.request.Operator && !access.AppliesKept(r.spec) && len(r.spec.RepairCommand) == 0
+}
 
 // look returns a branch that is only looked at, and never submitted.
 func (r *Run) look(ctx context.Context, version uint64) *branch.Branch {

@@ -68,7 +68,7 @@ func (s *session) submit(staged func()) error {
 	receipt.Ignored, receipt.IgnoredPaths = uint32(effects.Ignored.Files), s.shown(effects.Ignored.Names)
 	receipt.Merged, receipt.Excused = s.shown(effects.Merged), s.shown(effects.Excused)
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: effects.Fork, Reads: effects.Reads, Mutations: rest.Mutations, Chunks: s.chunks.Load()}, Receipt: receipt}
-	if submit.OwnMailboxes = effects.OwnMailboxes; !s.request.Operator || s.applying() != nil {
+	if submit.OwnMailboxes = effects.OwnMailboxes; !s.unbound() {
 		submit.Permit = &pb.Permit{Reviewed: s.request.Reviewed || s.request.Operator, PassedCheck: s.requiredCheck, WritePrefixes: effects.WritePrefixes}
 	}
 	submit.Output, uploads = s.runBody(uploads, s.Output.encode(s.result.Bytes()))

@@ -11,11 +11,16 @@ func (r Rules) Checks(spec *api.RunSpec) (own, required []string) {
 	if spec.GetDryRun() {
 		return nil, nil
 	}
-	apply := cmp.Or(spec.GetApply(), spec.GetAutoApply())
-	if !r.Operator || apply != nil { // applied changes are the tenant's, whoever applies them
+	if !r.Operator || AppliesKept(spec) {
 		required = r.Tenant.GetRequiredCheck()
 	}
-	return apply.GetCheck(), required
+	return cmp.Or(spec.GetApply(), spec.GetAutoApply()).GetCheck(), required
+}
+
+// AppliesKept reports whether a run lands an agent's kept changes. Those are its tenant's, whoever applies them.
+func AppliesKept(spec *api.RunSpec) bool {
+	apply := cmp.Or(spec.GetApply(), spec.GetAutoApply())
+	return apply != nil && len(apply.Imported) == 0
 }
 
 // NeedsSandbox reports whether a run starts any program.
