@@ -20,6 +20,8 @@ type History interface {
 	SetMessage(message string) error
 	// SetAuthor gives the run its author, as "Name <address>", or with "" takes that back.
 	SetAuthor(author string) error
+	// Unanswered says that a command could not tell what it would in a clone. A check then fails, however it exits.
+	Unanswered(command string) error
 }
 
 // Uncommitted stands for the branch's own changes, which come after every version.
@@ -101,3 +103,6 @@ func (c *Client) SetMessage(message string) error { return c.do("describe", []by
 
 // SetAuthor implements History.
 func (c *Client) SetAuthor(author string) error { return c.do("author", []byte(author)) }
+
+// Unanswered implements History.
+func (c *Client) Unanswered(command string) error { return c.do("unanswered", []byte(command)) }

@@ -163,5 +163,5 @@ func TestEveryRevisionMeansWhatItWouldInAClone(t *testing.T) {
 	compare("a run", c.sh(change+script, "--dry-run"), shell(t, clone, change+script))
 	c.ok("tenant", "set", "default", "--required-check", "set -e; "+script)
 	const restart = "git reset -q --hard origin/main; git checkout -q -b branchyard/run --track origin/main; "
-	compare("a check", c.sh(change), shell(t, clone, restart+change+script))
+	compare("a check", c.ok("logs", c.run(change).Id), shell(t, clone, restart+change+script))
 }

@@ -46,8 +46,7 @@ fetches nothing and records no read. `git status` in a check compares with those
 | 2,000 | `git status -s` | 1,278, 1,275, 1,273 | 636, 633, 557 |
 | 2,000 | `git diff --name-only origin/main` | 1,340, 1,482, 1,428 | 1,895, 1,625, 1,416 |
 
-**Still unlike a clone.** The throwaway repository has only the changed files, so `git diff --check` does not see an unchanged `.gitattributes`.
-`diff-tree`, `diff-index`, `ls-tree`, `cat-file` and `fetch` are refused, and a script that ignores that exit code sees no files.
+**Still unlike a clone.** `ls-tree`, `cat-file`, `fetch` and others are refused. [A refusal fails the check](bugs/gate-passes-on-a-refusal.md).
 
 **Tests.** `e2e/checkout_test.go` puts the same questions to a check and to a real clone, with merged edits from a rival, and draws 60 more
 from a fresh seed for an agent and for a check.

@@ -20,6 +20,8 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`make` commits a stale output](make-commits-stale-output.md) | branch | fixed |
 | [A hot file took one commit a second](../file-times.md) | branch | fixed |
 | [A check passed on a cached result](../caches-for-checks.md) | branch | fixed |
+| [A gate passed because git had refused it](gate-passes-on-a-refusal.md) | branch | fixed |
+| [A rule's check took the operator's rights away](rule-check-binds-the-operator.md) | branch | fixed |
 | [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |
 | [Different contents had one size and time](branches-share-size-and-time.md) | branch | fixed |
 | [A removed file's descriptor wrote to the next file](descriptor-leads-to-next-file.md) | branch | fixed |

@@ -172,9 +172,16 @@ func among(stale []*pb.Stale, reads []keys.Key) []*pb.Stale {
 
 func (s *session) runCheck(c check) error {
 	code, err := s.runCommand(c.argv, c.env, nil, false)
-	if err != nil || code == 0 {
+	failure := fmt.Sprint("exited with code ", code)
+	switch command := s.unanswered.Load(); {
+	case err != nil || code == 0 && command == nil:
 		return err
+	case code == 0:
+		failure, code = fmt.Sprintf("got no answer from %s", *command), 1
 	}
-	return &ending{outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code, detail: fmt.Sprintf(
-		"%s, `%s`, exited with code %d, so nothing was committed. See `branchyard logs %s`.", c.what, summary.ShellWords(c.argv), code, s.spec.Id)}
+	const detail = "%s, `%s`, %s, so nothing was committed. See `branchyard logs %s`."
+	return &ending{
+		outcome: api.Aborted, reason: api.ReasonCheckFailed, exitCode: code,
+		detail: fmt.Sprintf(detail, c.what, summary.ShellWords(c.argv), failure, s.spec.Id),
+	}
 }

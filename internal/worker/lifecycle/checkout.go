@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/branchyard/branchyard/agent"
@@ -76,3 +77,8 @@ func (checkoutSocket) SetMessage(string) error { return nil }
 
 // SetAuthor does nothing, for the same reason.
 func (checkoutSocket) SetAuthor(string) error { return nil }
+
+func (k checkoutSocket) Unanswered(command string) error {
+	k.session.unanswered.CompareAndSwap(nil, new(fmt.Sprintf("%.40q", k.session.Output.secrets.Mask(command))))
+	return nil
+}

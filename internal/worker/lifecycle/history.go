@@ -62,3 +62,6 @@ func (k socket) SetAuthor(author string) error {
 	k.session.author.Store(author)
 	return nil
 }
+
+// Unanswered does nothing: an agent sees the error, and decides for itself.
+func (socket) Unanswered(string) error { return nil }

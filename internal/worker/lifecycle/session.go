@@ -35,6 +35,8 @@ type session struct {
 	leave   func() // gives the slot back
 	// cache is set if the session runs a check.
 	cache CheckCache
+	// unanswered is the first command that could not tell the check what it would in a clone.
+	unanswered atomic.Pointer[string]
 
 	// stopAgent ends the running agent and leaves the branch as it is. If the agent submitted, verdict is the result.
 	stopAgent context.CancelFunc

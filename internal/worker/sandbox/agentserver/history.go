@@ -15,6 +15,9 @@ func init() {
 	addHistoryVerb("author", 1, func(h agent.History, f fields) (fields, error) {
 		return nil, h.SetAuthor(string(f[0]))
 	})
+	addHistoryVerb("unanswered", 1, func(h agent.History, f fields) (fields, error) {
+		return nil, h.Unanswered(string(f[0]))
+	})
 	addVersionVerb("changed", 1, func(h agent.History, version uint64, _ fields) (fields, error) {
 		paths, err := h.Changed(version)
 		return each(paths, func(path string) fields { return fields{[]byte(path)} }), err

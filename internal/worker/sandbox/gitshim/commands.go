@@ -23,6 +23,10 @@ func (s *shim) diff(args []string) error {
 	if err != nil {
 		return err
 	}
+	return s.printDiff(a)
+}
+
+func (s *shim) printDiff(a arguments) error {
 	ends, err := s.versions(a.revisions)
 	if err != nil {
 		return err

@@ -86,10 +86,10 @@ func (s *shim) grep(args []string) error {
 	if ignored, err := s.trackedIgnored(args[first:]); err != nil {
 		return err
 	} else if len(ignored) > 0 && !slices.Contains(args, "--cached") {
-		return s.printIndexed(append([]string{"grep"}, args...), []string{":/"})
+		return refusedIfFatal(s.printIndexed(append([]string{"grep"}, args...), []string{":/"}))
 	}
 	return s.withScratch(func(r scratch) error {
-		return r.print(confine.Workspace, append([]string{"grep", "--untracked"}, args...))
+		return refusedIfFatal(r.print(confine.Workspace, append([]string{"grep", "--untracked"}, args...)))
 	})
 }
 

@@ -73,6 +73,10 @@ func run(args []string) error {
 	case name == "grep" && slices.Contains(rest, "--no-index"):
 		return become(slices.Concat(args[:len(args)-len(rest)], []string{"--exclude-standard"}, rest)...)
 	}
+	return reportRefusal(name, s.answer(name, rest))
+}
+
+func (s *shim) answer(name string, args []string) error {
 	answer, known := commands[name]
 	if !known {
 		return unsupported("git " + name)
@@ -85,12 +89,15 @@ func run(args []string) error {
 	if s.local, err = loadLocal(branch); err != nil {
 		return err
 	}
-	return answer(s, s.withFullFiles(name, rest))
+	return answer(s, s.withFullFiles(name, args))
 }
 
 var commands = map[string]func(*shim, []string) error{
 	"status":     (*shim).status,
 	"diff":       (*shim).diff,
+	"diff-files": diffPlumbing(0),
+	"diff-index": diffPlumbing(1),
+	"diff-tree":  (*shim).diffTree,
 	"log":        (*shim).log,
 	"show":       (*shim).show,
 	"apply":      (*shim).apply,

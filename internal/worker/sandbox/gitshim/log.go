@@ -2,7 +2,9 @@ package gitshim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"iter"
 	"math"
 	"os"
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/base/lazy"
@@ -72,7 +75,9 @@ func parseLogOptions(words []string, o logOptions) (_ logOptions, err error) {
 		case word == "--reverse":
 			o.reverse = true
 		case word == "--oneline":
-			o.style.format, o.style.oneline = "%h %s", true
+			o.style.format, o.style.oneline, o.style.empty = "%h %s", true, false
+		case word == "--pretty":
+			err = o.style.setFormat("medium")
 		case name == "--format" || name == "--pretty":
 			err = o.style.setFormat(value)
 		case name == "--date":
@@ -132,7 +137,7 @@ func (s *shim) showFile(revision, path string) error {
 	case err != nil:
 		return err
 	case side.Mode == 0:
-		return fmt.Errorf("%s has no file %q", revision, path)
+		return fmt.Errorf("%s:%s: %w", revision, path, errNoSuchFile)
 	case isLarge(side):
 		return fmt.Errorf("%q is over %d bytes, too large to show", path, agent.MaxSideSize)
 	default:
@@ -174,6 +179,9 @@ func (s *shim) fileAt(version uint64, path string) (side agent.Side, err error) 
 		return agent.Side{Mode: agent.ModeLink, Data: []byte(target)}, nil
 	}
 	side.Data, err = os.ReadFile(full)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return agent.Side{}, nil
+	}
 	side.Mode = agent.ModeFile
 	return side, err
 }

@@ -147,6 +147,11 @@ func (s *shim) compare(name string, versions []uint64, a arguments) error {
 		if err == nil && !untracked {
 			_, err = r.prepare(dir, "add", "--intent-to-add", "--ignore-removal", "--force", ".")
 		}
+		if err == nil && s.local.checking && name == "diff" {
+			if err = copyAttributes(dir, after); err == nil {
+				err = r.refuseLargeText(dir, before, after, a)
+			}
+		}
 		if err != nil {
 			return err
 		}

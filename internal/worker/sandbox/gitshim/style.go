@@ -15,6 +15,7 @@ import (
 // A style says how to print a commit. The zero style is git's default.
 type style struct {
 	format    string
+	empty     bool // nothing is printed but the diff
 	separated bool // a newline comes between commits, and not after each
 	oneline   bool // no empty line comes before a diff
 	date      byte // the letter that follows %a in the placeholder for dates of this kind
@@ -27,13 +28,21 @@ var (
 	}
 	dateNames   = map[string]byte{"default": 'd', "local": 'd', "iso": 'i', "iso-strict": 'I', "short": 's', "rfc": 'D', "unix": 't', "relative": 'r'}
 	placeholder = lazy.Regexp(`%(C\([^)]*\)|C(red|green|blue|reset)|x[0-9a-fA-F]{2}|[ac][neditIsDr]|[HhsbBndD%])`)
+	// unknownPlaceholder matches the start of those that git has besides.
+	unknownPlaceholder = lazy.Regexp(`%[-+ ]?[acgG][a-zA-Z?]|%[-+]?[PpTtefNSm(<>w]|%[-+][HhsbBdD]`)
 )
 
 func (s *style) setFormat(format string) error {
+	if unknown := unknownPlaceholder().FindString(placeholder().ReplaceAllString(format, " ")); unknown != "" {
+		return fmt.Errorf("a Branchyard run has no placeholder %s", unknown)
+	}
+	s.empty = format == "" || format == "format:" || format == "tformat:"
 	switch custom, separated := strings.CutPrefix(format, "format:"); {
+	case s.empty:
+		s.separated = separated
 	case format == "oneline":
 		s.format, s.oneline = "%H %s", true
-	case format == "" || format == "medium" || format == "short" || format == "full" || format == "fuller":
+	case format == "medium" || format == "short" || format == "full" || format == "fuller":
 		s.format = ""
 	case separated || strings.Contains(format, "%"):
 		s.format, s.separated = strings.TrimPrefix(custom, "tformat:"), separated
@@ -69,6 +78,12 @@ type shownCommit struct {
 }
 
 func (s style) print(commit shownCommit, first, diffFollows bool) error {
+	if s.empty {
+		if s.separated && !first {
+			fmt.Println()
+		}
+		return nil
+	}
 	message := messageOf(commit.Commit)
 	text := s.expand(cmp.Or(s.format, "commit %H%nAuthor: %an <%ae>%nDate:   %ad%n%n"), commit, message)
 	if s.format == "" {
@@ -87,7 +102,7 @@ func (s style) print(commit shownCommit, first, diffFollows bool) error {
 	return err
 }
 
-// expand leaves a placeholder that it does not know as it is, like git.
+// expand leaves what is no placeholder as it is, like git.
 func (s style) expand(format string, commit shownCommit, message string) string {
 	subject, body, _ := strings.Cut(message+"\n", "\n\n")
 	values := map[string]string{
