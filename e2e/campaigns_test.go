@@ -271,3 +271,21 @@ func TestChaosChecksQueuedRuns(t *testing.T) {
 	output := newCluster(t).ok("chaos", "--campaign", "--only", "kill:gateway,kill:leader")
 	contains(t, output, "2 faults", api.Committed, api.ReasonExit, "0 violations")
 }
+
+// The queue needs only one gateway of this version.
+func TestACampaignRunsOnTheLastReleasesNodes(t *testing.T) {
+	c, old := upRelease(t, lastRelease)
+	old.ok("node", "stop", "gateway-1")
+	c.ok("node", "start", "gateway-1")
+	c.ok("campaign", "start", "mixed", campaignFile(t,
+		shellLine("a", "echo a > a"), shellLine("b", "cp a b", "a"), shellLine("c", "false"), shellLine("d", "touch d", "c")))
+	if status := c.campaign("wait", "mixed"); status.Committed != 2 || status.Failed() != 2 {
+		t.Fatal(status)
+	}
+	c.ok("run", "--queue", "--id", "single", "--", "cp", "b", "e")
+	eventually(t, "the single run lands", func() bool { return old.try("cat", "e").stdout == "a\n" })
+	old.prints("a\nb\ne\n", "ls")
+	old.prints("", "context", "list")
+	old.ok("node", "stop", "gateway-1")
+	old.ok("verify")
+}

@@ -62,6 +62,8 @@ type caller struct {
 	refusal error
 	// A run that the workers have no room for goes to the durable queue, instead of being refused.
 	queuesIfBusy bool
+	// The caller is the durable queue, with a run that is no campaign's.
+	waited bool
 	// Set for a worker that asks to join, which is no tenant.
 	joinKey *api.JoinKey
 }

@@ -69,7 +69,7 @@ func (g *gateway) admit(who *caller, request *api.RunRequest) (*execution, error
 	operator := who.operator && !spec.Open && len(spec.Command) == 0 && len(spec.InlineScript) == 0 && (spec.Tenant == "" || spec.Revert != nil)
 	refusal := cmp.Or(checkTimeout(spec, tenant), checkLanding(who, spec, access.Rules{Tenant: tenant, Operator: operator}), who.refusal)
 	if refusal == nil {
-		refusal = quotas.enterRun(time.Now(), request.Resent)
+		refusal = quotas.enterRun(time.Now(), request.Resent, who.waited)
 	}
 	var overflow *api.RunSpec
 	if who.queuesIfBusy {

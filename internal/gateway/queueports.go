@@ -60,14 +60,14 @@ func (r *roster) schedulerOf(tenant string) (chosen *pb.Node) {
 
 // indexForQueue notes the gateways that schedule, and the runs that must wait at workers to keep them busy.
 func (r *roster) indexForQueue() {
-	const perWorker = 4
+	const perWorker, most = 4, 16 // a full worker lets at least twice that many wait
 	for _, n := range r.config.Nodes {
 		switch {
 		case n.Lost:
 		case n.Role == identity.Gateway && n.Schedules:
 			r.schedulers = append(r.schedulers, n)
 		case n.Role == identity.Worker && !n.Excluded && !n.Draining:
-			r.window += perWorker + int(n.Cores)
+			r.window += min(perWorker+int(n.Cores), most)
 		}
 	}
 }
@@ -204,7 +204,7 @@ func (p queuePorts) Live(ctx context.Context, tenant string, ids []string) ([]st
 
 // Run sends a queued run as its tenant's own token would.
 func (p queuePorts) Run(ctx context.Context, start queue.Start) (*api.Receipt, error) {
-	who := &caller{tenant: start.Spec.Tenant, roster: p.g.currentRoster()}
+	who := &caller{tenant: start.Spec.Tenant, roster: p.g.currentRoster(), waited: !start.Background}
 	who.rules.Tenant = who.roster.tenants[who.tenant]
 	e, err := p.g.admit(who, &api.RunRequest{Spec: start.Spec, Resent: start.Resent})
 	if err != nil {

@@ -45,16 +45,22 @@ func (q *quotas) of(tenant string) *tenantQuotas {
 	return known.(*tenantQuotas)
 }
 
-// enterRun counts a run until leaveRun, or refuses it.
-func (q *tenantQuotas) enterRun(now time.Time, resent bool) error {
+// enterRun counts a run until leaveRun, or refuses it. One that has waited in the durable queue passes the throttle,
+// or its tenant's new runs would overtake it for as long as they kept coming.
+func (q *tenantQuotas) enterRun(now time.Time, resent, waited bool) error {
 	if err := q.runs.enter(); err != nil {
 		return err
 	}
-	if resent {
+	switch {
+	case resent:
 		q.throttle.Adopt()
-	} else if refusal := q.throttle.Enter(now); refusal != nil {
-		q.runs.leave()
-		return refused{refusal}
+	case waited:
+		q.throttle.Force()
+	default:
+		if refusal := q.throttle.Enter(now); refusal != nil {
+			q.runs.leave()
+			return refused{refusal}
+		}
 	}
 	return nil
 }
