@@ -85,9 +85,16 @@ func fromQueue(err error) error {
 	return unavailable("the queue cannot be read or written: %v", err)
 }
 
+// growsWithCampaign reports whether a call may take minutes: it reads a file, or waits for cancelled runs' receipts.
+func growsWithCampaign(call *pb.QueueCall) bool {
+	action := call.GetControl().GetAction()
+	return call.GetStart() != nil ||
+		action == api.ControlCampaignRequest_ACTION_RETRY || action == api.ControlCampaignRequest_ACTION_REMOVE
+}
+
 // askScheduler passes on a call that has been authorized.
 func (g *gateway) askScheduler(ctx context.Context, tenant string, call *pb.QueueCall) (*pb.QueueReply, error) {
-	if call.GetStart() == nil { // that takes as long as its file does
+	if !growsWithCampaign(call) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, readPatience)
 		defer cancel()
