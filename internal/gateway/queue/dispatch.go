@@ -67,7 +67,7 @@ func (t *scheduler) dispatch() {
 		}
 	}
 	tenant, _ := t.cluster.Tenant(t.tenant)
-	if t.held || tenant.GetPaused() {
+	if t.held || !t.caughtUp || tenant.GetPaused() {
 		return
 	}
 	quota, base := int(cmp.Or(tenant.GetMaxLiveRuns(), limits.DefaultLiveRuns)), t.cluster.Window()

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -33,7 +32,8 @@ type scheduler struct {
 	open      []*campaign
 	editing   map[string]*editLock
 	additions []*addition
-	reserved  int // of the quota, for runs that are being stored
+	caughtUp  bool // it knows every run that is live, so it may start more
+	reserved  int  // of the quota, for runs that are being stored
 	specs     *cache.Cache[specsKey, *specsRead]
 	dispatcher
 }
@@ -79,12 +79,16 @@ func signal(wanted chan struct{}) {
 // serve returns once the scheduler has stopped.
 func (t *scheduler) serve() {
 	defer t.stop()
-	if t.load() != nil {
+	scans, err := t.load()
+	if err != nil {
 		return
 	}
 	close(t.loaded)
 	go t.keepTicking()
 	go t.keepSaving()
+	if t.finishScans(scans) != nil {
+		return
+	}
 	for {
 		select {
 		case <-t.verifyWanted:
@@ -94,96 +98,6 @@ func (t *scheduler) serve() {
 		case <-t.ctx.Done():
 			return
 		}
-	}
-}
-
-func (t *scheduler) load() error {
-	head, _, err := t.cluster.Head(t.ctx)
-	if err != nil {
-		return err
-	}
-	if t.writer.token, err = t.writer.readToken(t.ctx, head); err != nil {
-		return err
-	}
-	headers, err := listHeaders(t.ctx, t.cluster, t.tenant, head, openPrefix+t.tenant+"/")
-	if err != nil {
-		return err
-	}
-	var campaigns []*campaign
-	for _, header := range headers {
-		c, err := t.read(t.ctx, header)
-		if err != nil {
-			return err
-		}
-		if err := t.catchUp(c); err != nil {
-			return err
-		}
-		campaigns = append(campaigns, c)
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, c := range campaigns {
-		t.enlist(c)
-	}
-	t.dispatch()
-	return nil
-}
-
-func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {
-	c := t.newCampaign(header)
-	add := func(entries []*pb.Entry) error {
-		var index pb.QueueIndex
-		var outcomes pb.QueueOutcomes
-		if err := decode(entries[0], &index); err != nil {
-			return err
-		}
-		if err := decode(entries[1], &outcomes); err != nil && !errors.Is(err, errMissing) {
-			return err
-		}
-		c.Append(&index, &outcomes)
-		return nil
-	}
-	if err := readBatches(ctx, t.cluster, c.place, 0, int(header.Batches), []string{indexPart, outcomesPart}, add); err != nil {
-		c.cancel()
-		return nil, err
-	}
-	c.Link()
-	return c, nil
-}
-
-// idsPerFind bounds what one call asks of the leader and the stores.
-const idsPerFind = 2048
-
-// catchUp learns what has happened since a campaign was saved, and stands by the runs that are live.
-func (t *scheduler) catchUp(c *campaign) error {
-	var ids []string
-	for run := range c.Pending() {
-		ids = append(ids, run.ID)
-	}
-	for some := range slices.Chunk(ids, idsPerFind) {
-		found, err := t.cluster.Find(t.ctx, t.tenant, some)
-		if err != nil {
-			return err
-		}
-		t.mutex.Lock()
-		for _, f := range found {
-			t.learn(c, f)
-		}
-		t.mutex.Unlock()
-	}
-	return nil
-}
-
-func (t *scheduler) learn(c *campaign, found Found) {
-	if found.Owner != t.tenant {
-		return
-	}
-	if found.Receipt == nil {
-		if run, adopted := c.Adopt(found.ID); adopted {
-			t.launch(&flight{campaign: c, run: run, accepted: true})
-		}
-	} else if run, pending := c.Find(found.ID); pending {
-		c.Ended(run, found.Receipt)
 	}
 }
 

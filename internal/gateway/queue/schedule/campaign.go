@@ -206,14 +206,14 @@ func (c *Campaign) NextStart() (Run, bool) {
 	return Run{}, false
 }
 
-// Adopt hands out a run that an earlier scheduler started, as NextStart would.
-func (c *Campaign) Adopt(id string) (Run, bool) {
-	run, found := c.Find(id)
-	if !found || c.entries[run.Number].taken {
-		return Run{}, false
+// Adopt hands out a run that an earlier scheduler started, as NextStart would, unless it is handed out already.
+func (c *Campaign) Adopt(run Run) bool {
+	e := &c.entries[run.Number]
+	if e.taken {
+		return false
 	}
-	c.entries[run.Number].taken, c.started[run.Number] = true, true
-	return run, true
+	e.taken, c.started[run.Number] = true, true
+	return true
 }
 
 // NextEnd hands out a run that must get its receipt without starting. Call Ended or Return for it.

@@ -50,9 +50,8 @@ func (t *trial) reload() {
 	}
 	t.campaign.Link()
 	for _, run := range slices.Collect(t.campaign.Pending()) {
-		if t.live[run.ID] {
-			adopted, _ := t.campaign.Adopt(run.ID)
-			t.out = append(t.out, adopted)
+		if t.live[run.ID] && t.campaign.Adopt(run) {
+			t.out = append(t.out, run)
 		} else if receipt := t.receipts[run.ID]; receipt != nil {
 			t.campaign.Ended(run, receipt)
 		}

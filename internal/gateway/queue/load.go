@@ -1,0 +1,120 @@
+package queue
+
+import (
+	"context"
+	"errors"
+
+	"github.com/branchyard/branchyard/internal/workspace/pb"
+)
+
+// idsPerFind bounds what one call asks of the leader and the stores.
+const idsPerFind = 2048
+
+// A scan asks what has become of a campaign's runs since it was saved.
+type scan struct {
+	campaign *campaign
+	ids      []string // that are left
+}
+
+// load reads the open campaigns. Runs start lowest first, so it scans each only until it finds none that has started.
+// That is soon enough to restart those whose worker is lost too. It returns the rest of each scan.
+func (t *scheduler) load() ([]*scan, error) {
+	head, _, err := t.cluster.Head(t.ctx)
+	if err != nil {
+		return nil, err
+	}
+	if t.writer.token, err = t.writer.readToken(t.ctx, head); err != nil {
+		return nil, err
+	}
+	headers, err := listHeaders(t.ctx, t.cluster, t.tenant, head, openPrefix+t.tenant+"/")
+	if err != nil {
+		return nil, err
+	}
+	var scans []*scan
+	for _, header := range headers {
+		c, err := t.read(t.ctx, header)
+		if err != nil {
+			return nil, err
+		}
+		s := &scan{campaign: c}
+		for run := range c.Pending() {
+			s.ids = append(s.ids, run.ID)
+		}
+		for found := true; found; {
+			if found, err = t.step(s); err != nil {
+				return nil, err
+			}
+		}
+		scans = append(scans, s)
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, s := range scans {
+		t.enlist(s.campaign)
+	}
+	return scans, nil
+}
+
+// finishScans lets runs start once it is certain how many are live.
+func (t *scheduler) finishScans(scans []*scan) error {
+	for _, s := range scans {
+		for len(s.ids) > 0 {
+			if _, err := t.step(s); err != nil {
+				return err
+			}
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.caughtUp = true
+	t.dispatch()
+	return nil
+}
+
+// step asks about a scan's next few ids, and reports whether the cluster knows any. It stands by those that are live.
+func (t *scheduler) step(s *scan) (bool, error) {
+	if len(s.ids) == 0 {
+		return false, nil
+	}
+	count := min(len(s.ids), idsPerFind)
+	found, err := t.cluster.Find(t.ctx, t.tenant, s.ids[:count])
+	if err != nil {
+		return false, err
+	}
+	s.ids = s.ids[count:]
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, f := range found {
+		run, pending := s.campaign.Find(f.ID)
+		switch {
+		case !pending || f.Owner != t.tenant:
+		case f.Receipt != nil:
+			t.settle(s.campaign, run, f.Receipt)
+		case s.campaign.Adopt(run):
+			t.launch(&flight{campaign: s.campaign, run: run, accepted: true})
+		}
+	}
+	return len(found) > 0, nil
+}
+
+func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campaign, error) {
+	c := t.newCampaign(header)
+	add := func(entries []*pb.Entry) error {
+		var index pb.QueueIndex
+		var outcomes pb.QueueOutcomes
+		if err := decode(entries[0], &index); err != nil {
+			return err
+		}
+		if err := decode(entries[1], &outcomes); err != nil && !errors.Is(err, errMissing) {
+			return err
+		}
+		c.Append(&index, &outcomes)
+		return nil
+	}
+	if err := readBatches(ctx, t.cluster, c.place, 0, int(header.Batches), []string{indexPart, outcomesPart}, add); err != nil {
+		c.cancel()
+		return nil, err
+	}
+	c.Link()
+	return c, nil
+}
