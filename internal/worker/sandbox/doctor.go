@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"github.com/branchyard/branchyard/internal/base/cgroup"
+	"github.com/branchyard/branchyard/internal/worker/sandbox/buildcache"
 	"github.com/branchyard/branchyard/internal/worker/sandbox/freeze"
 )
 
@@ -66,7 +67,7 @@ func trySandbox(adjust func(*Runner, *shape) error, inspect func(init int) error
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(dir)
+	defer buildcache.Remove(dir) //nolint:errcheck // it is a temporary folder, with one that the overlay has closed
 	runner, err := NewRunner(Options{Dir: dir, NoCgroups: true})
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package script
 
 import (
 	"errors"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -17,10 +16,13 @@ func search(branch agent.Calls, query agent.Query) ([]agent.Hit, error) {
 	return searcher.Search(query)
 }
 
+// wholeLine quotes by hand, since importing package regexp would slow every scripted agent's start.
+func wholeLine(line string) string { return `^\Q` + strings.ReplaceAll(line, `\E`, `\E\\E\Q`) + `\E$` }
+
 // search observes the paths of the files under a directory that have a given line.
 func (a *attempt) search(dir, line string) error {
 	hits, err := search(a.branch, agent.Query{
-		Path: directory(dir), Patterns: []string{"^" + regexp.QuoteMeta(line) + "$"},
+		Path: directory(dir), Patterns: []string{wholeLine(line)},
 		Files: true, Hidden: true, NoIgnore: true, Binary: true,
 	})
 	if unlessMissing(err) != nil {

@@ -37,7 +37,7 @@ func newFixture(t *testing.T) *fixture {
 	f.must(err)
 	f.shared, err = f.Shared("test")
 	f.must(err)
-	t.Cleanup(func() { f.must(remove(f.Dir)) })
+	t.Cleanup(func() { f.must(Remove(f.Dir)) })
 	return f
 }
 

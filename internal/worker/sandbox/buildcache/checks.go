@@ -50,7 +50,7 @@ func (c *Caches) NewLayer(tenant string, limit uint64, key string) (*Layer, erro
 	path := c.temporaryPath()
 	l := &Layer{Upper: filepath.Join(path, "upper"), Work: filepath.Join(path, "work"), caches: c}
 	if err := cmp.Or(makeForAgents(l.Upper), os.Mkdir(l.Work, 0o700)); err != nil {
-		return nil, errors.Join(err, remove(path))
+		return nil, errors.Join(err, Remove(path))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -171,10 +171,10 @@ func (l *Layer) flatten(limit int64, now time.Time) (*generation, error) {
 	bytes := measureFolder(path, limit).bytes
 	if whole := path; bytes > limit {
 		path, err = l.caches.trim(whole, limit, now)
-		bytes, err = measureFolder(path, limit).bytes, errors.Join(err, remove(whole))
+		bytes, err = measureFolder(path, limit).bytes, errors.Join(err, Remove(whole))
 	}
 	if err = cmp.Or(err, expireGoTests(path, now)); err != nil {
-		return nil, errors.Join(err, remove(path))
+		return nil, errors.Join(err, Remove(path))
 	}
 	return &generation{path: path, bytes: bytes, written: now, holders: 1}, nil
 }

@@ -41,7 +41,7 @@ func (c *Caches) link(from source) (string, error) {
 		to.Close()
 	}
 	if err != nil {
-		return "", errors.Join(err, remove(path))
+		return "", errors.Join(err, Remove(path))
 	}
 	return path, nil
 }
@@ -126,7 +126,7 @@ func (s source) linkWhole(layer, to *os.Root, info fs.FileInfo) error {
 		if statErr == nil && measureEntry(layer, after, most, s.depth).renamedNs < start.Add(-quiet).UnixNano() {
 			return linkErr
 		}
-		if err := remove(filepath.Join(to.Name(), info.Name())); err != nil || statErr != nil || *s.retries == 0 {
+		if err := Remove(filepath.Join(to.Name(), info.Name())); err != nil || statErr != nil || *s.retries == 0 {
 			return err
 		}
 		*s.retries--

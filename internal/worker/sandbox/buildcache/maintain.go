@@ -61,7 +61,7 @@ func (c *Caches) Maintain(now time.Time) error {
 	c.unused = nil
 	c.mu.Unlock()
 	for _, path := range unused {
-		err = errors.Join(err, remove(path))
+		err = errors.Join(err, Remove(path))
 	}
 	return err
 }

@@ -11,8 +11,8 @@ import (
 	"path"
 )
 
-// remove deletes a folder that no program uses any more.
-func remove(folder string) error {
+// Remove deletes a folder that no program uses any more, whatever the modes of the folders in it.
+func Remove(folder string) error {
 	top, err := openTop(folder)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
