@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	"github.com/branchyard/branchyard/api"
 )
 
 type placedStatus struct {
@@ -29,6 +31,18 @@ func (c *cluster) shardsInZones(zones int) (count int) {
 		}
 	}
 	return count
+}
+
+func TestDetachedRunsOutliveTheZoneOfTheirGatewayAndWorker(t *testing.T) {
+	c := up(t, "--zones", "3", "--workers", "1")
+	gateways := c.withRole("gateway")
+	at := c.goClient(gateways[0])
+	_, err := at.Start(t.Context(), &api.RunSpec{Id: "detached", Command: []string{"sh", "-ec", restartingAgent}})
+	c.must(err)
+	c.awaitOutput("detached", "attempt 1")
+	c.ok("node", "add", "worker")
+	c.kill(gateways[0], c.withRole("worker")[0], c.withRole("store")[0], c.withRole("sequencer")[0])
+	c.startsAgain("detached")
 }
 
 func TestAClusterThatIsGivenZonesMovesItsShardsAndOutlivesOne(t *testing.T) {

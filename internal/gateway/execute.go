@@ -32,7 +32,7 @@ type execution struct {
 	dispatch.Run
 	quotas *tenantQuotas
 	// The last that was given the run.
-	worker *rpc.Client
+	worker *worker
 	// The same, for other threads, while its answer is awaited.
 	executing atomic.Pointer[rpc.Client]
 	// Set if the gateway refused the request itself.
@@ -201,7 +201,7 @@ func (e *execution) send(ctx context.Context, request *pb.Execute, full ...strin
 			return nil, unavailable("no worker is up")
 		}
 	}
-	e.worker = target.client
+	e.worker = target
 	e.executing.Store(target.client)
 	executed, err := workerapi.Execute.Call(ctx, target.client, request)
 	e.executing.Store(nil)

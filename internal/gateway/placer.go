@@ -37,6 +37,7 @@ type placer struct {
 
 type worker struct {
 	name      string
+	node      *pb.Node
 	client    *rpc.Client
 	load      *admission.Target // guarded by the placer's mutex
 	restUntil time.Time         // likewise
@@ -72,7 +73,7 @@ func (p *placer) update(config *pb.Config) {
 			known[n.Name] = &admission.Target{}
 		}
 		known[n.Name].Cores = int(max(n.Cores, 1))
-		p.workers = append(p.workers, &worker{name: n.Name, client: p.peers.To(n.Address), load: known[n.Name]})
+		p.workers = append(p.workers, &worker{name: n.Name, node: n, client: p.peers.To(n.Address), load: known[n.Name]})
 	}
 	for _, w := range p.workers {
 		w.client.Trust(min(trustPerWorker*time.Duration(len(p.workers)), longestTrust))

@@ -27,7 +27,7 @@ type standByKey struct {
 	digest uint64
 }
 
-// handOver gives a gateway a request that another can keep no longer.
+// handOver gives a gateway a request that another can keep no longer, or might lose.
 var handOver = rpc.Method[pb.Execute, pb.Executed]{ID: 6, Name: "gateway.hand_over", From: []string{identity.Gateway}}
 
 // takeOver serves handOver until the gateway stops.
@@ -50,17 +50,18 @@ func (g *gateway) handOverAll() {
 	peers := slices.DeleteFunc(slices.Clone(g.link.Config().GetNodes()), func(peer *pb.Node) bool {
 		return peer.Role != identity.Gateway || peer.Name == g.node.Name || peer.Lost
 	})
-	give := func(to *pb.Node, request *pb.Execute) error {
-		ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
-		defer cancel()
-		_, err := handOver.Call(ctx, g.node.Peers.To(to.Address), request)
-		return err
-	}
 	for _, request := range g.standingBy.Range {
-		for len(peers) > 0 && give(peers[0], request.(*pb.Execute)) != nil {
+		for len(peers) > 0 && g.give(peers[0], request.(*pb.Execute)) != nil {
 			peers = peers[1:]
 		}
 	}
+}
+
+func (g *gateway) give(to *pb.Node, request *pb.Execute) error {
+	ctx, cancel := context.WithTimeout(g.lifetime, handOverPatience)
+	defer cancel()
+	_, err := handOver.Call(ctx, g.node.Peers.To(to.Address), request)
+	return err
 }
 
 // standBy keeps a request whose caller no longer waits, until its run can need no restart.
@@ -75,7 +76,8 @@ func (e *execution) standBy() {
 		defer g.standingBy.Delete(key)
 		// Waiting at the worker costs one call, where the leader would have to be asked every few seconds.
 		if e.worker != nil {
-			if ended, _ := workerapi.Await.Call(g.lifetime, e.worker, &pb.Await{Run: key.id}); ended.GetStatus() == pb.Response_ENDED {
+			g.keepElsewhere(e.worker.node, dispatch.Kept(&e.Request))
+			if ended, _ := workerapi.Await.Call(g.lifetime, e.worker.client, &pb.Await{Run: key.id}); ended.GetStatus() == pb.Response_ENDED {
 				return
 			}
 		}

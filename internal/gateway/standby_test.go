@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/branchyard/branchyard/api"
-	"github.com/branchyard/branchyard/internal/cluster/rpc"
 	"github.com/branchyard/branchyard/internal/gateway/dispatch"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
@@ -28,7 +27,7 @@ func TestARunWhoseSecondPlacementIsStuckIsStillWatchedForALoss(t *testing.T) {
 		ctx, leader := t.Context(), askedLeader{asked: make(chan *pb.Request, 1)}
 		g := &gateway{lifetime: ctx, placer: newPlacer("gateway", nil), contact: &contact{}} // with no worker to take it
 		g.contact.current.Store(&ctx)
-		e := &execution{gateway: g, caller: &caller{roster: &roster{}}, worker: &rpc.Client{}}
+		e := &execution{gateway: g, caller: &caller{roster: &roster{}}, worker: &worker{}}
 		e.Finder, e.Request.Spec, e.Request.Digest = dispatch.Finder{Cluster: leader}, &api.RunSpec{Id: "run"}, 7
 		go func() { _, _ = e.Send(ctx, &e.Request) }() // it fails when the test ends
 		select {

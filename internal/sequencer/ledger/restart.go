@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"fmt"
-	"time"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/internal/workspace/keys"
@@ -15,9 +14,6 @@ import (
 // A run that loses its worker is orphaned: its attempt is over, it holds nothing, and no call for it is heard. A gateway that
 // has its request then sends it to another worker, whose Accept gives it a new serial. Attempts and staged bodies are
 // named by serial, so nothing of the lost worker's can be taken for the new one's. The aborts and the id stay with the run.
-
-// restartPatience is how long an orphan waits for a worker before it is killed.
-const restartPatience = 15 * time.Second
 
 // mayRestart reports whether the loss of its worker would leave the run another attempt.
 func (r *run) mayRestart() bool {
@@ -52,15 +48,6 @@ func (l *Leader) killLost(r *run, what string) {
 	l.killRun(r, api.ReasonWorkerLost, fmt.Sprintf("%s %s. Nothing that the run did was kept: start it again under a new id.", r.Node, what))
 }
 
-// expireOrphan reports whether it killed a run for which no worker came.
-func (l *Leader) expireOrphan(r *run) bool {
-	if !r.orphaned || r.age < restartPatience {
-		return false
-	}
-	l.killLost(r, fmt.Sprintf("was lost, and no worker started the run again within %v", restartPatience))
-	return true
-}
-
 func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
 	switch r := l.state.runs.byID(await.GetRun()); {
 	case r == nil:
@@ -68,6 +55,7 @@ func (l *Leader) awaitLoss(c *call, await *pb.AwaitLoss) {
 	case r.Digest != await.Digest || !r.mayRestart():
 		l.answer(c, &pb.Response{Status: pb.Response_DUPLICATE})
 	case r.orphaned:
+		l.noteOffer(r)
 		l.answer(c, &pb.Response{LostWorker: r.Node})
 	default:
 		l.watch(r, c)

@@ -114,6 +114,35 @@ func TestAnOrphanEndsByAKillOrInTime(t *testing.T) {
 	same(t, c.ends["forsaken"].Receipt.Attempts, 1)
 }
 
+func TestAnOrphanWaitsForRoomWhileItIsOfferedToWorkers(t *testing.T) {
+	c := newCluster(t, Options{})
+	for _, id := range []string{"lands", "no room ever", "gateway lost"} {
+		c.startRestartable(id, 0)
+	}
+	c.rebootWorker()
+	offer := func(duration time.Duration, ids ...string) {
+		for range duration / (5 * time.Second) {
+			for _, id := range ids {
+				c.awaitLoss(id, testDigest)
+			}
+			c.pass(5 * time.Second)
+		}
+	}
+	offer(time.Minute, "lands", "no room ever", "gateway lost")
+	same(t, len(c.ends), 0)
+	c.restart("lands").submit(nil).commits()
+	offer(20*time.Second, "no room ever")
+	same(t, c.reason("gateway lost"), api.ReasonWorkerLost)
+	same(t, c.reason("no room ever"), "")
+	offer(longestWaitForRoom, "no room ever")
+	same(t, c.reason("no room ever"), api.ReasonWorkerLost)
+
+	c.startRestartable("no worker", 0)
+	c.stop("w")
+	offer(runLease+restartPatience+5*time.Second, "no worker")
+	same(t, c.reason("no worker"), api.ReasonWorkerLost)
+}
+
 func TestAbortsOutliveARestart(t *testing.T) {
 	for lostAfter := range uint32(limits.Attempts) {
 		c := newCluster(t, Options{})

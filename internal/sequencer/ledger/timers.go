@@ -41,6 +41,7 @@ func (l *Leader) runTimers() {
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
 		l.swept, l.use, l.slabs = l.clock, nil, slabs{}
 		l.logMarks(l.sweepRuns(elapsed))
+		l.offers.forgetOld(l.clock)
 		l.noteMoves()
 		l.judgeHealth(elapsed)
 		l.tendShards()

@@ -172,10 +172,33 @@ func (b *Rebuild) dropCollected(batch *pebble.Batch, key, value []byte) error {
 	return err
 }
 
+// mayBeStaged returns those of a page's pieces that are staged here. Few are, and the pieces are in order, so one pass
+// over the staged rows costs far less than looking each up. It may miss one that is getting its row, which is then fetched.
+func (b *Rebuild) mayBeStaged(pieces []*pb.Piece) (staged []*pb.Piece, err error) {
+	number := b.shard.number
+	rows, err := b.replica.db.NewIter(&pebble.IterOptions{
+		LowerBound: tableKey(number, tableStaged), UpperBound: tableKey(number, tableStaged+1),
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range pieces {
+		_, inMemory := b.replica.staged.find(idOf(piece))
+		if key := idOf(piece).key(tableStaged); inMemory || rows.SeekGE(key) && bytes.Equal(rows.Key(), key) {
+			staged = append(staged, piece)
+		}
+	}
+	return staged, rows.Close()
+}
+
 // adoptStaged gives committed rows to the pieces that are staged and sound, and returns the others.
 func (b *Rebuild) adoptStaged(pieces []*pb.Piece) (others []*pb.Piece, err error) {
 	r, sound := b.replica, map[pieceID]bool{}
-	for _, piece := range pieces {
+	staged, err := b.mayBeStaged(pieces)
+	if err != nil {
+		return nil, err
+	}
+	for _, piece := range staged {
 		at, found, err := r.locate(idOf(piece))
 		if err != nil {
 			return nil, err
@@ -190,11 +213,15 @@ func (b *Rebuild) adoptStaged(pieces []*pb.Piece) (others []*pb.Piece, err error
 	}
 	batch := r.db.NewBatch()
 	for _, piece := range pieces {
+		if !sound[idOf(piece)] {
+			others = append(others, piece)
+			continue
+		}
 		// A scrub may have moved it meanwhile, or a collection have deleted it.
 		switch at, found, err := r.locate(idOf(piece)); {
 		case err != nil:
 			return nil, errors.Join(err, batch.Close())
-		case found && sound[idOf(piece)]:
+		case found:
 			_ = batch.Set(idOf(piece).key(tablePieces), at.encode(), nil)
 		default:
 			others = append(others, piece)
