@@ -33,7 +33,11 @@ func (s *server) handle() {
 	serve(s, storeapi.Fetch, (*replica.Replica).Fetch)
 	serve(s, storeapi.Copy, func(r *replica.Replica, request *pb.CopyRequest) (*pb.CopyReply, error) {
 		s.copiedAt.Store(time.Now().UnixNano())
-		return r.Copy(request)
+		page, err := r.Copy(request)
+		if err == nil {
+			page.Rest = s.throttle.notePage(time.Now())
+		}
+		return page, err
 	})
 	s.stager.handle()
 }

@@ -184,6 +184,7 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *repl
 	if s.room() == disk.Full {
 		return false, errDiskFull
 	}
+	started := time.Now()
 	page, err := callPeer(ctx, storeapi.Copy, peer, last, rebuild.Request())
 	if err != nil {
 		return false, err
@@ -199,5 +200,15 @@ func (s *server) copyPage(ctx context.Context, r *replica.Replica, rebuild *repl
 	} else if len(lacking) > 0 {
 		return false, fmt.Errorf("no store that answers has a sound copy of body %d.%d", lacking[0].Serial, lacking[0].Ordinal)
 	}
+	s.restAfter(ctx, rebuild.Request().Shard, page, time.Since(started))
 	return rebuild.Add(page)
+}
+
+// restAfter slows a copy that slows commits, here or at its peer. Only a joiner rests: a replica that is rebuilding
+// its own shard may be needed for a majority.
+func (s *server) restAfter(ctx context.Context, shard uint32, page *pb.CopyReply, took time.Duration) {
+	rest, shards := max(page.Rest, s.throttle.notePage(time.Now())), s.config().GetShards()
+	if int(shard) < len(shards) && slices.Contains(shards[shard].Joining, s.node.Name) {
+		sleep.For(ctx, min(time.Duration(float64(rest)*float64(took)), longestRest))
+	}
 }

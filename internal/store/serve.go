@@ -46,6 +46,7 @@ type server struct {
 	stager   *stager
 	brake    brake
 	steps    steps
+	throttle copyThrottle
 
 	// life is held shared while a call uses the replica, and alone to replace it.
 	life    sync.RWMutex

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/branchyard/branchyard/internal/base/batching"
 	"github.com/branchyard/branchyard/internal/base/disk"
@@ -43,10 +44,11 @@ type stager struct {
 }
 
 type stageCall struct {
-	pieces []*pb.Piece
-	size   int
-	buffer *[]byte // holds the pieces' data
-	answer func(*pb.StageReply, error)
+	pieces  []*pb.Piece
+	size    int
+	arrived time.Time
+	buffer  *[]byte // holds the pieces' data
+	answer  func(*pb.StageReply, error)
 }
 
 // reply is the last use of the call's pieces.
@@ -89,7 +91,7 @@ func (s *stager) handle() {
 }
 
 func (s *stager) add(request *stageRequest, reply func(*pb.StageReply, error)) {
-	call := stageCall{pieces: request.Pieces, buffer: request.buffer, answer: reply}
+	call := stageCall{pieces: request.Pieces, arrived: time.Now(), buffer: request.buffer, answer: reply}
 	for _, piece := range request.Pieces {
 		const overhead = 256
 		call.size += overhead + len(piece.Data)
@@ -195,6 +197,7 @@ func (s *stager) sync(r *replica.Replica, calls []stageCall) {
 	for _, call := range accepted {
 		call.reply(reply, err)
 	}
+	s.server.throttle.observe(time.Now(), time.Since(accepted[0].arrived))
 	s.server.metrics.stagedBytes.Add(float64(size))
 	s.server.metrics.stageSyncs.Inc()
 }

@@ -2471,8 +2471,10 @@ type CopyReply struct {
 	Keys   [][]byte    `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	Values [][]byte    `protobuf:"bytes,3,rep,name=values,proto3" json:"values,omitempty"`
 	// Committed pieces, without their data.
-	Pieces        []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	NextPage      []byte   `protobuf:"bytes,5,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	Pieces   []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	NextPage []byte   `protobuf:"bytes,5,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// How many times as long as it spends on this page the copy should rest, for the sake of the peer's commits.
+	Rest          float32 `protobuf:"fixed32,6,opt,name=rest,proto3" json:"rest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2542,13 @@ func (x *CopyReply) GetNextPage() []byte {
 		return x.NextPage
 	}
 	return nil
+}
+
+func (x *CopyReply) GetRest() float32 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
 }
 
 // AuditRequest reads one page of what a replica holds of a shard: how everything stood at base, and every
@@ -3042,13 +3051,14 @@ const file_branchyard_cluster_store_proto_rawDesc = "" +
 	"\adamaged\x18\x06 \x01(\bR\adamaged\"7\n" +
 	"\vCopyRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04page\x18\x02 \x01(\fR\x04page\"\xbd\x01\n" +
+	"\x04page\x18\x02 \x01(\fR\x04page\"\xd1\x01\n" +
 	"\tCopyReply\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.branchyard.cluster.ShardStateR\x05state\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x03 \x03(\fR\x06values\x121\n" +
 	"\x06pieces\x18\x04 \x03(\v2\x19.branchyard.cluster.PieceR\x06pieces\x12\x1b\n" +
-	"\tnext_page\x18\x05 \x01(\fR\bnextPage\"f\n" +
+	"\tnext_page\x18\x05 \x01(\fR\bnextPage\x12\x12\n" +
+	"\x04rest\x18\x06 \x01(\x02R\x04rest\"f\n" +
 	"\fAuditRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04base\x18\x02 \x01(\x04R\x04base\x12\x18\n" +

@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -822,6 +823,7 @@ func (m *CopyReply) CloneVT() *CopyReply {
 	}
 	r := new(CopyReply)
 	r.State = m.State.CloneVT()
+	r.Rest = m.Rest
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2077,6 +2079,9 @@ func (this *CopyReply) EqualVT(that *CopyReply) bool {
 		}
 	}
 	if string(this.NextPage) != string(that.NextPage) {
+		return false
+	}
+	if this.Rest != that.Rest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4218,6 +4223,12 @@ func (m *CopyReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Rest != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.Rest))))
+		i--
+		dAtA[i] = 0x35
+	}
 	if len(m.NextPage) > 0 {
 		i -= len(m.NextPage)
 		copy(dAtA[i:], m.NextPage)
@@ -5324,6 +5335,9 @@ func (m *CopyReply) SizeVT() (n int) {
 	l = len(m.NextPage)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Rest != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10569,6 +10583,17 @@ func (m *CopyReply) UnmarshalVT(dAtA []byte) error {
 				m.NextPage = []byte{}
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Rest = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16375,6 +16400,17 @@ func (m *CopyReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.NextPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rest", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.Rest = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
