@@ -42,6 +42,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [rewrites-as-deltas](rewrites-as-deltas.md) | Must a small change to a file stage all of it? |
 | [machines-and-zones](machines-and-zones.md) | Which stores hold a shard, so that losing a machine or a zone loses nothing? |
 | [health-is-progress](health-is-progress.md) | When does a node that still answers lose its work? |
+| [losing-a-zone](losing-a-zone.md) | What does the loss of a zone cost, and what keeps repair from crowding out commits? |
 | [many-stores](many-stores.md) | Why does a run cost more with more stores? |
 | [freeing-space](freeing-space.md) | Which space was never given back, or taken twice? |
 | [rebuilding-a-shard](rebuilding-a-shard.md) | How does a replica copy a peer while commits flow? |
