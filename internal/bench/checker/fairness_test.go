@@ -122,3 +122,14 @@ func TestOnlyContendedUnmergeableFilesAreMarked(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFirstAttemptsRepeatedTurnsCountAsItsOwnTime(t *testing.T) {
+	for attempts, want := range map[uint32]time.Duration{1: 1500 * time.Millisecond, 2: time.Second} {
+		record := &Record{Outcome: api.Committed, Attempts: attempts, OwnUs: 1e6, PaidUs: 1.5e6, KeepsWork: true}
+		var run fairness.Run
+		newDescriber(contenders, &History{}).describe(record, 0, &run)
+		if run.Own != want {
+			t.Errorf("after %d attempts its own time is %v, want %v", attempts, run.Own, want)
+		}
+	}
+}

@@ -32,6 +32,9 @@ func (s *shareTrial) add(a *agent, receipt *api.Receipt) {
 		Arrived: a.born - began, Started: a.born - began, Ended: a.now - began, Own: a.own,
 		Conflicted: receipt.GetConflictAborts() > 0, Size: float64(receipt.GetCost()), Work: a.ownLosses,
 	}
+	if receipt.GetAttempts() == 1 { // as in the checker, with the turns that it repeated
+		run.Own = max(a.own, a.paid)
+	}
 	switch {
 	case a.fails:
 		run.Outcome = fairness.Failed

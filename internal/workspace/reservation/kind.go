@@ -12,17 +12,19 @@ type Kind uint8
 const (
 	// Ordinary runs read a little, and think in one piece.
 	Ordinary Kind = iota
-	// Broad runs read far more than most, and are unlikely to land by chance.
+	// Broad runs read far more than most.
 	Broad
-	// Stepwise runs read a little in each of many turns.
+	// Stepwise runs read a little in each of many turns, or much where that is usual.
 	Stepwise
 	// Repairing runs keep their work after a conflict.
 	Repairing
 )
 
 const (
-	// A broad run reads manyReads keys, readsPerWrite for each that it writes, and broadRatio times as many as the usual commit.
-	manyReads, readsPerWrite, broadRatio = 128, 8, 8
+	// A run is unlikely to land by chance if it reads manyReads keys, and readsPerWrite for each that it writes.
+	manyReads, readsPerWrite = 128, 8
+	// It is broad if that is also this many times as much as the usual commit, so few runs can be.
+	broadRatio = 8
 	// usualOver is about how many commits the usual one is the mean of.
 	usualOver = 1024
 )
@@ -30,14 +32,13 @@ const (
 // KindOf returns the kind of a run that asks for its next attempt.
 func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
 	reads, writes := len(retry.Footprint.GetReads()), len(retry.Footprint.GetWrites())
+	readsMuch := reads >= max(manyReads, readsPerWrite*writes)
 	switch {
 	case retry.Repair:
 		return Repairing
-	case p.AllByAge:
-		return Stepwise
-	case reads >= max(manyReads, readsPerWrite*writes, int(broadRatio*usual.mean)):
+	case readsMuch && float64(reads) >= broadRatio*usual.mean && !p.AllByAge:
 		return Broad
-	case retry.Footprint.GetStepwise():
+	case readsMuch || retry.Footprint.GetStepwise() || p.AllByAge:
 		return Stepwise
 	}
 	return Ordinary
