@@ -16,6 +16,7 @@ func (s *simulation) shapePipeline() {
 		SealBytes: world.Pick(w, 0, 0, 1<<10, 1<<30), IndexChanges: world.Pick(w, 0, 0, 8, 512), DecodeBytes: world.Pick(w, 0, 1<<10, 1<<30),
 	}
 	s.shape.importStep = world.Pick(w, 1, 1, 0)
+	s.shape.rememberedKeys = world.Pick(w, 0, 0, 0, 20)
 	s.shape.threadDelay = world.Pick(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
 }
 

@@ -25,6 +25,7 @@ type sequencerNode struct {
 	feed    sequencer.Feed
 	feeding waiters
 	index   *ledger.Index // of the last term that it led in this life
+	base    uint64        // of its log, when the ledger's audit last looked
 	audited uint64        // the index up to which the auditor has seen this life's log
 }
 
@@ -43,7 +44,7 @@ func (n *sequencerNode) boot() (err error) {
 	s := n.sim
 	config := sequencer.Config{
 		Self: n.member(), Bootstrap: n.bootstrap, Life: s.Uint64() | 1,
-		Shards: s.shape.shards, Ledger: ledger.Options{Stores: s.shape.stores, Policy: s.shape.policy(), ImportStep: s.shape.importStep},
+		Shards: s.shape.shards, Ledger: ledger.Options{Stores: s.shape.stores, Policy: s.shape.policy(), ImportStep: s.shape.importStep, RememberedKeys: s.shape.rememberedKeys},
 		FS: s.Bug.sequencerDisk(n.Disk.FS()), Dir: "log", SnapshotBytes: s.shape.snapshotBytes,
 		WAL:      wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, Salt: s.Uint32()},
 		Pipeline: s.shape.pipeline, Host: n, Logger: slog.New(slog.DiscardHandler),
@@ -67,6 +68,7 @@ func (n *sequencerNode) boot() (err error) {
 func (n *sequencerNode) advance() {
 	n.core.Advance(n.Now())
 	n.index = cmp.Or(n.core.KeyIndex(), n.index)
+	n.sim.ledgerAudit.collect(n)
 	if feed := n.core.Feed(); feed != n.feed {
 		n.feed = feed
 		n.sim.audit(n)

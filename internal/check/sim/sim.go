@@ -110,7 +110,7 @@ type shape struct {
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
-	importStep                          int
+	rememberedKeys, importStep          int
 	pipeline                            sequencer.Pipeline
 	threadDelay                         time.Duration // the longest for which a sequencer's other threads usually take
 }
@@ -138,14 +138,15 @@ type simulation struct {
 	client     *world.Machine
 	link       *link // the client's
 
-	workload workload
-	faults   faults
-	auditor  auditor
-	operator operator
-	shares   shareWatch
-	history  checker.History
-	pending  int // runs without a receipt
-	failure  error
+	workload    workload
+	faults      faults
+	auditor     auditor
+	ledgerAudit ledgerAudit
+	operator    operator
+	shares      shareWatch
+	history     checker.History
+	pending     int // runs without a receipt
+	failure     error
 }
 
 // Run simulates one seed. An error is a broken promise, a panic or a stall.
@@ -164,6 +165,9 @@ func Run(options Options) (result Result, err error) {
 		if phase(); s.failure != nil {
 			break
 		}
+	}
+	if s.failure == nil {
+		s.failure = s.ledgerAudit.judge(s.shape.shards, s.auditor.index)
 	}
 	return result, s.failure
 }
