@@ -16,11 +16,13 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes since 9887434 cost? |
 | **Ordering** | |
 | [rejoin-rule](rejoin-rule.md) | How does a voter return, when its disk may be an old copy? |
-| [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? |
+| [sequencer-threads](sequencer-threads.md) | What runs on the one deciding thread? *Partly superseded by leader-pipeline* |
+| [leader-pipeline](leader-pipeline.md) | What can other threads do for the deciding one, and how is a wrong commit kept out? |
+| [stalls-and-storms](stalls-and-storms.md) | What stopped or flooded a leader with a million live runs? |
 | [the-thread-waits-for-memory](the-thread-waits-for-memory.md) | Why was that thread slower in a cluster than in its benchmark, and what made it faster? |
 | [a-full-leader](a-full-leader.md) | What keeps a leader from accepting more than it can finish? |
 | [a-quiet-sequencer](a-quiet-sequencer.md) | Which wake-ups can an idle sequencer do without? |
-| [validator-table](validator-table.md) | How are last-changed versions kept? |
+| [validator-table](validator-table.md) | How are last-changed versions kept? *Its snapshots are superseded by leader-pipeline* |
 | [reservation-policy](reservation-policy.md) | Which runs reserve, and who waits? *Mostly superseded by landing-any-mix* |
 | [landing-any-mix](landing-any-mix.md) | Which reservations land any mix of runs, and not only the benchmark's? |
 | [holding-by-age](holding-by-age.md) | Which reservations land agents that last minutes, and why is that not the rule for all runs? |

@@ -86,18 +86,20 @@ func (a *ledgerAudit) judgeSnapshots(index uint64, state *ledger.State) error {
 	return nil
 }
 
-// A plainValidator checks the log's commits again, and forgets nothing.
+// A plainValidator checks the log's commits again.
 type plainValidator struct {
-	changed map[keys.Key]uint64
-	chunks  map[uint64][]*pb.Chunk // by serial
-	hasher  hashchain.Hasher
-	hash    []byte
+	changed   map[keys.Key]uint64
+	chunks    map[uint64][]*pb.Chunk // by serial
+	hasher    hashchain.Hasher
+	hash      []byte
+	forgotten uint64 // by the ledger, which can validate nothing older
 }
 
 func (v *plainValidator) take(record *pb.Record) error {
 	if chunk := record.GetChunk(); chunk != nil {
 		v.chunks[chunk.Serial] = append(v.chunks[chunk.Serial][:chunk.Number], chunk)
 	}
+	v.forgotten = max(v.forgotten, record.GetMarks().GetForgottenVersion())
 	end := record.GetEnd()
 	commit := end.GetCommit()
 	if commit == nil {
@@ -105,6 +107,9 @@ func (v *plainValidator) take(record *pb.Record) error {
 	}
 	if err := v.current(commit, commit.Fork, commit.Reads...); err != nil {
 		return err
+	}
+	if commit.Fork < v.forgotten && len(commit.Reads) > 0 {
+		return fmt.Errorf("version %d was validated from %d, which is forgotten", commit.Version, commit.Fork)
 	}
 	var chunksHash []byte
 	chunks := v.chunks[end.Serial][:commit.Chunks]

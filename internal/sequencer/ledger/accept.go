@@ -54,10 +54,10 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	} else if c.overdue {
 		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
-	r, kind := c.newRun, l.slabs.acceptedKinds.next()
+	r, kind := c.newRun, l.draft.slabs.acceptedKinds.next()
 	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, l.now.UnixNano(), r.Accepted
 	s.add(r, t)
-	l.record().Kind = kind
+	l.draft.record().Kind = kind
 	if accept.Killed && accept.Ending != nil {
 		return l.finish(r, &pb.Finish{Receipt: accept.Ending})
 	} else if accept.Killed {
@@ -137,7 +137,7 @@ func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
 }
 
 func (l *Leader) started(r *run) *pb.Response {
-	response, start := l.slabs.responses.next(), l.slabs.starts.next()
+	response, start := l.draft.slabs.responses.next(), l.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
 	start.ByAge, response.Start = r.began.GetByAge(), start

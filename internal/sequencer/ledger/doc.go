@@ -5,11 +5,17 @@
 // each record as it makes it, with the same code as a follower. It adds only what a new leader can do
 // without: queues, timers and calls that wait.
 //
+// Its main parts are a validator for the changed keys, a runTable for the live runs, and a Sealer that finishes
+// what the Leader has decided.
+//
 // The package has no goroutine, clock or socket. The caller's duties, in order:
 //
 //  1. Apply every committed batch of earlier terms, then call NewLeader.
-//  2. Pass calls to Handle and the time to Tick. Call Flush after them, and again while Pending.
-//  3. Log each batch at the index that Flush was given. Send a Flush's replies only once its batch and all
-//     before it are committed in this term. If it had no batch, first confirm that the term still stands.
-//  4. On losing the term, call Depose and throw the State away, since it is ahead of the log.
+//  2. Pass calls to Take and the time to Tick. Call Decide after them, and again while Pending.
+//  3. Seal all that is decided, in order. Now and then, call HandOver and have the Index catch up.
+//  4. Log each batch at the index that Decide was given. Send its replies only once it and all before it are
+//     committed in this term. If there was no batch, first confirm that the term still stands.
+//  5. On losing the term, call Depose and throw the State away, since it is ahead of the log.
+//
+// Other threads may make and screen calls, seal, and catch the Index up. Handle, Flush and Apply do it all on one.
 package ledger

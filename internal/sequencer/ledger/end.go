@@ -28,7 +28,7 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 		receipt.Conflicts = slices.Concat(receipt.Conflicts, last)
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
-	l.logged += len(finish.KeptChanges.GetInline())
+	l.draft.logged += len(finish.KeptChanges.GetInline())
 	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head}, effects{})
 	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
@@ -52,17 +52,17 @@ func (l *Leader) end(r *run, end *pb.End, e effects) {
 	// An ordinary receipt is free.
 	const freeReceipt = 4 << 10
 	excess := max(0, end.Receipt.SizeVT()-freeReceipt)
-	if l.logged += excess; !r.Operators {
+	if l.draft.logged += excess; !r.Operators {
 		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
 	}
 	end.MarksReverts = true
 	l.state.applyEnd(end, e)
-	kind := l.slabs.endKinds.next()
+	kind := l.draft.slabs.endKinds.next()
 	kind.End = end
-	l.record().Kind = kind
+	l.draft.record().Kind = kind
 	r.setLosing(false)
 	r.returnRation()
-	l.logged += len(end.Output.GetInline())
+	l.draft.logged += len(end.Output.GetInline())
 	if r.owner != nil || r.wait != nil {
 		l.stopWaiting(r, &pb.Response{Status: pb.Response_ENDED, Receipt: end.Receipt})
 	}

@@ -157,7 +157,7 @@ func (l *Leader) expireLeases() {
 		if node.Lost || l.clock-m.heard <= lease {
 			continue
 		}
-		if lost > 0 && l.work >= flushWork {
+		if lost > 0 && l.draft.work >= flushWork {
 			l.leasesDue = true
 			return
 		}
@@ -178,7 +178,7 @@ func (l *Leader) loseRunsOf(node *pb.Node, what string) bool {
 	for _, r := range runs {
 		l.loseWorker(r, what)
 	}
-	l.work += uint64(callWork*len(runs) + l.state.runs.count/runsPerWork)
+	l.draft.work += uint64(callWork*len(runs) + l.state.runs.count/runsPerWork)
 	if len(runs) > 0 {
 		l.health.monitor.Crashed(node.Name)
 	}

@@ -5,7 +5,8 @@ import (
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-// Decided is what one call of Decide came to. Nothing in it may be logged or sent until it is sealed, but Timeless replies.
+// Decided is what one call of Decide came to. Until it is sealed, only Timeless replies may be taken out and sent.
+// Its leader goes on meanwhile, and so must change no message that it has logged or answered with.
 type Decided struct {
 	// Batch is nil if there is nothing to log.
 	Batch   *pb.Batch
@@ -13,6 +14,7 @@ type Decided struct {
 	// Bytes is about the size of the batch.
 	Bytes int
 
+	index   uint64 // of the batch, or else of the last before it
 	commits []unsealed
 }
 
@@ -34,5 +36,8 @@ func (s *Sealer) Seal(d *Decided) {
 	for _, c := range d.commits {
 		s.hash = s.hasher.Commit(s.hash, c.end, c.chunksHash)
 		c.end.Commit.Hash = s.hash
+	}
+	for _, reply := range d.Replies {
+		reply.Response.Index = d.index
 	}
 }
