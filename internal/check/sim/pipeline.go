@@ -37,7 +37,7 @@ func (n *sequencerNode) Later(work, done func()) {
 	})
 }
 
-// screenAndHandle goes on with an index until it learns of the next, however long ago its term ended.
+// screenAndHandle now and then uses the index of an earlier term, as a thread would that was held up for long.
 func (n *sequencerNode) screenAndHandle(call ledger.Call) {
 	handle := func() { n.core.Handle(n.Now(), call) }
 	if n.index == nil || n.sim.Chance(0.2) {
@@ -45,6 +45,9 @@ func (n *sequencerNode) screenAndHandle(call ledger.Call) {
 		return
 	}
 	at := n.index.Position()
+	if n.sim.Chance(0.2) {
+		at = world.Pick(n.sim.World, n.sim.indexes...).Position()
+	}
 	if n.sim.Bug == PositionBeforeKeys {
 		at.Changed += n.sim.Uint64N(8)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -67,7 +66,9 @@ func (n *sequencerNode) boot() (err error) {
 
 func (n *sequencerNode) advance() {
 	n.core.Advance(n.Now())
-	n.index = cmp.Or(n.core.KeyIndex(), n.index)
+	if index := n.core.KeyIndex(); index != nil && index != n.index {
+		n.index, n.sim.indexes = index, append(n.sim.indexes, index)
+	}
 	n.sim.ledgerAudit.collect(n)
 	if feed := n.core.Feed(); feed != n.feed {
 		n.feed = feed

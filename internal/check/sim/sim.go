@@ -16,6 +16,7 @@ import (
 	"github.com/branchyard/branchyard/internal/bench/checker"
 	"github.com/branchyard/branchyard/internal/check/sim/world"
 	"github.com/branchyard/branchyard/internal/sequencer"
+	"github.com/branchyard/branchyard/internal/sequencer/ledger"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/reservation"
 )
@@ -142,6 +143,7 @@ type simulation struct {
 	faults      faults
 	auditor     auditor
 	ledgerAudit ledgerAudit
+	indexes     []*ledger.Index // of every term
 	operator    operator
 	shares      shareWatch
 	history     checker.History
