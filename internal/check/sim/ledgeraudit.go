@@ -18,13 +18,20 @@ import (
 type ledgerAudit struct {
 	entries   map[uint64][]byte   // empty for one that is not a batch
 	snapshots map[uint64][]uint64 // hashes, by index
+	named     map[uint64]uint64   // the highest version that a reply named while so much was committed
+}
+
+func newLedgerAudit() ledgerAudit {
+	return ledgerAudit{map[uint64][]byte{}, map[uint64][]uint64{}, map[uint64]uint64{}}
+}
+
+func (a *ledgerAudit) noteReply(n *sequencerNode, response *pb.Response) {
+	_, committed := n.core.Group().Leading()
+	a.named[committed] = max(a.named[committed], response.Head)
 }
 
 // collect notes what a sequencer's disk has newly committed, or made its base.
 func (a *ledgerAudit) collect(n *sequencerNode) {
-	if a.entries == nil {
-		a.entries, a.snapshots = map[uint64][]byte{}, map[uint64][]uint64{}
-	}
 	log, next := n.core.Group().Log, consensus.GenesisIndex+1+uint64(len(a.entries))
 	if applied := n.core.Group().Applied(); next <= applied {
 		entries, _ := log.Entries(next, applied, 1<<30) // another sequencer has any that this one cannot read
@@ -62,6 +69,9 @@ func (a *ledgerAudit) judge(shards int, last uint64) error {
 				}
 			}
 			state.Apply(index, batch)
+		}
+		if a.named[index] > state.Head() {
+			return fmt.Errorf("a reply named version %d before it was committed", a.named[index])
 		}
 		if err := a.judgeSnapshots(index, state); err != nil {
 			return err

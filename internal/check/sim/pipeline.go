@@ -15,9 +15,17 @@ func (s *simulation) shapePipeline() {
 	s.shape.pipeline = sequencer.Pipeline{
 		SealBytes: world.Pick(w, 0, 0, 1<<10, 1<<30), IndexChanges: world.Pick(w, 0, 0, 8, 512), DecodeBytes: world.Pick(w, 0, 1<<10, 1<<30),
 	}
-	s.shape.importStep = world.Pick(w, 1, 1, 0)
-	s.shape.rememberedKeys = world.Pick(w, 0, 0, 0, 20)
+	s.shape.ledger = ledger.Options{
+		ImportStep: world.Pick(w, 1, 1, 0), RememberedKeys: world.Pick(w, 0, 0, 0, 20),
+		RecentChanges: world.Pick[uint64](w, 0, 1, 16),
+	}
 	s.shape.threadDelay = world.Pick(w, 100*time.Microsecond, time.Millisecond, 5*time.Millisecond)
+}
+
+func (s shape) ledgerOptions() ledger.Options {
+	options := s.ledger
+	options.Stores, options.Policy = s.stores, s.policy()
+	return options
 }
 
 // onThread runs a step once its thread has been scheduled, which now and then takes long.

@@ -43,7 +43,7 @@ func (n *sequencerNode) boot() (err error) {
 	s := n.sim
 	config := sequencer.Config{
 		Self: n.member(), Bootstrap: n.bootstrap, Life: s.Uint64() | 1,
-		Shards: s.shape.shards, Ledger: ledger.Options{Stores: s.shape.stores, Policy: s.shape.policy(), ImportStep: s.shape.importStep, RememberedKeys: s.shape.rememberedKeys},
+		Shards: s.shape.shards, Ledger: s.shape.ledgerOptions(),
 		FS: s.Bug.sequencerDisk(n.Disk.FS()), Dir: "log", SnapshotBytes: s.shape.snapshotBytes,
 		WAL:      wal.Options{SegmentBytes: 16 << 10, CacheBytes: 8 << 10, KeepBytes: s.shape.keptLogBytes, Salt: s.Uint32()},
 		Pipeline: s.shape.pipeline, Host: n, Logger: slog.New(slog.DiscardHandler),
@@ -130,6 +130,7 @@ func (n *sequencerNode) Beside(work func()) (wait func()) { return work }
 // Reply implements sequencer.Host.
 func (n *sequencerNode) Reply(replies []ledger.Reply) {
 	for _, reply := range replies {
+		n.sim.ledgerAudit.noteReply(n, reply.Response)
 		reply.To(reply.Response)
 	}
 }

@@ -111,7 +111,7 @@ type shape struct {
 	lateReservations                    bool
 	runs                                int
 	faultyFor                           time.Duration
-	rememberedKeys, importStep          int
+	ledger                              ledger.Options
 	pipeline                            sequencer.Pipeline
 	threadDelay                         time.Duration // the longest for which a sequencer's other threads usually take
 }
@@ -154,6 +154,7 @@ type simulation struct {
 // Run simulates one seed. An error is a broken promise, a panic or a stall.
 func Run(options Options) (result Result, err error) {
 	s := &simulation{World: world.New(options.Seed, options.Story), Options: options, Events: map[Event]int{}, auditor: newAuditor()}
+	s.ledgerAudit = newLedgerAudit()
 	s.shares = shareWatch{map[string]uint64{}, map[string]began{}, func() {}}
 	defer func() {
 		if cause := recover(); cause != nil {

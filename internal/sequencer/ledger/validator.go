@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// keptRecent is how many changes a validator keeps after its table has them: 50 ms' worth at 40,000 commits a second.
+	// keptRecent changes are 50 ms' worth at 40,000 commits a second.
 	keptRecent = 1 << 14
 	chainBits  = 14
 )
@@ -26,6 +26,7 @@ type validator struct {
 	table     *versionTable
 	forgotten uint64 // no question may be about an earlier position
 
+	kept       uint64                 // how many changes the ring should keep after the table has them
 	count      uint64                 // of changes
 	ring       []change               // a power of two of them, by number
 	chains     [1 << chainBits]uint32 // the number of the newest change in each, cut to 32 bits
@@ -41,7 +42,7 @@ type change struct {
 	previous uint32 // in its chain
 }
 
-func newValidator() *validator { return &validator{table: &versionTable{}} }
+func newValidator() *validator { return &validator{table: &versionTable{}, kept: keptRecent} }
 
 func chainOf(key uint64) uint64 { return keys.Spread(key) % (1 << chainBits) }
 
@@ -66,7 +67,7 @@ func (v *validator) add(position uint64, changed ...uint64) {
 // makeRoom lets changes up to a number be added. The ring starts small, and is large only while the table lags.
 func (v *validator) makeRoom(end uint64) {
 	through := v.table.through.Load()
-	size := 1 << bits.Len64(max(end-through, min(end, keptRecent-1)))
+	size := 1 << bits.Len64(max(end-through, min(end, v.kept-1)))
 	if size > len(v.ring) || size <= len(v.ring)/4 {
 		ring := make([]change, size) // jobs keep the old one
 		kept := min(uint64(size), uint64(len(v.ring)), v.count-v.dropped)
