@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// mergedAtOnce is how many of a bulk's keys one catchUp moves, so that ordinary changes are not kept waiting.
-const mergedAtOnce = 1 << 14
-
 // A keySet is written by one thread, and may then be read by any.
 type keySet struct{ table versionTable }
 
@@ -35,6 +32,7 @@ func (s *keySet) among(list []uint64) (found []uint64) {
 type bulk struct {
 	version uint64
 	set     *keySet
+	step    int        // how many keys one catchUp takes in, so that ordinary changes are not kept waiting
 	lists   [][]uint64 // what the table has yet to take in; guarded by its writeMutex
 }
 
@@ -54,10 +52,10 @@ func (t *versionTable) attach(b *bulk) {
 	t.attached.Store(new(slices.Concat(t.attachedBulks(), []*bulk{b})))
 }
 
-// merge takes in about so many keys of each attached bulk. It is for jobs.
-func (t *versionTable) merge(enough int) {
+// merge takes in a step of each attached bulk. It is for jobs.
+func (t *versionTable) merge() {
 	for _, b := range t.attachedBulks() {
-		t.takeIn(b, enough)
+		t.takeIn(b, b.step)
 		if len(b.lists) == 0 { // only now, so that a reader who does not see the bulk finds its keys
 			rest := slices.DeleteFunc(slices.Clone(t.attachedBulks()), func(other *bulk) bool { return other == b })
 			t.attached.Store(&rest)

@@ -19,9 +19,9 @@ const defaultImportStep = 1 << 15
 
 // A publication is what a leader has worked out about an import's first chunks.
 type publication struct {
-	reads   *watch
-	changes *keySet
-	chunks  int
+	reads        *watch
+	changes      *keySet
+	chunks, step int
 }
 
 func importKeys(chunks []*pb.ChunkSummary) (count int) {
@@ -42,7 +42,7 @@ func (l *Leader) preparesImport(r *run, c *call) bool {
 		if s.runs.count == 1 || importKeys(r.chunks) <= l.options.ImportStep {
 			return false
 		}
-		r.publication = &publication{reads: s.changed.watch(), changes: &keySet{}}
+		r.publication = &publication{reads: s.changed.watch(), changes: &keySet{}, step: l.options.ImportStep}
 	}
 	work := s.prepareChunks(r, l.options.ImportStep)
 	if work == 0 {
@@ -145,7 +145,7 @@ func (s *State) markChunksChanged(r *run) {
 		changes.lists = append(changes.lists, chunk.Changes)
 	}
 	if r.publication != nil {
-		changes.set = r.publication.changes
+		changes.set, changes.step = r.publication.changes, r.publication.step
 	}
 	s.changed.addBulk(changes)
 }

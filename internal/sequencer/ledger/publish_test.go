@@ -50,7 +50,7 @@ func TestALargeImportIsPublishedInBoundedSteps(t *testing.T) {
 	for published.Response == nil {
 		before := table.countAfter(0)
 		c.flushOnce()
-		if marked := table.countAfter(0) - before; marked > 4*mergedAtOnce {
+		if marked := table.countAfter(0) - before; marked > 3*defaultImportStep {
 			t.Fatalf("one step marked %d keys", marked)
 		}
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -65,7 +64,7 @@ func (t *versionTable) catchUp() {
 	for _, job := range jobs {
 		job()
 	}
-	t.merge(mergedAtOnce)
+	t.merge()
 }
 
 func bucketOf(hash uint64) int { return int(hash >> (64 - bucketBits)) }
@@ -224,7 +223,9 @@ func (f *frozenTable) covers(version uint64) bool {
 func (t *versionTable) freeze(forgotten, position uint64) *frozenTable {
 	f := &frozenTable{table: t, forgotten: forgotten, position: position}
 	t.enqueue(func() {
-		t.merge(math.MaxInt)
+		for len(t.attachedBulks()) > 0 {
+			t.merge()
+		}
 		for i := range f.buckets {
 			f.buckets[i] = t.slots(i)
 		}

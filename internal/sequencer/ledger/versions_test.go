@@ -49,7 +49,7 @@ func (m *validatorModel) commit(count int) {
 	case way == 1:
 		m.addBulk(b)
 	default:
-		b.set = &keySet{}
+		b.set, b.step = &keySet{}, 10_000
 		b.set.add(changed)
 		m.addBulk(b)
 	}
@@ -137,7 +137,7 @@ func TestAFrozenTableIsUnchangedByLaterWrites(t *testing.T) {
 				m.commit(8)
 			}
 			for len(m.table.attachedBulks()) == 0 {
-				m.commit(3 * mergedAtOnce)
+				m.commit(50_000)
 			}
 			m.forgotten = 100
 			frozen, then := m.freeze(m.head), maps.Clone(m.want)
