@@ -48,6 +48,7 @@ func (l *Leader) preparesImport(r *run, c *call) bool {
 	if work == 0 {
 		return false
 	}
+	l.draft.work = max(l.draft.work, flushWork) // one step to a batch
 	if c.due == 0 {
 		c.due = l.clock + holdCalls
 	}

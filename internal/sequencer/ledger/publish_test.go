@@ -30,10 +30,11 @@ func (a *agent) beginPublishing(chunks uint32) *answer {
 	return published.waits()
 }
 
-// submitInOneBatch goes between two steps of an import.
-func (a *agent) submitInOneBatch(mutations ...*pb.Mutation) *answer {
+// submitBetweenSteps lets an import of the same tenant take the step that is ahead of it, and one more at most.
+func (a *agent) submitBetweenSteps(mutations ...*pb.Mutation) *answer {
 	submit := &pb.Submit{Commit: &pb.Commit{Fork: a.fork, Mutations: mutations}}
 	answer := a.enqueue(&pb.Request{Tenant: a.tenant, Attempt: a.attempt, Call: &pb.Request_Submit{Submit: submit}})
+	a.flushOnce()
 	a.flushOnce()
 	return answer
 }
@@ -45,7 +46,7 @@ func TestALargeImportIsPublishedInBoundedSteps(t *testing.T) {
 	c := newCluster(t, Options{})
 	importer, writer, reader := c.stageImport("d", largeImport), c.start("writer"), c.start("reader")
 	published := importer.beginPublishing(largeImport)
-	writer.submitInOneBatch(create("other")).commits()
+	writer.submitBetweenSteps(create("other")).commits()
 	table := c.leader.state.changed.table
 	for published.Response == nil {
 		before := table.countAfter(0)
@@ -65,7 +66,7 @@ func TestACommitBetweenTheStepsOfAnImportDoomsIt(t *testing.T) {
 		c := newCluster(t, Options{})
 		importer, rival := c.stageImport("d", largeImport), c.start("rival")
 		published := importer.beginPublishing(largeImport)
-		version := rival.submitInOneBatch(create(path)).commits().Version
+		version := rival.submitBetweenSteps(create(path)).commits().Version
 		c.flush()
 		stale := published.is(pb.Response_CONFLICT).Stale
 		same(t, stale[0].Key, keys.File(path))
