@@ -54,17 +54,16 @@ func (l *Leader) accept(c *call, accept *pb.Accept) *pb.Response {
 	} else if c.overdue {
 		return refuse(t, api.QuotaShare, time.Second, fmt.Sprintf("tenant %s asks for more than its share of the leading sequencer", t.Name))
 	}
-	r := c.newRun
-	r.Serial, r.Tenant, r.UnixNs = s.runs.nextSerial, t.Name, l.now.UnixNano()
+	r, kind := c.newRun, l.draft.slabs.acceptedKinds.next()
+	r.Serial, r.Tenant, r.UnixNs, kind.Accepted = s.runs.nextSerial, t.Name, l.now.UnixNano(), r.Accepted
 	s.add(r, t)
-	l.draft.records = append(l.draft.records, &c.accepted.record)
+	l.draft.record().Kind = kind
 	if accept.Killed && accept.Ending != nil {
 		return l.finish(r, &pb.Finish{Receipt: accept.Ending})
 	} else if accept.Killed {
 		return l.kill(&pb.Kill{Run: accept.Run})
 	}
-	r.describeStart(&c.accepted.start)
-	return &c.accepted.response
+	return l.started(r)
 }
 
 // checkEnding accepts no ending, or one that finish will.
@@ -138,13 +137,9 @@ func (l *Leader) admit(t *tenant, accept *pb.Accept) *pb.Response {
 }
 
 func (l *Leader) started(r *run) *pb.Response {
-	response := &pb.Response{Start: &pb.Start{}}
-	r.describeStart(response.Start)
-	return response
-}
-
-func (r *run) describeStart(start *pb.Start) {
+	response, start := l.draft.slabs.responses.next(), l.draft.slabs.starts.next()
 	start.Serial, start.Attempt, start.LostToOthers, start.LostWorker = r.Serial, r.attempt(), r.lostToOthers, r.LostWorker
 	start.Reserving, start.Token, start.HoldsWrites = r.began.GetReserving(), r.began.GetToken(), r.began.GetHoldsWrites()
-	start.ByAge = r.began.GetByAge()
+	start.ByAge, response.Start = r.began.GetByAge(), start
+	return response
 }

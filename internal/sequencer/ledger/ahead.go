@@ -112,7 +112,6 @@ func linesOf(c *call) prefetch.List {
 	case *pb.Request_Accept:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Accept)
 		lines = prefetch.Add(prefetch.Add(lines, c.newRun), c.newRun.Accepted)
-		lines = addResponse(prefetch.Add(lines, &c.accepted.start), &c.accepted.response)
 	case *pb.Request_Check:
 		lines = prefetch.Add(prefetch.Add(lines, kind), kind.Check)
 	case *pb.Request_Reserve:
@@ -127,7 +126,6 @@ func linesOf(c *call) prefetch.List {
 		lines = prefetch.Add(prefetch.Add(prefetch.Add(lines, kind), submit), commit)
 		lines = prefetch.Add(prefetch.Add(lines, submit.GetReceipt()), submit.GetOutput())
 		if p := c.commit; p != nil {
-			lines = addResponse(prefetch.Add(lines, &c.ended.end), &c.ended.response)
 			lines = prefetch.AddSlice(prefetch.Add(lines, p), firstFew(p.implied.keys, keysAhead))
 			if p.plain && !p.staged {
 				break
@@ -148,11 +146,6 @@ func linesOf(c *call) prefetch.List {
 		}
 	}
 	return append(prefetch.List(nil), lines...)
-}
-
-// addResponse adds the lines that answering with a response uses.
-func addResponse(lines prefetch.List, response *pb.Response) prefetch.List {
-	return prefetch.Add(prefetch.Add(prefetch.AddStart(lines, response), &response.ConfigEpoch), &response.Stale)
 }
 
 func firstFew[T any](list []T, few int) []T { return list[:min(len(list), few)] }

@@ -28,12 +28,10 @@ type call struct {
 	request *pb.Request
 	reply   func(*pb.Response) // nil once answered
 
-	malformed error           // what would be wrong with its commit at any version
-	commit    *prepared       // of a Submit that is not malformed
-	newRun    *run            // of an Accept
-	accepted  *acceptMessages // likewise
-	ended     *endMessages    // of a Submit that is not malformed
-	asks      question        // about the keys that it has read, or else the id that it would start
+	malformed error     // what would be wrong with its commit at any version
+	commit    *prepared // of a Submit that is not malformed
+	newRun    *run      // of an Accept
+	asks      question  // about the keys that it has read, or else the id that it would start
 
 	// These are for loadAhead.
 	lines    prefetch.List
@@ -56,7 +54,6 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(acceptedOf(kind.Accept)), !kind.Accept.Restart && !kind.Accept.Killed
-		c.accepted = newAcceptMessages(c.newRun.Accepted)
 		c.asks = endedSince(id, kind.Accept.AbsentAtIndex)
 		at.startsRun = at.startsRun && !kind.Accept.Bookkeeping
 	case *pb.Request_Check:
@@ -74,7 +71,6 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 			if kind.Submit.Receipt == nil {
 				kind.Submit.Receipt = &api.Receipt{}
 			}
-			c.ended = newEndMessages(kind.Submit.Receipt, kind.Submit.Output)
 		}
 	case *pb.Request_Heartbeat:
 		for _, demand := range kind.Heartbeat.GetDemands() {

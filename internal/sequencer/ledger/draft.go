@@ -9,6 +9,14 @@ type draft struct {
 	unsealed []unsealed
 	logged   int    // about the size of the records, beyond recordBytes for each
 	work     uint64 // that deciding them took, in the unit of flushWork
+	slabs    slabs
+}
+
+// record adds an empty record, for a caller that has applied it.
+func (d *draft) record() *pb.Record {
+	record := d.slabs.records.next()
+	d.records = append(d.records, record)
+	return record
 }
 
 // finish hands the draft over, and begins the next. The state must have applied all its records.
@@ -21,9 +29,31 @@ func (d *draft) finish(s *State) *Decided {
 		}
 	}
 	decided.index = s.index
-	*d = draft{records: another(d.records), replies: another(d.replies), unsealed: another(d.unsealed)}
+	*d = draft{records: another(d.records), replies: another(d.replies), unsealed: another(d.unsealed), slabs: d.slabs}
 	return decided
 }
 
 // another returns an empty list for the next batch, which is likely to be about as long.
 func another[T any](list []T) []T { return make([]T, 0, len(list)*5/4) }
+
+// A slab allocates many values at once. One that is kept keeps them all, so it is for those that end with their batch.
+type slab[T any] struct{ rest []T }
+
+func (s *slab[T]) next() *T {
+	if len(s.rest) == 0 {
+		s.rest = make([]T, 64)
+	}
+	next := &s.rest[0]
+	s.rest = s.rest[1:]
+	return next
+}
+
+// slabs has the messages that nearly every run needs.
+type slabs struct {
+	responses     slab[pb.Response]
+	starts        slab[pb.Start]
+	records       slab[pb.Record]
+	acceptedKinds slab[pb.Record_Accepted]
+	endKinds      slab[pb.Record_End]
+	ends          slab[pb.End]
+}

@@ -29,19 +29,15 @@ func (l *Leader) finish(r *run, finish *pb.Finish) *pb.Response {
 	}
 	receipt.Fork, receipt.Version, receipt.ChangesKept = cmp.Or(receipt.Fork, r.fork), 0, finish.KeptChanges != nil
 	l.draft.logged += len(finish.KeptChanges.GetInline())
-	m := newEndMessages(receipt, finish.Output)
-	m.end.KeptChanges, m.end.OutputLost = finish.KeptChanges, finish.OutputLost
-	l.end(r, m, l.state.head, effects{})
-	return &m.response
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, Output: finish.Output, KeptChanges: finish.KeptChanges, OutputLost: finish.OutputLost, Head: l.state.head}, effects{})
+	return &pb.Response{Status: pb.Response_ENDED, Receipt: receipt}
 }
 
 // killRun gives a run its receipt without its worker, whose later calls are answered ENDED.
 func (l *Leader) killRun(r *run, reason, detail string) *api.Receipt {
 	receipt := &api.Receipt{Outcome: api.Killed, Reason: reason, Detail: detail, Fork: r.fork}
 	l.fillReceipt(r, receipt)
-	m := newEndMessages(receipt, nil)
-	m.end.OutputLost = true
-	l.end(r, m, l.state.head, effects{})
+	l.end(r, &pb.End{Serial: r.Serial, Receipt: receipt, OutputLost: true, Head: l.state.head}, effects{})
 	return receipt
 }
 
@@ -52,18 +48,18 @@ func (l *Leader) fillReceipt(r *run, receipt *api.Receipt) {
 	receipt.AcceptedUnixNs, receipt.EndedUnixNs = r.UnixNs, max(r.UnixNs, l.now.UnixNano())
 }
 
-// end logs the end of a run. Head is the version of its commit, if it has one.
-func (l *Leader) end(r *run, m *endMessages, head uint64, e effects) {
-	end := &m.end
-	end.Serial, end.Head = r.Serial, head
+func (l *Leader) end(r *run, end *pb.End, e effects) {
 	// An ordinary receipt is free.
 	const freeReceipt = 4 << 10
 	excess := max(0, end.Receipt.SizeVT()-freeReceipt)
 	if l.draft.logged += excess; !r.Operators {
 		end.ChargedBytes = end.Output.GetSize() + end.KeptChanges.GetSize() + uint64(excess+searchBytes(end.Commit))
 	}
+	end.MarksReverts = true
 	l.state.applyEnd(end, e)
-	l.draft.records = append(l.draft.records, &m.record)
+	kind := l.draft.slabs.endKinds.next()
+	kind.End = end
+	l.draft.record().Kind = kind
 	r.setLosing(false)
 	r.returnRation()
 	l.draft.logged += len(end.Output.GetInline())

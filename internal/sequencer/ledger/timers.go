@@ -39,7 +39,7 @@ func (l *Leader) runTimers() {
 	l.balanceShares()
 	l.expireLeases()
 	if elapsed := l.clock - l.swept; elapsed >= sweepPeriod {
-		l.swept, l.use = l.clock, nil
+		l.swept, l.use, l.draft.slabs = l.clock, nil, slabs{}
 		l.logMarks(l.sweepRuns(elapsed))
 		l.offers.forgetOld(l.clock)
 		l.noteMoves()
