@@ -15,7 +15,7 @@ import (
 	"github.com/branchyard/branchyard/internal/cluster/identity"
 )
 
-// initShards leaves room for dozens of stores, since the number cannot change. journal/leader-pipeline.md has its cost.
+// initShards leaves room for dozens of stores, since the number cannot change. journal/stalls-and-storms.md has its cost.
 const initShards = 240
 
 // defaultPorts are where each role listens for other nodes. HTTP is on the port after.
