@@ -3,7 +3,5 @@
 - **Found by.** A model that reviewed the code found it by reading 9887434.
 - **How it showed.** Marking an import's keys takes the deciding thread about a second for each 2M files.
 - **Cause.** Every key must be marked changed at the one version, before the next commit is judged.
-- **Fix.** None yet: it is a [known issue](../../README.md#known-issues).
-- **Test.** `TestKnownAnImportIsPublishedInOneStep`, which is expected to fail. It counts the keys that the last step marks.
-
-No fix was tried. Spreading the marks would have validation consult unpublished chunks, which changes the commit path and the snapshot.
+- **Fix.** The keys are now [prepared in steps](../stalls-and-storms.md#imports). The directories are still made in one, which is a [known issue](../../README.md#known-issues).
+- **Test.** `TestALargeImportIsPublishedInBoundedSteps`, and `TestKnownAnImportsDirectoriesAreMadeInOneStep`, which is expected to fail.
