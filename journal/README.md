@@ -37,6 +37,7 @@ The figures are those of the time. [docs/](../docs) describes the system as it i
 | [leaving-a-gateway](leaving-a-gateway.md) | How soon can a client leave a gateway that is paused or cut off? |
 | [a-durable-queue](a-durable-queue.md) | Where do a million runs wait, and who starts them? |
 | [upgrade-order](upgrade-order.md) | In which order can the roles be upgraded while commits flow? |
+| [joining-and-rotating](joining-and-rotating.md) | Who signs the certificate of a worker that joins with a token, and how are credentials revoked? |
 | **Storage** | |
 | [bodies-in-segments](bodies-in-segments.md) | Where do file bodies go? |
 | [store-reads](store-reads.md) | How are lookups kept off the disk? |
