@@ -47,7 +47,8 @@ func ExportRun(ctx context.Context, cluster *client.Client, dir string, options 
 	verifier.exact = true
 	base, err := verifier.exportUpTo(receipt.Fork)
 	if err != nil {
-		return nil, fmt.Errorf("cannot start from branch %s: %w", DefaultBranch, err)
+		return nil, fmt.Errorf("cannot start from branch %s: %w; to start afresh, rename that branch and use --squash",
+			DefaultBranch, err)
 	}
 	stream, err := startStream(w, objects, base.id, report)
 	if err != nil {

@@ -56,7 +56,9 @@ func (r scratch) refuseLargeText(dir string, before, after tree, a arguments) er
 	showsNoLines := func(option string) bool {
 		return slices.Contains([]string{"--name-only", "--name-status", "--raw", "--quiet"}, option)
 	}
-	searchesLines := func(option string) bool { return strings.HasPrefix(option, "-G") || strings.HasPrefix(option, "-S") }
+	searchesLines := func(option string) bool {
+		return strings.HasPrefix(option, "-G") || strings.HasPrefix(option, "-S")
+	}
 	if slices.ContainsFunc(a.options, showsNoLines) && !slices.ContainsFunc(a.options, searchesLines) {
 		return nil
 	}
