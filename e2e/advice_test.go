@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // adviceAfterRace has runs race on a file until one has lost. It returns the dashboard's words, and its lines for the policy.
@@ -68,4 +70,14 @@ func TestFollowingAdviceKeepsAFileRightAndChecked(t *testing.T) {
 	if got := c.run("echo '- forbidden' >> NEXT.md"); got.Reason != "check_failed" {
 		t.Errorf("under the advised policy, a change that fails the file's check ended %v", got)
 	}
+}
+
+func TestKnownAdviceCannotSeeThatARunGoesByAFilesSize(t *testing.T) {
+	c := up(t)
+	const script = `echo "job$0=$(wc -c < offsets)" >> offsets`
+	words, policy := adviceAfterRace(c, c.dashboard(), "offsets", "none\n", script)
+	if policy != "" {
+		contains(t, words, "the file's size")
+	}
+	known.Issue(t, policy == "", "it advises:", words)
 }

@@ -12,3 +12,6 @@
 | The digest alone | `date >> log` differs each time, and is the plainest case for `append`. So an append by an attempt that never read the content counts as independent |
 
 An attempt that was stopped before it wrote shows nothing. `lines` and `keys` are still offered then, since they conflict where two runs meet. `append` and `changelog` are only named, with their condition. Edits to different lines that depend on each other can so get `lines`.
+
+**What following the advice then showed.** A file named as a changelog was excused from the comparison of the two edits, and four entries got one number. Only manifests and lockfiles are excused now.
+Two dependences cannot be seen in a race, so the advice for `append` and `changelog` names them. The kernel asks for a file's size on every open, so `echo $(wc -c < f) >> f` looks like `date >> f`. And a limit on the number of lines shows only once it is reached.

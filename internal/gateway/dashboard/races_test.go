@@ -147,3 +147,13 @@ func TestAdviceKeepsWhatThePolicySaysOfTheFile(t *testing.T) {
 		t.Errorf("the advice is %+v: %v", got, err)
 	}
 }
+
+func TestAChangelogsNameDoesNotMakeDependentEditsSafe(t *testing.T) {
+	addNumbered := func(job string) agent {
+		return func(text string) string { return fmt.Sprintf("%s- %d. %s\n", text, strings.Count(text, "\n"), job) }
+	}
+	races := []race{raceOf("# Changes\n", addNumbered("one"), addNumbered("two"))}
+	if got := adviceFor("CHANGELOG.md", races, policy.Match{}, false); got.Policy != "" {
+		t.Errorf("two entries would get one number under the advice %+v", got)
+	}
+}

@@ -23,8 +23,8 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 		}
 	}
 	suggested := policy.Suggest(file)
-	// The rule for a known format has been judged on that format's own tools.
-	usual := best.Kind == suggested.Kind && best.Format == suggested.Format
+	// The rule for a manifest or lockfile has been judged on that format's own tools. No tool judges a changelog.
+	usual := best.Kind == merge.Keys && best.Format == suggested.Format
 	suggested.Checked = true
 	enough := func(some []race) bool { return 2*len(some) >= len(races) }
 	switch {
@@ -57,6 +57,9 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 	}
 	if has.Rule.Kind != merge.None && has.Rule.Kind != best.Kind {
 		text += fmt.Sprintf(". It takes the place of this file's rule %q", has.Rule.Kind)
+	}
+	if mergesAtOnePlace(best) && has.Rule.Kind != best.Kind {
+		text += ". It lands every addition, so do not use it if runs go by the file's size, or stop adding at some limit"
 	}
 	return advice{text + ".", declare(file, best, has.Check, has.Tolerate || readers)}
 }
