@@ -289,3 +289,37 @@ func TestACampaignRunsOnTheLastReleasesNodes(t *testing.T) {
 	old.ok("node", "stop", "gateway-1")
 	old.ok("verify")
 }
+
+func TestASingleRunGoesAheadOfItsTenantsCampaign(t *testing.T) {
+	c := up(t, "--workers", "1", "--slots", "1")
+	t.Cleanup(func() { c.try("kill", "--tenant", api.DefaultTenant) })
+	var sleepers []string
+	for i := range 100 {
+		sleepers = append(sleepers, shellLine(fmt.Sprint("s", i), "sleep 600"))
+	}
+	runs := func() *api.RunList { return decode[*api.RunList](t, c.ok("runs", "--live", "--json", "-n", "1000")) }
+	awaitAtWorker := func(prefix string) {
+		eventually(t, prefix+" waits at the worker", func() bool {
+			return slices.ContainsFunc(runs().Queued, func(run *api.LiveRun) bool {
+				return strings.HasPrefix(run.Id, prefix) && run.Worker != ""
+			})
+		})
+	}
+	c.ok("campaign", "start", "long", campaignFile(t, sleepers...))
+	c.awaitLive(1)
+	awaitAtWorker("s")
+	c.ok("run", "--queue", "--id", "one", "--", "true")
+	awaitAtWorker("one")
+	c.ok("kill", runs().Live[0].Id)
+	ended(t, c.receipt("one"), api.Committed, "")
+
+	// A pause takes back the runs that wait at the worker.
+	c.awaitLive(1)
+	c.ok("campaign", "pause", "long")
+	c.ok("kill", runs().Live[0].Id)
+	c.sh("true")
+	c.sh("true")
+	if live := runs().Live; len(live) > 0 {
+		t.Fatalf("%v started while its campaign was paused", live)
+	}
+}
