@@ -19,9 +19,9 @@ repair competed with every role. Each row is one trial on a fresh seed, and the 
 | first | kill | 2,000 | 24 | 0.24 s | 12 s | 51 s | 42 to 77% for the last 20 s | 8.1 s |
 | first | pause | 2,000 | 24 | 0.47 s | 6 s | 54 s | 37 to 76% for the last 20 s | 8.3 s |
 | first | kill | 1,500 | 24 | 0.38 s | 5 s | 50 s | about 80% for 20 s | 3.5 s |
-| one pass over staged rows | kill | 1,500 | 24 | 0.44 s | 4 s | 44 s | about 83% for 15 s | 2.3 s |
+| one pass over staged rows | kill | 1,500 | 24 | 0.44 s | 6 s | 44 s | about 83% for 15 s | 2.3 s |
 | the same | kill | 1,300 | 24 | 0.43 s | 5 s | 40 s | about 95% | 0.67 s |
-| and the throttle | kill | 1,500 | 24 | 0.26 s | 3 s | 46 s | no second under 90% | 0.18 s |
+| and the throttle | kill | 1,500 | 24 | 0.26 s | 5 s | 46 s | no second under 90% | 0.18 s |
 | the same | kill | 1,300 | 24 | 0.44 s | 5 s | 47 s | one second at 84% | 0.19 s |
 | the same | pause | 1,300 | 240 | 0.49 s | 5 s | 72 s | no second under 93% | 0.11 s |
 
