@@ -88,16 +88,15 @@ func acceptedOf(accept *pb.Accept) *pb.Accepted {
 
 // checkLease returns the answer to a node that has no lease, which is as final as a refusal, or else nil.
 func (l *Leader) checkLease(c *call) *pb.Response {
-	accept := c.request.GetAccept()
-	if l.state.leases[leaseOf(c.newRun.nodeHash, accept.Incarnation)] {
+	if l.state.leases[c.lease] {
 		return nil
 	}
-	l.refusals.add(accept, nil, l.state.index)
+	l.refusals.add(c.request.GetAccept(), nil, l.state.index)
 	return &pb.Response{Status: pb.Response_FENCED}
 }
 
 // leaseOf stands for one incarnation of a node. Looking up a name would miss the processor's cache three times.
-func leaseOf(nodeHash, incarnation uint64) uint64 { return nodeHash ^ incarnation }
+func leaseOf(node string, incarnation uint64) uint64 { return hashID(node) ^ incarnation }
 
 // endedSince asks whether an id has ended after an index at which it had no receipt.
 func endedSince(id string, absentAt uint64) question {

@@ -31,6 +31,7 @@ type call struct {
 	malformed error     // what would be wrong with its commit at any version
 	commit    *prepared // of a Submit that is not malformed
 	newRun    *run      // of an Accept
+	lease     uint64    // likewise
 	asks      question  // about the keys that it has read, or else the id that it would start
 
 	// These are for loadAhead.
@@ -54,7 +55,7 @@ func NewCall(request *pb.Request, reply func(*pb.Response)) Call {
 	switch kind := request.Call.(type) {
 	case *pb.Request_Accept:
 		id, c.newRun, at.startsRun = kind.Accept.Run, newRun(acceptedOf(kind.Accept)), !kind.Accept.Restart && !kind.Accept.Killed
-		c.asks = endedSince(id, kind.Accept.AbsentAtIndex)
+		c.asks, c.lease = endedSince(id, kind.Accept.AbsentAtIndex), leaseOf(kind.Accept.Node, kind.Accept.Incarnation)
 		at.startsRun = at.startsRun && !kind.Accept.Bookkeeping
 	case *pb.Request_Check:
 		c.asks = question{keys: kind.Check.GetKeys(), since: kind.Check.GetSince()}

@@ -44,7 +44,7 @@ func (s *State) setConfig(config *pb.Config) {
 	s.nodes = make(map[string]*pb.Node, len(config.Nodes))
 	s.leases = make(map[uint64]bool, len(config.Nodes))
 	for _, node := range config.Nodes {
-		s.nodes[node.Name], s.leases[leaseOf(hashID(node.Name), node.Incarnation)] = node, !node.Lost
+		s.nodes[node.Name], s.leases[leaseOf(node.Name, node.Incarnation)] = node, !node.Lost
 	}
 	for _, settings := range config.Tenants {
 		if s.tenants[settings.Name] == nil {

@@ -43,10 +43,10 @@ type run struct {
 
 	endedKey  uint64 // its id in State.ended
 	idHash    uint64
-	nodeHash  uint64
 	nextByID  *run
 	began     *pb.Began // nil for a first, optimistic attempt
 	aborts    uint32
+	nodeHash  uint32
 	conflicts []*api.Conflict
 	heldNames []string
 	breached  *pb.Breached
@@ -58,10 +58,9 @@ type run struct {
 	advance   advance           // that its attempt was rationed
 	tolerated bool              // its tenant has counted it as held up by a flood
 	finished  bool              // an attempt has run to its end
-	// submitted is the last attempt whose commit could have been held.
-	submitted uint32
 	// Its last abort was another tenant's doing, and it counts in its tenant's losing.
 	lostToOthers, losing bool
+	submitted            uint32 // the last attempt whose commit could have been held
 	watchers             []*call
 	imported             map[keys.Key]bool
 	publication          *publication
@@ -99,7 +98,7 @@ func (s *State) applyAccepted(accepted *pb.Accepted) *run {
 // newRun needs only the run's id and node to be known. Any thread may call it.
 func newRun(accepted *pb.Accepted) *run {
 	return &run{
-		Accepted: accepted, endedKey: xxhash.Sum64String(accepted.Run), idHash: hashID(accepted.Run), nodeHash: hashID(accepted.Node),
+		Accepted: accepted, endedKey: xxhash.Sum64String(accepted.Run), idHash: hashID(accepted.Run), nodeHash: uint32(hashID(accepted.Node)),
 	}
 }
 

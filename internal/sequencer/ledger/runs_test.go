@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -248,4 +249,11 @@ func TestManyLostWorkersAreSpreadOverBatches(t *testing.T) {
 	c.flush()
 	same(t, len(c.ends), workers*runsEach)
 	survivor.submit(nil, create("file")).commits()
+}
+
+// Go aligns an object to a line of the cache only if its size is a multiple of that. Otherwise each sweep takes half as long again.
+func TestARunIsWholeLinesOfTheCache(t *testing.T) {
+	if size := reflect.TypeFor[run]().Size(); size%64 != 0 {
+		t.Errorf("a run has %d bytes: pack its fields, or pad it to a multiple of 64", size)
+	}
 }

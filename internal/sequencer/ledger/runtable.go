@@ -32,7 +32,7 @@ type idPart struct {
 
 type runPage struct {
 	runs  [pageRuns]*run
-	nodes [pageRuns]uint32 // part of each run's nodeHash, so that finding a node's runs touches few others
+	nodes [pageRuns]uint32 // each run's nodeHash, so that finding a node's runs touches few others
 }
 
 var idSeed = maphash.MakeSeed()
@@ -89,7 +89,7 @@ func (t *runTable) add(r *run) {
 		t.pages[number] = &runPage{}
 	}
 	page := t.pages[number]
-	page.runs[r.Serial%pageRuns], page.nodes[r.Serial%pageRuns] = r, uint32(r.nodeHash)
+	page.runs[r.Serial%pageRuns], page.nodes[r.Serial%pageRuns] = r, r.nodeHash
 	t.part(r.idHash).add(r)
 	t.counts[number], t.count, t.nextSerial = t.counts[number]+1, t.count+1, r.Serial+1
 }
