@@ -35,7 +35,7 @@ func newTrial(s settings, seed int64) *trial {
 func (t *trial) play() (err error) {
 	if t.ours, err = t.settings.play(); err == nil {
 		plain := t.settings
-		plain.plain = true
+		plain.plain, plain.refresh = true, false
 		t.plain, err = plain.play()
 	}
 	return err

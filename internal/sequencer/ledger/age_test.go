@@ -155,3 +155,22 @@ func TestALullPutsOffOnlyTheWaitersThatItConcerns(t *testing.T) {
 	same(t, searcher.searched(again.Head, 100).commits().Version, head+1)
 	inside.commits()
 }
+
+func TestFifthAttemptsDoNotOverlapForEver(t *testing.T) {
+	c := newCluster(t, Options{})
+	fifth := func(id string) (*agent, *answer) {
+		a := c.start(id)
+		for range 3 {
+			a.began(a.loseInSteps(files("x"), nil))
+		}
+		return a, a.loseInSteps(files("x"), nil)
+	}
+	first, started := fifth("first")
+	first.began(started).reserve(files("x"), nil).ok()
+	parked := c.start("writer").submit(nil, put("x")).waits()
+	_, second := fifth("second")
+	second.waits()
+	first.submit(files("x")).commits()
+	parked.commits()
+	second.ok()
+}

@@ -19,7 +19,8 @@ import (
 //   - It holds each read when it comes to it.
 //   - A commit waits for the holders that are older than it, and overrides the rest.
 //   - A run that is far briefer than a holder overrides that too.
-//   - The last attempt before the token gives way only to an older one that is also on its last.
+//   - The last attempt before the token gives way only to an older one that is also on its last. So that those
+//     cannot overlap for ever, it does not start while a commit is parked at what it read.
 //
 // journal/holding-by-age.md has what each rule gains.
 
@@ -52,7 +53,7 @@ func (t *Table) Override(o *Owner) {
 
 // RepairHasLapsed reports whether a holder that keeps its work has had its time. It may be idle, and has little to lose.
 func (t *Table) RepairHasLapsed(o *Owner) bool {
-	return (o.Yields || o.ByAge) && !o.lastBeforeToken() && t.now-o.since >= repairHold
+	return !o.lastBeforeToken() && t.now-o.since >= repairHold
 }
 
 func (o *Owner) lastBeforeToken() bool { return o.Aborts >= limits.Attempts-2 }
@@ -85,6 +86,11 @@ func (t *Table) comingWrite(o *Owner, request Request) obstacle {
 		read, counts = request.Shared, func(other *Owner) bool { return other.mayStillLand() && other.olderThan(o) }
 	}
 	return t.find(read, func(key keys.Key, l *lock) obstacle {
+		if request.ByAge && o.lastBeforeToken() {
+			if parked := o.last(l.intents, key, aComingWrite, (*Owner).parked); parked.blocker != nil {
+				return parked
+			}
+		}
 		if l.relay >= longRelay { // nearly every run would wait
 			return obstacle{}
 		}

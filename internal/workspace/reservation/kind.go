@@ -18,6 +18,8 @@ const (
 	Stepwise
 	// Repairing runs keep their work after a conflict.
 	Repairing
+	// RepairingBroad runs do too, and are broad. They join a batch once they reserve.
+	RepairingBroad
 )
 
 const (
@@ -33,10 +35,13 @@ const (
 func (p Policy) KindOf(retry *pb.Retry, usual UsualReads) Kind {
 	reads, writes := len(retry.Footprint.GetReads()), len(retry.Footprint.GetWrites())
 	readsMuch := reads >= max(manyReads, readsPerWrite*writes)
+	broad := readsMuch && float64(reads) >= broadRatio*usual.mean && !p.AllByAge
 	switch {
+	case retry.Repair && broad:
+		return RepairingBroad
 	case retry.Repair:
 		return Repairing
-	case readsMuch && float64(reads) >= broadRatio*usual.mean && !p.AllByAge:
+	case broad:
 		return Broad
 	case readsMuch || retry.Footprint.GetStepwise() || p.AllByAge:
 		return Stepwise

@@ -90,7 +90,7 @@ const (
 	aReader obstacleKind = iota
 	aWriter
 	aPlaceInLine
-	// aComingWrite is an intent of a run that holds by age.
+	// aComingWrite is an intent of a run that holds by age, or of a parked commit.
 	aComingWrite
 )
 
