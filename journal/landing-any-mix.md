@@ -1,6 +1,6 @@
 # Landing any mix
 
-This replaces the policy of [reservation-policy.md](reservation-policy.md) and [wide-runs.md](wide-runs.md). [hung-runs-and-floods](hung-runs-and-floods.md) amends it.
+This replaces the policy of [reservation-policy.md](reservation-policy.md) and [wide-runs.md](wide-runs.md). [hung-runs-and-floods](hung-runs-and-floods.md) and [holding-by-age](holding-by-age.md) amend it.
 
 ## The problem
 
