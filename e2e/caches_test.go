@@ -1,6 +1,9 @@
 package e2e
 
 import (
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
@@ -18,7 +21,7 @@ func TestNoCacheChangesAChecksVerdict(t *testing.T) {
 	slow := c.open()
 	slow.exec("echo broken >b.src")
 	c.sh("touch /cache/poison extra")
-	contains(t, c.sh("echo >notes"), "out") // the check is warm
+	eventually(t, "the check is warm", func() bool { return strings.Contains(c.sh("echo >>notes"), "out") })
 
 	ended(t, slow.commit(1), api.Aborted, api.ReasonCheckFailed)
 	for _, script := range []string{"echo broken >header", "rm a.src", "echo 'touch /cache/poison; false' >extra"} {
@@ -33,9 +36,23 @@ func TestACheckRepeatsNoGoTestsVerdict(t *testing.T) {
 	// A compiler is too slow to run from an empty cache here, so this shows only that the results are expired.
 	c.ok("tenant", "set", "default", "--required-check", "mkdir -p $GOCACHE; cat $GOCACHE/testexpire.txt; true")
 	c.sh("echo 1 >f")
-	if got := c.sh("echo 2 >f"); len(got) != len("1800000000000000000\n") {
-		t.Errorf("the second check found %q", got)
-	}
+	eventually(t, "a check finds the results expired", func() bool {
+		return regexp.MustCompile(`^\d{19}\n$`).MatchString(c.sh("echo 2 >>f"))
+	})
+}
+
+// Python's bytecode knows a source by its size and whole second, as this check does.
+func TestACheckSharesNoSecondWithItsCacheAndHasNoFileInTheFuture(t *testing.T) {
+	c := up(t, "--workers", "1")
+	c.ok("tenant", "set", "default", "--required-check", `
+		test "$(stat -c %Y f)" -le "$(date -d '+0.01 seconds' +%s)" || { echo f is in the future; exit 1; }
+		test ! -e /cache/$(stat -c %Y f) || { echo the cache has this second; exit 1; }
+		ls /cache | wc -l; touch /cache/$(stat -c %Y f)`)
+	rewrites := 0
+	eventually(t, "checks are warm", func() bool {
+		rewrites++
+		return c.sh(fmt.Sprintf("echo %05d >f", rewrites)) != "0\n" && rewrites > 5
+	})
 }
 
 func TestTheCacheHasItsTenantsSize(t *testing.T) {

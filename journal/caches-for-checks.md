@@ -37,7 +37,8 @@ a load of about 50 and the runs had four cores, so only large differences count.
 In the first row a check now makes a sandbox of its own, and also [starts as CI would](a-check-starts-as-ci.md); the two were not timed apart. The last row is the price of the verdict: such a build stays warm only with a
 cache that goes by content. In 0.3 that check let both the broken header and the removal land.
 
-Still open: a tool that goes by content and misses an input, such as cgo with a header outside its package, and landed code that poisons the cache on purpose.
+Two more ways to fool a check were closed later: [headers that Go does not know of](bugs/check-misses-a-cgo-header.md), and [whole seconds](bugs/checks-share-a-second.md).
+Still open: any other tool that goes by content and misses an input, and landed code that poisons the cache on purpose.
 
 ## Trimming
 

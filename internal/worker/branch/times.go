@@ -27,7 +27,7 @@ func (b *Branch) stamp(f *file) {
 // settleTime moves the last write past the file that it replaces. That depends on its size, so it is put off until
 // the time is shown or another file is written.
 func (b *Branch) settleTime(f *file) {
-	if f != b.times.lastWritten || f.entry == nil || f.mtimeNs != 0 {
+	if f != b.times.lastWritten || f.entry == nil || f.mtimeNs != 0 || b.times.IsCheckout() {
 		return
 	}
 	if ns := filetime.Replacing(f.writtenNs, f.entry.base, uint64(f.size())); ns != f.writtenNs {

@@ -18,7 +18,7 @@ var defaultEnvironment = []string{
 	agent.SocketVariable + "=" + confine.SocketPath,
 	"XDG_CACHE_HOME=" + confine.Cache,
 	"GOCACHE=" + confine.Cache + "/" + buildcache.GoBuild,
-	"GOMODCACHE=" + confine.Cache + "/go-mod",
+	"GOMODCACHE=" + confine.Cache + "/" + buildcache.GoModules,
 	"PYTHONPATH=" + confine.PythonDir,
 	// Otherwise importing a module would write bytecode into the workspace.
 	// A cache in /tmp would hide the standard library's, which every run would then compile again.

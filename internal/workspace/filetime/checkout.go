@@ -21,6 +21,9 @@ func Checkout(now, cachedNs int64, version uint64) View {
 	return View{latest: end, firstWrite: end, checkout: &checkout{version, end - checkoutSpan/2}}
 }
 
+// IsCheckout reports whether Checkout made the view. Its writes need not follow the stored times, which it never shows.
+func (v *View) IsCheckout() bool { return v.checkout != nil }
+
 // timeOf gives each version nearby a nanosecond of its own. Further away, several share one.
 func (c *checkout) timeOf(version uint64) int64 {
 	const near, perDoubling = float64(checkoutSpan / 4), 5000 // an int64 can double 45 times more

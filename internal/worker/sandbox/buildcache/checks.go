@@ -43,6 +43,9 @@ type Layer struct {
 	lineage *lineage
 	base    *generation
 	folder  *folder
+	// reusable is the start of the second after the times that the check's files have. Tools that compare whole seconds,
+	// such as Python, would take a changed file for the old one if a later check had the layer before then.
+	reusable time.Time
 }
 
 // NewLayer returns a cache for a check. Checks with the same key build on each other's. The caller must Close it.
@@ -84,6 +87,8 @@ func (l *Layer) Use(user *User) {
 	l.caches.mu.Lock()
 	defer l.caches.mu.Unlock()
 	l.folder.users[user] = true
+	const checkoutLead = 10 * time.Millisecond // more than a checkout's times can be ahead of the clock
+	l.reusable = time.Now().Add(checkoutLead).Truncate(time.Second).Add(time.Second)
 }
 
 // Close ends the use of a layer. Later checks may get what it holds only if the check's run has landed.
@@ -97,11 +102,15 @@ func (l *Layer) Close(landed bool) {
 	} else {
 		l.discard()
 	}
+	wait := min(time.Until(l.reusable), 2*time.Second) // the clock may have been set back
 	c.mu.Unlock()
-	if add && l.base == nil {
-		l.add() // the next check would otherwise start empty too
+	if add && l.base == nil && wait <= 0 {
+		l.add() // the next check would otherwise repeat a slow build
 	} else if add {
-		c.publishing.Go(l.add)
+		c.publishing.Go(func() {
+			time.Sleep(wait)
+			l.add()
+		})
 	}
 }
 
@@ -157,7 +166,7 @@ func (l *Layer) flatten(limit int64, now time.Time) (*generation, error) {
 		return nil, err
 	}
 	defer upper.Close()
-	from := source{upper: upper, latest: now}
+	from := source{upper: upper, latest: now, omits: mayHideIncludes}
 	if l.base != nil {
 		if from.lower, err = os.OpenRoot(l.Lower); err != nil {
 			return nil, err

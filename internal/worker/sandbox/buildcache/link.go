@@ -23,7 +23,9 @@ type source struct {
 	selection *part
 	// latest, if it is set, is the latest time that a file of upper may have.
 	latest time.Time
-	depth  int
+	// omits, if it is set, names the regular files of upper to leave out.
+	omits func(dir *os.Root, name string) bool
+	depth int
 	// retries is how often a part that is being changed may still be linked again.
 	retries *int
 }
@@ -84,6 +86,7 @@ func (s source) linkLayer(layer, to *os.Root, target *os.File) error {
 			err = s.linkWhole(layer, to, info)
 		case info.IsDir():
 			err = s.linkFolder(layer, to, info, selection)
+		case layer == s.upper && s.omits != nil && info.Mode().IsRegular() && s.omits(layer, name):
 		case info.Mode()&fs.ModeCharDevice == 0: // which is how an overlay notes a removal
 			err = unix.Linkat(int(dir.Fd()), name, int(target.Fd()), name, 0)
 			if err == nil && layer == s.upper && info.Mode().IsRegular() && s.isLate(info) {
@@ -141,7 +144,8 @@ func (s source) linkFolder(layer, to *os.Root, info fs.FileInfo, selection *part
 		return err
 	}
 	defer opened.Close()
-	within := source{upper: opened, selection: selection, latest: s.latest, depth: s.depth + 1, retries: s.retries}
+	within := s
+	within.upper, within.lower, within.selection, within.depth = opened, nil, selection, s.depth+1
 	if layer == s.lower {
 		within.upper, within.lower = nil, opened
 	} else if s.mergesWithLower(opened, name) {
