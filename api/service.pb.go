@@ -4131,9 +4131,8 @@ type ConfigureRequest struct {
 	DrainNode  string                 `protobuf:"bytes,1,opt,name=drain_node,json=drainNode,proto3" json:"drain_node,omitempty"`
 	RemoveNode string                 `protobuf:"bytes,2,opt,name=remove_node,json=removeNode,proto3" json:"remove_node,omitempty"`
 	// How many versions of history to keep. Zero keeps all.
-	KeepVersions  *uint64      `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
-	Trust         *TrustChange `protobuf:"bytes,30,opt,name=trust,proto3" json:"trust,omitempty"`
-	Fence         *Fence       `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	KeepVersions  *uint64 `protobuf:"varint,3,opt,name=keep_versions,json=keepVersions,proto3,oneof" json:"keep_versions,omitempty"`
+	Fence         *Fence  `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4189,14 +4188,61 @@ func (x *ConfigureRequest) GetKeepVersions() uint64 {
 	return 0
 }
 
-func (x *ConfigureRequest) GetTrust() *TrustChange {
+func (x *ConfigureRequest) GetFence() *Fence {
 	if x != nil {
-		return x.Trust
+		return x.Fence
 	}
 	return nil
 }
 
-func (x *ConfigureRequest) GetFence() *Fence {
+// ChangeTrustRequest is refused until every node can honour it. It is no part of ConfigureRequest, since a gateway of
+// release 0.3 would then pass over it and report success.
+type ChangeTrustRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *TrustChange           `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	Fence         *Fence                 `protobuf:"bytes,15,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeTrustRequest) Reset() {
+	*x = ChangeTrustRequest{}
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeTrustRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeTrustRequest) ProtoMessage() {}
+
+func (x *ChangeTrustRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeTrustRequest.ProtoReflect.Descriptor instead.
+func (*ChangeTrustRequest) Descriptor() ([]byte, []int) {
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *ChangeTrustRequest) GetChange() *TrustChange {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ChangeTrustRequest) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
 	}
@@ -4219,7 +4265,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4231,7 +4277,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[61]
+	mi := &file_branchyard_v1_service_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4244,7 +4290,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{61}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Status) GetHead() uint64 {
@@ -4310,7 +4356,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4368,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[62]
+	mi := &file_branchyard_v1_service_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4381,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{62}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -4418,7 +4464,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4430,7 +4476,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[63]
+	mi := &file_branchyard_v1_service_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4443,7 +4489,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{63}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -4477,7 +4523,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4535,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[64]
+	mi := &file_branchyard_v1_service_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4548,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{64}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReplicaStatus) GetNode() string {
@@ -4558,7 +4604,7 @@ type TenantStatus struct {
 
 func (x *TenantStatus) Reset() {
 	*x = TenantStatus{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4616,7 @@ func (x *TenantStatus) String() string {
 func (*TenantStatus) ProtoMessage() {}
 
 func (x *TenantStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[65]
+	mi := &file_branchyard_v1_service_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4629,7 @@ func (x *TenantStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantStatus.ProtoReflect.Descriptor instead.
 func (*TenantStatus) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{65}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TenantStatus) GetName() string {
@@ -4666,7 +4712,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4724,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[66]
+	mi := &file_branchyard_v1_service_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4737,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{66}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Activity) GetSpanMs() uint32 {
@@ -4739,7 +4785,7 @@ type ActivityStep struct {
 
 func (x *ActivityStep) Reset() {
 	*x = ActivityStep{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4751,7 +4797,7 @@ func (x *ActivityStep) String() string {
 func (*ActivityStep) ProtoMessage() {}
 
 func (x *ActivityStep) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[67]
+	mi := &file_branchyard_v1_service_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4764,7 +4810,7 @@ func (x *ActivityStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActivityStep.ProtoReflect.Descriptor instead.
 func (*ActivityStep) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{67}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ActivityStep) GetSpanMs() uint32 {
@@ -4797,7 +4843,7 @@ type TenantActivity struct {
 
 func (x *TenantActivity) Reset() {
 	*x = TenantActivity{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4855,7 @@ func (x *TenantActivity) String() string {
 func (*TenantActivity) ProtoMessage() {}
 
 func (x *TenantActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[68]
+	mi := &file_branchyard_v1_service_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4868,7 @@ func (x *TenantActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantActivity.ProtoReflect.Descriptor instead.
 func (*TenantActivity) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{68}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TenantActivity) GetName() string {
@@ -4884,7 +4930,7 @@ type VerifyReport struct {
 
 func (x *VerifyReport) Reset() {
 	*x = VerifyReport{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +4942,7 @@ func (x *VerifyReport) String() string {
 func (*VerifyReport) ProtoMessage() {}
 
 func (x *VerifyReport) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[69]
+	mi := &file_branchyard_v1_service_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +4955,7 @@ func (x *VerifyReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReport.ProtoReflect.Descriptor instead.
 func (*VerifyReport) Descriptor() ([]byte, []int) {
-	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{69}
+	return file_branchyard_v1_service_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *VerifyReport) GetOk() bool {
@@ -4966,7 +5012,7 @@ type FileChange_Splice struct {
 
 func (x *FileChange_Splice) Reset() {
 	*x = FileChange_Splice{}
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5024,7 @@ func (x *FileChange_Splice) String() string {
 func (*FileChange_Splice) ProtoMessage() {}
 
 func (x *FileChange_Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_branchyard_v1_service_proto_msgTypes[70]
+	mi := &file_branchyard_v1_service_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5336,16 +5382,18 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12*\n" +
 	"\x05fence\x18\x03 \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\x1d\n" +
 	"\x05Token\x12\x14\n" +
-	"\x05token\x18\x01 \x01(\tR\x05token\"\xec\x01\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\"\xba\x01\n" +
 	"\x10ConfigureRequest\x12\x1d\n" +
 	"\n" +
 	"drain_node\x18\x01 \x01(\tR\tdrainNode\x12\x1f\n" +
 	"\vremove_node\x18\x02 \x01(\tR\n" +
 	"removeNode\x12(\n" +
-	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x120\n" +
-	"\x05trust\x18\x1e \x01(\v2\x1a.branchyard.v1.TrustChangeR\x05trust\x12*\n" +
+	"\rkeep_versions\x18\x03 \x01(\x04H\x00R\fkeepVersions\x88\x01\x01\x12*\n" +
 	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fenceB\x10\n" +
-	"\x0e_keep_versions\"\xf1\x01\n" +
+	"\x0e_keep_versions\"t\n" +
+	"\x12ChangeTrustRequest\x122\n" +
+	"\x06change\x18\x01 \x01(\v2\x1a.branchyard.v1.TrustChangeR\x06change\x12*\n" +
+	"\x05fence\x18\x0f \x01(\v2\x14.branchyard.v1.FenceR\x05fence\"\xf1\x01\n" +
 	"\x06Status\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12/\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x19.branchyard.v1.NodeStatusR\x05nodes\x122\n" +
@@ -5410,7 +5458,7 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\acommits\x18\x03 \x01(\x04R\acommits\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05notes\x18\x06 \x03(\tR\x05notes2\x8c\x17\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes2\xd4\x17\n" +
 	"\n" +
 	"Branchyard\x123\n" +
 	"\x04Ping\x12\x14.branchyard.v1.Empty\x1a\x15.branchyard.v1.Caller\x12:\n" +
@@ -5456,7 +5504,8 @@ const file_branchyard_v1_service_proto_rawDesc = "" +
 	"\tSetTenant\x12\x1f.branchyard.v1.SetTenantRequest\x1a\x15.branchyard.v1.Tenant\x12@\n" +
 	"\vCreateToken\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Token\x12A\n" +
 	"\fRevokeTokens\x12\x1b.branchyard.v1.TokenRequest\x1a\x14.branchyard.v1.Empty\x12B\n" +
-	"\tConfigure\x12\x1f.branchyard.v1.ConfigureRequest\x1a\x14.branchyard.v1.Empty\x12=\n" +
+	"\tConfigure\x12\x1f.branchyard.v1.ConfigureRequest\x1a\x14.branchyard.v1.Empty\x12F\n" +
+	"\vChangeTrust\x12!.branchyard.v1.ChangeTrustRequest\x1a\x14.branchyard.v1.Empty\x12=\n" +
 	"\x04Join\x12\x1a.branchyard.v1.JoinRequest\x1a\x19.branchyard.v1.JoinResult\x12;\n" +
 	"\x06Verify\x12\x14.branchyard.v1.Empty\x1a\x1b.branchyard.v1.VerifyReportB*Z(github.com/branchyard/branchyard/api;apib\x06proto3"
 
@@ -5473,7 +5522,7 @@ func file_branchyard_v1_service_proto_rawDescGZIP() []byte {
 }
 
 var file_branchyard_v1_service_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_branchyard_v1_service_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_branchyard_v1_service_proto_goTypes = []any{
 	(FileChange_Kind)(0),           // 0: branchyard.v1.FileChange.Kind
 	(*Empty)(nil),                  // 1: branchyard.v1.Empty
@@ -5537,53 +5586,54 @@ var file_branchyard_v1_service_proto_goTypes = []any{
 	(*TokenRequest)(nil),           // 59: branchyard.v1.TokenRequest
 	(*Token)(nil),                  // 60: branchyard.v1.Token
 	(*ConfigureRequest)(nil),       // 61: branchyard.v1.ConfigureRequest
-	(*Status)(nil),                 // 62: branchyard.v1.Status
-	(*NodeStatus)(nil),             // 63: branchyard.v1.NodeStatus
-	(*ShardStatus)(nil),            // 64: branchyard.v1.ShardStatus
-	(*ReplicaStatus)(nil),          // 65: branchyard.v1.ReplicaStatus
-	(*TenantStatus)(nil),           // 66: branchyard.v1.TenantStatus
-	(*Activity)(nil),               // 67: branchyard.v1.Activity
-	(*ActivityStep)(nil),           // 68: branchyard.v1.ActivityStep
-	(*TenantActivity)(nil),         // 69: branchyard.v1.TenantActivity
-	(*VerifyReport)(nil),           // 70: branchyard.v1.VerifyReport
-	(*FileChange_Splice)(nil),      // 71: branchyard.v1.FileChange.Splice
-	(*RunSpec)(nil),                // 72: branchyard.v1.RunSpec
-	(*Receipt)(nil),                // 73: branchyard.v1.Receipt
-	(*LiveRun)(nil),                // 74: branchyard.v1.LiveRun
-	(*Reservation)(nil),            // 75: branchyard.v1.Reservation
-	(*Tenant)(nil),                 // 76: branchyard.v1.Tenant
-	(*TrustChange)(nil),            // 77: branchyard.v1.TrustChange
-	(*StartCampaignRequest)(nil),   // 78: branchyard.v1.StartCampaignRequest
-	(*GetCampaignRequest)(nil),     // 79: branchyard.v1.GetCampaignRequest
-	(*ListCampaignsRequest)(nil),   // 80: branchyard.v1.ListCampaignsRequest
-	(*ControlCampaignRequest)(nil), // 81: branchyard.v1.ControlCampaignRequest
-	(*JoinRequest)(nil),            // 82: branchyard.v1.JoinRequest
-	(*StartCampaignResult)(nil),    // 83: branchyard.v1.StartCampaignResult
-	(*Campaign)(nil),               // 84: branchyard.v1.Campaign
-	(*CampaignList)(nil),           // 85: branchyard.v1.CampaignList
-	(*JoinResult)(nil),             // 86: branchyard.v1.JoinResult
+	(*ChangeTrustRequest)(nil),     // 62: branchyard.v1.ChangeTrustRequest
+	(*Status)(nil),                 // 63: branchyard.v1.Status
+	(*NodeStatus)(nil),             // 64: branchyard.v1.NodeStatus
+	(*ShardStatus)(nil),            // 65: branchyard.v1.ShardStatus
+	(*ReplicaStatus)(nil),          // 66: branchyard.v1.ReplicaStatus
+	(*TenantStatus)(nil),           // 67: branchyard.v1.TenantStatus
+	(*Activity)(nil),               // 68: branchyard.v1.Activity
+	(*ActivityStep)(nil),           // 69: branchyard.v1.ActivityStep
+	(*TenantActivity)(nil),         // 70: branchyard.v1.TenantActivity
+	(*VerifyReport)(nil),           // 71: branchyard.v1.VerifyReport
+	(*FileChange_Splice)(nil),      // 72: branchyard.v1.FileChange.Splice
+	(*RunSpec)(nil),                // 73: branchyard.v1.RunSpec
+	(*Receipt)(nil),                // 74: branchyard.v1.Receipt
+	(*LiveRun)(nil),                // 75: branchyard.v1.LiveRun
+	(*Reservation)(nil),            // 76: branchyard.v1.Reservation
+	(*Tenant)(nil),                 // 77: branchyard.v1.Tenant
+	(*TrustChange)(nil),            // 78: branchyard.v1.TrustChange
+	(*StartCampaignRequest)(nil),   // 79: branchyard.v1.StartCampaignRequest
+	(*GetCampaignRequest)(nil),     // 80: branchyard.v1.GetCampaignRequest
+	(*ListCampaignsRequest)(nil),   // 81: branchyard.v1.ListCampaignsRequest
+	(*ControlCampaignRequest)(nil), // 82: branchyard.v1.ControlCampaignRequest
+	(*JoinRequest)(nil),            // 83: branchyard.v1.JoinRequest
+	(*StartCampaignResult)(nil),    // 84: branchyard.v1.StartCampaignResult
+	(*Campaign)(nil),               // 85: branchyard.v1.Campaign
+	(*CampaignList)(nil),           // 86: branchyard.v1.CampaignList
+	(*JoinResult)(nil),             // 87: branchyard.v1.JoinResult
 }
 var file_branchyard_v1_service_proto_depIdxs = []int32{
-	72, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
-	73, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
+	73, // 0: branchyard.v1.RunRequest.spec:type_name -> branchyard.v1.RunSpec
+	74, // 1: branchyard.v1.RunResult.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 2: branchyard.v1.RunResult.output:type_name -> branchyard.v1.OutputFrame
 	5,  // 3: branchyard.v1.RunResult.refusal:type_name -> branchyard.v1.Refusal
 	3,  // 4: branchyard.v1.RunRequests.requests:type_name -> branchyard.v1.RunRequest
 	4,  // 5: branchyard.v1.RunResults.results:type_name -> branchyard.v1.RunResult
 	8,  // 6: branchyard.v1.RunEvent.output:type_name -> branchyard.v1.OutputFrame
 	4,  // 7: branchyard.v1.RunEvent.result:type_name -> branchyard.v1.RunResult
-	73, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
-	74, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
-	74, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
-	73, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
-	74, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
+	74, // 8: branchyard.v1.RunState.receipt:type_name -> branchyard.v1.Receipt
+	75, // 9: branchyard.v1.RunState.live:type_name -> branchyard.v1.LiveRun
+	75, // 10: branchyard.v1.RunList.live:type_name -> branchyard.v1.LiveRun
+	74, // 11: branchyard.v1.RunList.ended:type_name -> branchyard.v1.Receipt
+	75, // 12: branchyard.v1.RunList.queued:type_name -> branchyard.v1.LiveRun
 	15, // 13: branchyard.v1.KillRequest.fence:type_name -> branchyard.v1.Fence
-	73, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
+	74, // 14: branchyard.v1.BranchReply.receipt:type_name -> branchyard.v1.Receipt
 	8,  // 15: branchyard.v1.BranchReply.output:type_name -> branchyard.v1.OutputFrame
 	22, // 16: branchyard.v1.BranchReply.conflict:type_name -> branchyard.v1.BranchConflict
 	23, // 17: branchyard.v1.BranchConflict.stale:type_name -> branchyard.v1.StalePath
 	23, // 18: branchyard.v1.Refreshed.stale:type_name -> branchyard.v1.StalePath
-	75, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
+	76, // 19: branchyard.v1.ReservationList.reservations:type_name -> branchyard.v1.Reservation
 	28, // 20: branchyard.v1.Listing.entries:type_name -> branchyard.v1.Entry
 	28, // 21: branchyard.v1.File.entry:type_name -> branchyard.v1.Entry
 	30, // 22: branchyard.v1.FileBatch.files:type_name -> branchyard.v1.File
@@ -5591,7 +5641,7 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	36, // 24: branchyard.v1.ImportRequest.files:type_name -> branchyard.v1.ImportFile
 	51, // 25: branchyard.v1.ImportHeader.context:type_name -> branchyard.v1.ContextEntry
 	35, // 26: branchyard.v1.ImportHeader.reserve:type_name -> branchyard.v1.ImportReservation
-	73, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
+	74, // 27: branchyard.v1.ImportResult.receipt:type_name -> branchyard.v1.Receipt
 	39, // 28: branchyard.v1.Commit.changes:type_name -> branchyard.v1.Change
 	38, // 29: branchyard.v1.CommitList.commits:type_name -> branchyard.v1.Commit
 	30, // 30: branchyard.v1.FileDiff.before:type_name -> branchyard.v1.File
@@ -5599,115 +5649,118 @@ var file_branchyard_v1_service_proto_depIdxs = []int32{
 	39, // 32: branchyard.v1.FileDiff.value:type_name -> branchyard.v1.Change
 	47, // 33: branchyard.v1.ReplayBatch.changes:type_name -> branchyard.v1.FileChange
 	0,  // 34: branchyard.v1.FileChange.kind:type_name -> branchyard.v1.FileChange.Kind
-	71, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
+	72, // 35: branchyard.v1.FileChange.splices:type_name -> branchyard.v1.FileChange.Splice
 	38, // 36: branchyard.v1.FileChange.commit:type_name -> branchyard.v1.Commit
 	49, // 37: branchyard.v1.CounterList.counters:type_name -> branchyard.v1.Counter
 	51, // 38: branchyard.v1.ContextList.entries:type_name -> branchyard.v1.ContextEntry
-	76, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
-	76, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
+	77, // 39: branchyard.v1.TenantList.tenants:type_name -> branchyard.v1.Tenant
+	77, // 40: branchyard.v1.SetTenantRequest.tenant:type_name -> branchyard.v1.Tenant
 	15, // 41: branchyard.v1.SetTenantRequest.fence:type_name -> branchyard.v1.Fence
 	15, // 42: branchyard.v1.TokenRequest.fence:type_name -> branchyard.v1.Fence
-	77, // 43: branchyard.v1.ConfigureRequest.trust:type_name -> branchyard.v1.TrustChange
-	15, // 44: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
-	63, // 45: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
-	64, // 46: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
-	66, // 47: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
-	65, // 48: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
-	69, // 49: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
-	68, // 50: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
-	1,  // 51: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
-	3,  // 52: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
-	3,  // 53: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
-	6,  // 54: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
-	10, // 55: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
-	12, // 56: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
-	14, // 57: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
-	16, // 58: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
-	1,  // 59: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
-	72, // 60: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
-	78, // 61: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
-	79, // 62: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
-	80, // 63: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
-	81, // 64: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
-	17, // 65: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
-	18, // 66: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
-	19, // 67: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
-	20, // 68: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
-	1,  // 69: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
-	27, // 70: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
-	27, // 71: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
-	31, // 72: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
-	33, // 73: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
-	40, // 74: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
-	42, // 75: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
-	43, // 76: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
-	45, // 77: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
-	48, // 78: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
-	48, // 79: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
-	48, // 80: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
-	48, // 81: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
-	48, // 82: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
-	48, // 83: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
-	1,  // 84: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
-	1,  // 85: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
-	1,  // 86: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
-	1,  // 87: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
-	56, // 88: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
-	58, // 89: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
-	59, // 90: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
-	59, // 91: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
-	61, // 92: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
-	82, // 93: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
-	1,  // 94: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
-	2,  // 95: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
-	4,  // 96: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
-	9,  // 97: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
-	7,  // 98: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
-	11, // 99: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
-	13, // 100: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
-	9,  // 101: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
-	11, // 102: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
-	25, // 103: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
-	4,  // 104: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
-	83, // 105: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
-	84, // 106: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
-	85, // 107: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
-	84, // 108: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
-	21, // 109: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
-	21, // 110: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
-	21, // 111: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
-	21, // 112: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
-	26, // 113: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
-	29, // 114: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
-	30, // 115: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
-	32, // 116: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
-	37, // 117: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
-	41, // 118: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
-	41, // 119: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
-	44, // 120: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
-	46, // 121: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
-	49, // 122: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
-	50, // 123: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
-	51, // 124: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
-	52, // 125: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
-	53, // 126: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
-	54, // 127: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
-	55, // 128: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
-	57, // 129: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
-	62, // 130: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
-	67, // 131: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
-	73, // 132: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
-	76, // 133: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
-	60, // 134: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
-	1,  // 135: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
-	1,  // 136: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
-	86, // 137: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
-	70, // 138: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
-	95, // [95:139] is the sub-list for method output_type
-	51, // [51:95] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	15, // 43: branchyard.v1.ConfigureRequest.fence:type_name -> branchyard.v1.Fence
+	78, // 44: branchyard.v1.ChangeTrustRequest.change:type_name -> branchyard.v1.TrustChange
+	15, // 45: branchyard.v1.ChangeTrustRequest.fence:type_name -> branchyard.v1.Fence
+	64, // 46: branchyard.v1.Status.nodes:type_name -> branchyard.v1.NodeStatus
+	65, // 47: branchyard.v1.Status.shards:type_name -> branchyard.v1.ShardStatus
+	67, // 48: branchyard.v1.Status.tenants:type_name -> branchyard.v1.TenantStatus
+	66, // 49: branchyard.v1.ShardStatus.replicas:type_name -> branchyard.v1.ReplicaStatus
+	70, // 50: branchyard.v1.Activity.tenants:type_name -> branchyard.v1.TenantActivity
+	69, // 51: branchyard.v1.Activity.steps:type_name -> branchyard.v1.ActivityStep
+	1,  // 52: branchyard.v1.Branchyard.Ping:input_type -> branchyard.v1.Empty
+	3,  // 53: branchyard.v1.Branchyard.Run:input_type -> branchyard.v1.RunRequest
+	3,  // 54: branchyard.v1.Branchyard.RunAttached:input_type -> branchyard.v1.RunRequest
+	6,  // 55: branchyard.v1.Branchyard.RunMany:input_type -> branchyard.v1.RunRequests
+	10, // 56: branchyard.v1.Branchyard.GetRun:input_type -> branchyard.v1.GetRunRequest
+	12, // 57: branchyard.v1.Branchyard.ListRuns:input_type -> branchyard.v1.ListRunsRequest
+	14, // 58: branchyard.v1.Branchyard.Logs:input_type -> branchyard.v1.LogsRequest
+	16, // 59: branchyard.v1.Branchyard.Kill:input_type -> branchyard.v1.KillRequest
+	1,  // 60: branchyard.v1.Branchyard.ListReservations:input_type -> branchyard.v1.Empty
+	73, // 61: branchyard.v1.Branchyard.QueueRun:input_type -> branchyard.v1.RunSpec
+	79, // 62: branchyard.v1.Branchyard.StartCampaign:input_type -> branchyard.v1.StartCampaignRequest
+	80, // 63: branchyard.v1.Branchyard.GetCampaign:input_type -> branchyard.v1.GetCampaignRequest
+	81, // 64: branchyard.v1.Branchyard.ListCampaigns:input_type -> branchyard.v1.ListCampaignsRequest
+	82, // 65: branchyard.v1.Branchyard.ControlCampaign:input_type -> branchyard.v1.ControlCampaignRequest
+	17, // 66: branchyard.v1.Branchyard.Exec:input_type -> branchyard.v1.ExecRequest
+	18, // 67: branchyard.v1.Branchyard.ExecInput:input_type -> branchyard.v1.ExecInputRequest
+	19, // 68: branchyard.v1.Branchyard.Commit:input_type -> branchyard.v1.CommitRequest
+	20, // 69: branchyard.v1.Branchyard.Close:input_type -> branchyard.v1.CloseRequest
+	1,  // 70: branchyard.v1.Branchyard.GetHead:input_type -> branchyard.v1.Empty
+	27, // 71: branchyard.v1.Branchyard.List:input_type -> branchyard.v1.PathRequest
+	27, // 72: branchyard.v1.Branchyard.Read:input_type -> branchyard.v1.PathRequest
+	31, // 73: branchyard.v1.Branchyard.Export:input_type -> branchyard.v1.ExportRequest
+	33, // 74: branchyard.v1.Branchyard.Import:input_type -> branchyard.v1.ImportRequest
+	40, // 75: branchyard.v1.Branchyard.Log:input_type -> branchyard.v1.LogRequest
+	42, // 76: branchyard.v1.Branchyard.Watch:input_type -> branchyard.v1.WatchRequest
+	43, // 77: branchyard.v1.Branchyard.Diff:input_type -> branchyard.v1.DiffRequest
+	45, // 78: branchyard.v1.Branchyard.Replay:input_type -> branchyard.v1.ReplayRequest
+	48, // 79: branchyard.v1.Branchyard.GetCounter:input_type -> branchyard.v1.KeyRequest
+	48, // 80: branchyard.v1.Branchyard.ListCounters:input_type -> branchyard.v1.KeyRequest
+	48, // 81: branchyard.v1.Branchyard.GetContext:input_type -> branchyard.v1.KeyRequest
+	48, // 82: branchyard.v1.Branchyard.ListContext:input_type -> branchyard.v1.KeyRequest
+	48, // 83: branchyard.v1.Branchyard.ListMessages:input_type -> branchyard.v1.KeyRequest
+	48, // 84: branchyard.v1.Branchyard.ListMailboxes:input_type -> branchyard.v1.KeyRequest
+	1,  // 85: branchyard.v1.Branchyard.GetPolicy:input_type -> branchyard.v1.Empty
+	1,  // 86: branchyard.v1.Branchyard.ListTenants:input_type -> branchyard.v1.Empty
+	1,  // 87: branchyard.v1.Branchyard.GetStatus:input_type -> branchyard.v1.Empty
+	1,  // 88: branchyard.v1.Branchyard.GetActivity:input_type -> branchyard.v1.Empty
+	56, // 89: branchyard.v1.Branchyard.SetPolicy:input_type -> branchyard.v1.SetPolicyRequest
+	58, // 90: branchyard.v1.Branchyard.SetTenant:input_type -> branchyard.v1.SetTenantRequest
+	59, // 91: branchyard.v1.Branchyard.CreateToken:input_type -> branchyard.v1.TokenRequest
+	59, // 92: branchyard.v1.Branchyard.RevokeTokens:input_type -> branchyard.v1.TokenRequest
+	61, // 93: branchyard.v1.Branchyard.Configure:input_type -> branchyard.v1.ConfigureRequest
+	62, // 94: branchyard.v1.Branchyard.ChangeTrust:input_type -> branchyard.v1.ChangeTrustRequest
+	83, // 95: branchyard.v1.Branchyard.Join:input_type -> branchyard.v1.JoinRequest
+	1,  // 96: branchyard.v1.Branchyard.Verify:input_type -> branchyard.v1.Empty
+	2,  // 97: branchyard.v1.Branchyard.Ping:output_type -> branchyard.v1.Caller
+	4,  // 98: branchyard.v1.Branchyard.Run:output_type -> branchyard.v1.RunResult
+	9,  // 99: branchyard.v1.Branchyard.RunAttached:output_type -> branchyard.v1.RunEvent
+	7,  // 100: branchyard.v1.Branchyard.RunMany:output_type -> branchyard.v1.RunResults
+	11, // 101: branchyard.v1.Branchyard.GetRun:output_type -> branchyard.v1.RunState
+	13, // 102: branchyard.v1.Branchyard.ListRuns:output_type -> branchyard.v1.RunList
+	9,  // 103: branchyard.v1.Branchyard.Logs:output_type -> branchyard.v1.RunEvent
+	11, // 104: branchyard.v1.Branchyard.Kill:output_type -> branchyard.v1.RunState
+	25, // 105: branchyard.v1.Branchyard.ListReservations:output_type -> branchyard.v1.ReservationList
+	4,  // 106: branchyard.v1.Branchyard.QueueRun:output_type -> branchyard.v1.RunResult
+	84, // 107: branchyard.v1.Branchyard.StartCampaign:output_type -> branchyard.v1.StartCampaignResult
+	85, // 108: branchyard.v1.Branchyard.GetCampaign:output_type -> branchyard.v1.Campaign
+	86, // 109: branchyard.v1.Branchyard.ListCampaigns:output_type -> branchyard.v1.CampaignList
+	85, // 110: branchyard.v1.Branchyard.ControlCampaign:output_type -> branchyard.v1.Campaign
+	21, // 111: branchyard.v1.Branchyard.Exec:output_type -> branchyard.v1.BranchReply
+	21, // 112: branchyard.v1.Branchyard.ExecInput:output_type -> branchyard.v1.BranchReply
+	21, // 113: branchyard.v1.Branchyard.Commit:output_type -> branchyard.v1.BranchReply
+	21, // 114: branchyard.v1.Branchyard.Close:output_type -> branchyard.v1.BranchReply
+	26, // 115: branchyard.v1.Branchyard.GetHead:output_type -> branchyard.v1.Head
+	29, // 116: branchyard.v1.Branchyard.List:output_type -> branchyard.v1.Listing
+	30, // 117: branchyard.v1.Branchyard.Read:output_type -> branchyard.v1.File
+	32, // 118: branchyard.v1.Branchyard.Export:output_type -> branchyard.v1.FileBatch
+	37, // 119: branchyard.v1.Branchyard.Import:output_type -> branchyard.v1.ImportResult
+	41, // 120: branchyard.v1.Branchyard.Log:output_type -> branchyard.v1.CommitList
+	41, // 121: branchyard.v1.Branchyard.Watch:output_type -> branchyard.v1.CommitList
+	44, // 122: branchyard.v1.Branchyard.Diff:output_type -> branchyard.v1.FileDiff
+	46, // 123: branchyard.v1.Branchyard.Replay:output_type -> branchyard.v1.ReplayBatch
+	49, // 124: branchyard.v1.Branchyard.GetCounter:output_type -> branchyard.v1.Counter
+	50, // 125: branchyard.v1.Branchyard.ListCounters:output_type -> branchyard.v1.CounterList
+	51, // 126: branchyard.v1.Branchyard.GetContext:output_type -> branchyard.v1.ContextEntry
+	52, // 127: branchyard.v1.Branchyard.ListContext:output_type -> branchyard.v1.ContextList
+	53, // 128: branchyard.v1.Branchyard.ListMessages:output_type -> branchyard.v1.MessageList
+	54, // 129: branchyard.v1.Branchyard.ListMailboxes:output_type -> branchyard.v1.MailboxList
+	55, // 130: branchyard.v1.Branchyard.GetPolicy:output_type -> branchyard.v1.Policy
+	57, // 131: branchyard.v1.Branchyard.ListTenants:output_type -> branchyard.v1.TenantList
+	63, // 132: branchyard.v1.Branchyard.GetStatus:output_type -> branchyard.v1.Status
+	68, // 133: branchyard.v1.Branchyard.GetActivity:output_type -> branchyard.v1.Activity
+	74, // 134: branchyard.v1.Branchyard.SetPolicy:output_type -> branchyard.v1.Receipt
+	77, // 135: branchyard.v1.Branchyard.SetTenant:output_type -> branchyard.v1.Tenant
+	60, // 136: branchyard.v1.Branchyard.CreateToken:output_type -> branchyard.v1.Token
+	1,  // 137: branchyard.v1.Branchyard.RevokeTokens:output_type -> branchyard.v1.Empty
+	1,  // 138: branchyard.v1.Branchyard.Configure:output_type -> branchyard.v1.Empty
+	1,  // 139: branchyard.v1.Branchyard.ChangeTrust:output_type -> branchyard.v1.Empty
+	87, // 140: branchyard.v1.Branchyard.Join:output_type -> branchyard.v1.JoinResult
+	71, // 141: branchyard.v1.Branchyard.Verify:output_type -> branchyard.v1.VerifyReport
+	97, // [97:142] is the sub-list for method output_type
+	52, // [52:97] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_branchyard_v1_service_proto_init() }
@@ -5728,14 +5781,14 @@ func file_branchyard_v1_service_proto_init() {
 	file_branchyard_v1_service_proto_msgTypes[41].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[47].OneofWrappers = []any{}
 	file_branchyard_v1_service_proto_msgTypes[60].OneofWrappers = []any{}
-	file_branchyard_v1_service_proto_msgTypes[66].OneofWrappers = []any{}
+	file_branchyard_v1_service_proto_msgTypes[67].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_branchyard_v1_service_proto_rawDesc), len(file_branchyard_v1_service_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -76,6 +76,8 @@ func translate(err error) error {
 	switch {
 	case !ok:
 		return err
+	case !connect.IsWireError(err) && failure.Code() == connect.CodeUnimplemented: // another gateway may have the call
+		return fmt.Errorf("%w: the gateway lacks this call, so it may have an older version: %w", ErrUnavailable, failure.Unwrap())
 	case !connect.IsWireError(err):
 		return fmt.Errorf("%w: %w", ErrUnavailable, failure.Unwrap())
 	}

@@ -92,6 +92,14 @@ func (c *Client) Configure(ctx context.Context, change *api.ConfigureRequest) er
 	return err
 }
 
+// ChangeTrust changes the operator's tokens, the join tokens or the oldest certificates that nodes accept.
+func (c *Client) ChangeTrust(ctx context.Context, change *api.TrustChange) error {
+	_, err := fenced(ctx, c, service.ChangeTrust, func(fence *api.Fence) *api.ChangeTrustRequest {
+		return &api.ChangeTrustRequest{Change: change, Fence: fence}
+	})
+	return err
+}
+
 // Join asks for a worker's certificate and settings. The client's token must be a join token.
 func (c *Client) Join(ctx context.Context, request *api.JoinRequest) (*api.JoinResult, error) {
 	return unary(ctx, c, service.Join, request)

@@ -124,6 +124,8 @@ const (
 	BranchyardRevokeTokensProcedure = "/branchyard.v1.Branchyard/RevokeTokens"
 	// BranchyardConfigureProcedure is the fully-qualified name of the Branchyard's Configure RPC.
 	BranchyardConfigureProcedure = "/branchyard.v1.Branchyard/Configure"
+	// BranchyardChangeTrustProcedure is the fully-qualified name of the Branchyard's ChangeTrust RPC.
+	BranchyardChangeTrustProcedure = "/branchyard.v1.Branchyard/ChangeTrust"
 	// BranchyardJoinProcedure is the fully-qualified name of the Branchyard's Join RPC.
 	BranchyardJoinProcedure = "/branchyard.v1.Branchyard/Join"
 	// BranchyardVerifyProcedure is the fully-qualified name of the Branchyard's Verify RPC.
@@ -188,6 +190,7 @@ type BranchyardClient interface {
 	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
 	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	ChangeTrust(context.Context, *api.ChangeTrustRequest) (*api.Empty, error)
 	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
@@ -455,6 +458,12 @@ func NewBranchyardClient(httpClient connect.HTTPClient, baseURL string, opts ...
 			connect.WithSchema(branchyardMethods.ByName("Configure")),
 			connect.WithClientOptions(opts...),
 		),
+		changeTrust: connect.NewClient[api.ChangeTrustRequest, api.Empty](
+			httpClient,
+			baseURL+BranchyardChangeTrustProcedure,
+			connect.WithSchema(branchyardMethods.ByName("ChangeTrust")),
+			connect.WithClientOptions(opts...),
+		),
 		join: connect.NewClient[api.JoinRequest, api.JoinResult](
 			httpClient,
 			baseURL+BranchyardJoinProcedure,
@@ -514,6 +523,7 @@ type branchyardClient struct {
 	createToken      *connect.Client[api.TokenRequest, api.Token]
 	revokeTokens     *connect.Client[api.TokenRequest, api.Empty]
 	configure        *connect.Client[api.ConfigureRequest, api.Empty]
+	changeTrust      *connect.Client[api.ChangeTrustRequest, api.Empty]
 	join             *connect.Client[api.JoinRequest, api.JoinResult]
 	verify           *connect.Client[api.Empty, api.VerifyReport]
 }
@@ -864,6 +874,15 @@ func (c *branchyardClient) Configure(ctx context.Context, req *api.ConfigureRequ
 	return nil, err
 }
 
+// ChangeTrust calls branchyard.v1.Branchyard.ChangeTrust.
+func (c *branchyardClient) ChangeTrust(ctx context.Context, req *api.ChangeTrustRequest) (*api.Empty, error) {
+	response, err := c.changeTrust.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Join calls branchyard.v1.Branchyard.Join.
 func (c *branchyardClient) Join(ctx context.Context, req *api.JoinRequest) (*api.JoinResult, error) {
 	response, err := c.join.CallUnary(ctx, connect.NewRequest(req))
@@ -940,6 +959,7 @@ type BranchyardHandler interface {
 	CreateToken(context.Context, *api.TokenRequest) (*api.Token, error)
 	RevokeTokens(context.Context, *api.TokenRequest) (*api.Empty, error)
 	Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error)
+	ChangeTrust(context.Context, *api.ChangeTrustRequest) (*api.Empty, error)
 	Join(context.Context, *api.JoinRequest) (*api.JoinResult, error)
 	Verify(context.Context, *api.Empty) (*api.VerifyReport, error)
 }
@@ -1203,6 +1223,12 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 		connect.WithSchema(branchyardMethods.ByName("Configure")),
 		connect.WithHandlerOptions(opts...),
 	)
+	branchyardChangeTrustHandler := connect.NewUnaryHandlerSimple(
+		BranchyardChangeTrustProcedure,
+		svc.ChangeTrust,
+		connect.WithSchema(branchyardMethods.ByName("ChangeTrust")),
+		connect.WithHandlerOptions(opts...),
+	)
 	branchyardJoinHandler := connect.NewUnaryHandlerSimple(
 		BranchyardJoinProcedure,
 		svc.Join,
@@ -1301,6 +1327,8 @@ func NewBranchyardHandler(svc BranchyardHandler, opts ...connect.HandlerOption) 
 			branchyardRevokeTokensHandler.ServeHTTP(w, r)
 		case BranchyardConfigureProcedure:
 			branchyardConfigureHandler.ServeHTTP(w, r)
+		case BranchyardChangeTrustProcedure:
+			branchyardChangeTrustHandler.ServeHTTP(w, r)
 		case BranchyardJoinProcedure:
 			branchyardJoinHandler.ServeHTTP(w, r)
 		case BranchyardVerifyProcedure:
@@ -1480,6 +1508,10 @@ func (UnimplementedBranchyardHandler) RevokeTokens(context.Context, *api.TokenRe
 
 func (UnimplementedBranchyardHandler) Configure(context.Context, *api.ConfigureRequest) (*api.Empty, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.Configure is not implemented"))
+}
+
+func (UnimplementedBranchyardHandler) ChangeTrust(context.Context, *api.ChangeTrustRequest) (*api.Empty, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("branchyard.v1.Branchyard.ChangeTrust is not implemented"))
 }
 
 func (UnimplementedBranchyardHandler) Join(context.Context, *api.JoinRequest) (*api.JoinResult, error) {

@@ -57,6 +57,21 @@ func (g *gateway) Join(ctx context.Context, request *api.JoinRequest) (*api.Join
 	return &api.JoinResult{Settings: encoded}, err
 }
 
+// ChangeTrust waits for the whole cluster's upgrade. An older sequencer would drop the change, and an older gateway
+// would go on accepting a revoked token. One that is down counts too, since it may come back.
+func (g *gateway) ChangeTrust(ctx context.Context, request *api.ChangeTrustRequest) (*api.Empty, error) {
+	who := callerOf(ctx)
+	if err := who.mustBeOperator("change the cluster's credentials"); err != nil {
+		return nil, err
+	}
+	for _, n := range who.roster.config.Nodes {
+		if !n.KnowsTrust {
+			return nil, failure(connect.CodeFailedPrecondition, "%s has an older version: upgrade or remove it first", n.Name)
+		}
+	}
+	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, "the cluster's trust"), &pb.Configure{Trust: request.Change})
+}
+
 // dropDepartedWorkers keeps the pool of connections from growing as workers come and go.
 func (g *gateway) dropDepartedWorkers(previous, next *pb.Config) {
 	used := make(map[string]bool, len(next.Nodes))

@@ -56,12 +56,7 @@ func (g *gateway) Configure(ctx context.Context, request *api.ConfigureRequest) 
 	if name := cmp.Or(request.DrainNode, request.RemoveNode); name != "" {
 		subject = "the node " + name
 	}
-	if request.Trust != nil {
-		subject = "the cluster's trust"
-	}
-	change := &pb.Configure{
-		DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions, Trust: request.Trust,
-	}
+	change := &pb.Configure{DrainNode: request.DrainNode, RemoveNode: request.RemoveNode, KeepVersions: request.KeepVersions}
 	return &api.Empty{}, g.configure(ctx, who.fence(request.Fence, subject), change)
 }
 

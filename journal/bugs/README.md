@@ -20,6 +20,9 @@ The fixes were tried with the finders' own scripts. Nobody but their author has 
 | [`make` commits a stale output](make-commits-stale-output.md) | branch | fixed |
 | [A hot file took one commit a second](../file-times.md) | branch | fixed |
 | [A check passed on a cached result](../caches-for-checks.md) | branch | fixed |
+| [A check passed on a broken cgo header](check-misses-a-cgo-header.md) | branch | fixed |
+| [Two checks shared a second](checks-share-a-second.md) | branch | fixed |
+| [`rotate token` locked the operator out of an older cluster](rotation-locks-out-the-operator.md) | operator | fixed |
 | [A gate passed because git had refused it](gate-passes-on-a-refusal.md) | branch | fixed |
 | [A rule's check took the operator's rights away](rule-check-binds-the-operator.md) | branch | fixed |
 | [A slow run's source looked older than the output](make-misses-a-later-write.md) | branch | fixed |

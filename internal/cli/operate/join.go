@@ -47,7 +47,7 @@ and every tenant's secrets, so guard the token as you would a node's file.`,
 			if err != nil {
 				return err
 			}
-			if err := changeTrust(c.Context(), c.Cluster, &api.TrustChange{AddJoinKey: key}); err != nil {
+			if err := c.Cluster.ChangeTrust(c.Context(), &api.TrustChange{AddJoinKey: key}); err != nil {
 				return err
 			}
 			return cli.Report(c.Command, map[string]any{"token": token}, func(out io.Writer) { cli.Row(out, token) })
@@ -66,13 +66,9 @@ func newNodeRevoke() *cobra.Command {
 			for _, token := range c.Operands {
 				change.RevokeJoinToken = pki.HashToken(strings.TrimSpace(token))
 			}
-			return changeTrust(c.Context(), c.Cluster, change)
+			return c.Cluster.ChangeTrust(c.Context(), change)
 		}),
 	}
-}
-
-func changeTrust(ctx context.Context, cluster *client.Client, change *api.TrustChange) error {
-	return cluster.Configure(ctx, &api.ConfigureRequest{Trust: change})
 }
 
 // joining is what `serve --join` is told.

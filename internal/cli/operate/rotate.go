@@ -70,7 +70,7 @@ func acceptOnly(ctx context.Context, cluster *identity.Cluster, tokens ...string
 	for _, token := range tokens {
 		change.OperatorTokenHashes = append(change.OperatorTokenHashes, pki.HashToken(token))
 	}
-	return changeTrust(ctx, operator, change)
+	return operator.ChangeTrust(ctx, change)
 }
 
 func newRotateCertificates() *cobra.Command {
@@ -140,6 +140,6 @@ func retireCertificates(c cli.Call, cluster *identity.Cluster) error {
 			return cli.UsageError("no rotation has begun: leave out --finish")
 		}
 		cluster.OldestGeneration = cluster.Generation
-		return changeTrust(c.Context(), c.Cluster, &api.TrustChange{OldestGeneration: cluster.Generation})
+		return c.Cluster.ChangeTrust(c.Context(), &api.TrustChange{OldestGeneration: cluster.Generation})
 	})
 }

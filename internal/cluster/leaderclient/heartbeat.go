@@ -115,7 +115,7 @@ func (l *Link) beatOnce(ctx context.Context) (ready bool) {
 	if err := l.node.DiskError(); errors.Is(err, node.ErrDiskHangs) {
 		beat.Problem = err.Error()
 	}
-	beat.Node.Joined, beat.Node.Generation = settings.Joined, l.node.Generation
+	beat.Node.Joined, beat.Node.Generation, beat.Node.KnowsTrust = settings.Joined, l.node.Generation, true
 	l.report(beat)
 	beat.Stopping = l.node.Stopping.Load()
 	l.registration.Claim(beat)

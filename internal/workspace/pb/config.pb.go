@@ -247,7 +247,9 @@ type Node struct {
 	// A worker that joined with a token. The cluster forgets it once it has gone.
 	Joined bool `protobuf:"varint,30,opt,name=joined,proto3" json:"joined,omitempty"`
 	// Of its certificate.
-	Generation    uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,31,opt,name=generation,proto3" json:"generation,omitempty"`
+	// It keeps and obeys Config.trust. Nodes of release 0.3 do not.
+	KnowsTrust    bool `protobuf:"varint,32,opt,name=knows_trust,json=knowsTrust,proto3" json:"knows_trust,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +389,13 @@ func (x *Node) GetGeneration() uint32 {
 	return 0
 }
 
+func (x *Node) GetKnowsTrust() bool {
+	if x != nil {
+		return x.KnowsTrust
+	}
+	return false
+}
+
 // Shard lists the stores that hold it.
 type Shard struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +480,7 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aremoved\x18\x02 \x03(\tR\aremoved\x12+\n" +
 	"\x11oldest_generation\x18\x03 \x01(\rR\x10oldestGeneration\x122\n" +
-	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\x85\x03\n" +
+	"\x15operator_token_hashes\x18\x04 \x03(\fR\x13operatorTokenHashes\"\xa6\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
@@ -489,7 +498,9 @@ const file_branchyard_cluster_config_proto_rawDesc = "" +
 	"\x06joined\x18\x1e \x01(\bR\x06joined\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x1f \x01(\rR\n" +
-	"generation\"W\n" +
+	"generation\x12\x1f\n" +
+	"\vknows_trust\x18  \x01(\bR\n" +
+	"knowsTrust\"W\n" +
 	"\x05Shard\x12\x1a\n" +
 	"\breplicas\x18\x01 \x03(\tR\breplicas\x12\x18\n" +
 	"\ajoining\x18\x02 \x03(\tR\ajoining\x12\x18\n" +
