@@ -46,7 +46,7 @@ Removing old files in place would break the live build that is using one. Waitin
 agent would end the reuse of sandboxes. So the files that stay are hard-linked into a new folder, the two are exchanged, and the old one lasts as long as its users.
 
 - Plain least-recently-used lets a run that writes 4 GiB push out the compiler's cache. So each top-level entry counts as a tool, and the largest lose first.
-- Dropping single files would leave half a Go module for good. So an entry stays or goes whole, unless it is Go's build cache or over half of the limit.
+- Dropping single files would leave half a Go module for good. So an entry stays or goes whole, unless it is [one of Go's caches](bugs/trim-keeps-half-a-module.md) or over half of the limit.
 - For the same reason, a part is linked again, or left out, if its names changed within 250 ms.
 - Under `relatime` the kernel notes one read a day, so the standard library would look older than any new file. Each measurement now has the kernel note the next read.
 - An old folder can grow without bound under a live run. The run is killed at four times the limit, or when the disk is nearly full.

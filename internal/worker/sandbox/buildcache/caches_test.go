@@ -100,9 +100,12 @@ func TestOneToolDoesNotPushTheOthersOut(t *testing.T) {
 	for n := range 16 {
 		f.write(fmt.Sprintf("go-build/%02d/a", n), 32, 2*time.Hour)
 		for module := range 4 {
-			f.write(fmt.Sprintf("go-mod/host/m%d/%d", module, n), 64, time.Duration(module*n)*time.Minute)
+			f.write(fmt.Sprintf("go-mod/host/m%d@v1/%d", module, n), 64, time.Duration(module*n)*time.Minute)
 		}
 		f.must(os.WriteFile(filepath.Join(f.shared, fmt.Sprint("unread", n)), make([]byte, 200<<10), 0o644))
+	}
+	for module := range 4 {
+		f.must(os.Chmod(filepath.Join(f.shared, fmt.Sprintf("go-mod/host/m%d@v1", module)), 0o555))
 	}
 	f.use(&User{})()
 	f.maintain()
@@ -138,6 +141,22 @@ func TestATrimKeepsNoHalfOfWhatIsBeingUnpacked(t *testing.T) {
 	if got := f.count("tenant-test/package/*"); got != 0 && got != files && longestPause < quiet/4 {
 		t.Errorf("%d of %d files were kept", got, files)
 	}
+}
+
+// An unpacking may pause for any time, and Go's note that it is unfinished is in another folder.
+func TestATrimKeepsOnlyWholeGoModules(t *testing.T) {
+	f := newFixture(t)
+	for n := range 16 {
+		f.write(fmt.Sprintf("go-mod/host/large@v1/%d", n), limit>>10/16, 0)
+		f.write(fmt.Sprintf("go-mod/other/paused@v1/%d", n), 4, 0)
+		f.write(fmt.Sprintf("go-mod/other/done@v1/%d", n), 4, 0)
+	}
+	f.must(os.Chmod(filepath.Join(f.shared, "go-mod/other/done@v1"), 0o555))
+	f.use(&User{})()
+	f.maintain()
+	f.keeps("go-mod/*/large@v1", 0, 0)
+	f.keeps("go-mod/*/paused@v1", 0, 0)
+	f.keeps("go-mod/*/done@v1/*", 16, 16)
 }
 
 func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -18,8 +19,8 @@ const (
 )
 
 // A part is a file or tree that a trim keeps or drops whole, since a tool may not survive holes in what it has
-// installed, such as half a Go module. The parts of a cache are its top-level entries, with two exceptions. Go's build
-// cache is divided into its entries. So is any other writable folder that takes over half of the limit.
+// installed, such as half a Go module. The parts of a cache are its top-level entries, with two exceptions. Go's caches
+// are divided into their entries and modules. So is any other writable folder that takes over half of the limit.
 type part struct {
 	usage
 	// parts is set for a folder that is divided.
@@ -38,7 +39,7 @@ func (c *Caches) trim(path string, limit int64, now time.Time) (string, error) {
 	}
 	defer top.Close()
 	all := &part{}
-	(&divider{limit: limit}).divide(top, all, 0, 0)
+	(&divider{limit: limit}).divide(top, all, nil)
 	choose(all, limit-limit/4, now)
 	retries := maxRetries
 	return c.link(source{upper: top, selection: all, retries: &retries})
@@ -49,8 +50,8 @@ type divider struct {
 	count int
 }
 
-// divide lists the parts of a folder. Folders within the next levels are divided whatever their size.
-func (d *divider) divide(dir *os.Root, folder *part, depth, levels int) {
+// divide lists the parts of a folder, whose path in the cache is within.
+func (d *divider) divide(dir *os.Root, folder *part, within []string) {
 	folder.parts = map[string]*part{}
 	for name, err := range namesIn(dir) {
 		var info fs.FileInfo
@@ -62,26 +63,52 @@ func (d *divider) divide(dir *os.Root, folder *part, depth, levels int) {
 		} else if err != nil {
 			continue
 		}
-		below := levels
-		if depth == 0 && name == GoBuild {
-			below = 2
+		path := append(slices.Clip(within), name)
+		kind := kindOf(path, info)
+		if kind == unfinished {
+			continue
 		}
 		p := &part{}
 		folder.parts[name] = p
-		if below == 0 || !info.IsDir() {
-			p.usage = measureEntry(dir, info, d.limit, depth)
+		if kind != divisible {
+			p.usage = measureEntry(dir, info, d.limit, len(within))
 		}
-		const deepest = 8 // each level is measured again
-		writable := info.Mode()&0o200 != 0
-		if !info.IsDir() || below == 0 && (p.bytes <= d.limit/2 || !writable || depth == deepest) {
+		if kind == indivisible || kind == unknown && p.bytes <= d.limit/2 {
 			continue
 		}
 		p.bytes = d.limit + 1 // unless it can be divided
 		if child, err := openFolder(dir, name); err == nil {
-			d.divide(child, p, depth+1, max(0, below-1))
+			d.divide(child, p, path)
 			child.Close()
 		}
 	}
+}
+
+// An entryKind says how a trim treats an entry.
+type entryKind int
+
+const (
+	unknown     entryKind = iota // divided only if it is large
+	divisible                    // its entries do not need each other
+	indivisible                  // stays or goes whole
+	unfinished                   // never kept
+)
+
+func kindOf(path []string, info fs.FileInfo) entryKind {
+	const deepestUnknown = 8 // each level is measured again
+	writable := info.Mode()&0o200 != 0
+	inModules := path[0] == GoModules && (len(path) == 1 || path[1] != "cache")
+	switch {
+	case !info.IsDir() || len(path) >= maxDepth:
+		return indivisible
+	case path[0] == GoBuild && len(path) <= 2, inModules && !strings.Contains(info.Name(), "@"):
+		return divisible
+	case inModules && writable: // Go makes a module read-only once it has unpacked it
+		return unfinished
+	case !writable || len(path) > deepestUnknown:
+		return indivisible
+	}
+	return unknown
 }
 
 // choose marks the parts that stay. Each top-level entry is taken for one tool's. The tools that hold the most lose
