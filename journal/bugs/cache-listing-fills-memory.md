@@ -4,4 +4,4 @@
 - **How it showed.** A tenant's `/cache` with very many names in one folder took the worker's heap in proportion.
 - **Cause.** The folder was read whole before its size was compared with the limit.
 - **Fix.** It is read 256 names at a time.
-- **Test.** `TestACacheIsMeasuredOnlyAsFarAsItsLimit`.
+- **Test.** `TestACacheIsMeasuredOnlyAsFarAsItsLimitAndRemovedWhole`.

@@ -61,6 +61,8 @@ func TestAFullCacheIsTrimmedForLaterCommandsOnly(t *testing.T) {
 	if err := <-ended; err != nil || live.String() != "woken\n2000000\n" {
 		t.Errorf("the live command got %q and %v", &live, err)
 	}
+	// The old folder is deleted now, which must not follow its link.
+	eventually(t, runner, `test "$(stat -c %h /cache/d/f /cache/out | sort -u)" = 1`)
 	if _, err := os.Stat(outside); err != nil {
 		t.Error(err)
 	}

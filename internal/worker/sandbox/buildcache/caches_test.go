@@ -203,7 +203,7 @@ func TestTheCachesOfATenantsChecksShareOneLimit(t *testing.T) {
 	}
 }
 
-func TestACacheIsMeasuredOnlyAsFarAsItsLimit(t *testing.T) {
+func TestACacheIsMeasuredOnlyAsFarAsItsLimitAndRemovedWhole(t *testing.T) {
 	const names = 5000
 	f := newFixture(t)
 	for n := range names {
@@ -214,6 +214,8 @@ func TestACacheIsMeasuredOnlyAsFarAsItsLimit(t *testing.T) {
 	if size <= entryBytes || allocations > names {
 		t.Errorf("it measured %d bytes with %v allocations", size, allocations)
 	}
+	f.must(Remove(f.shared))
+	f.keeps("*", 0, 0)
 }
 
 func TestAVeryDeepCacheCostsTheWorkerLittle(t *testing.T) {
