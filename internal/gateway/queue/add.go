@@ -1,12 +1,14 @@
 package queue
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,12 +40,6 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 		return nil, err
 	}
 	defer release()
-	if len(request.LinesGzip) > largeFile {
-		if err := t.parsing.acquire(ctx); err != nil {
-			return nil, err
-		}
-		defer t.parsing.release()
-	}
 	c, err := t.fetch(ctx, request.Name)
 	if err != nil {
 		return nil, err
@@ -53,7 +49,19 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 		c = t.createCampaign(request.Name)
 	}
 	defer t.dropUnlisted(c)
-	plan, err := t.plan(c, request)
+	plain, err := gzip.NewReader(bytes.NewReader(request.LinesGzip))
+	if err != nil {
+		return nil, failure(connect.CodeInvalidArgument, "lines_gzip: %w", err)
+	}
+	file := bufio.NewReaderSize(plain, largeFile)
+	if start, _ := file.Peek(largeFile); len(start) == largeFile { // an error comes again when the rest is read
+		release, err := t.beginLarge(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	plan, err := t.plan(c, file, request)
 	if err != nil {
 		return nil, failure(connect.CodeInvalidArgument, "%w", err)
 	}
@@ -76,11 +84,7 @@ func (t *scheduler) start(ctx context.Context, request *api.StartCampaignRequest
 }
 
 // plan reads a request's file. The caller has the campaign's editLock, so no run is added to it meanwhile.
-func (t *scheduler) plan(c *campaign, request *api.StartCampaignRequest) (*schedule.Plan, error) {
-	file, err := gzip.NewReader(bytes.NewReader(request.LinesGzip))
-	if err != nil {
-		return nil, fmt.Errorf("lines_gzip: %w", err)
-	}
+func (t *scheduler) plan(c *campaign, file io.Reader, request *api.StartCampaignRequest) (*schedule.Plan, error) {
 	shared := request.Defaults.SizeVT()
 	check := func(spec *api.RunSpec) error {
 		return cmp.Or(checkSize(shared+spec.SizeVT()), t.cluster.Check(t.tenant, spec))
@@ -163,29 +167,37 @@ func (t *scheduler) room() (room, quota int) {
 	return room, quota
 }
 
-// checkRoom refuses to queue more of a campaign's runs than the tenant may. The caller holds the mutex.
-func (t *scheduler) checkRoom(c *campaign, runs int) error {
+// checkRoom refuses to queue more of a campaign's runs than the tenant may. They add size to it. The caller holds the mutex.
+func (t *scheduler) checkRoom(c *campaign, runs, size int) error {
 	refuse := func(format string, arguments ...any) error {
 		return Refused{&api.Refusal{Quota: api.QuotaQueuedRuns, RetryAfterMs: 5000, Detail: fmt.Sprintf(format, arguments...)}}
+	}
+	size += c.Size()
+	for _, other := range t.open {
+		if other != c {
+			size += other.Size()
+		}
 	}
 	switch room, quota := t.room(); {
 	case runs == 0:
 	case runs > room:
 		return refuse("tenant %s has %d queued runs and may have %d, so it cannot add %d", t.tenant, quota-room, quota, runs)
+	case size > 2*max(quota, limits.CampaignRuns):
+		return refuse("the campaigns of tenant %s that are not done hold too many runs, counting those that have ended", t.tenant)
 	case len(t.open) >= limits.OpenCampaigns && !isSingles(c.Name()) && t.openCampaign(c.Name()) == nil:
 		return refuse("tenant %s has %d campaigns that are not done, which is as many as it may", t.tenant, len(t.open))
 	}
 	return nil
 }
 
-func (t *scheduler) reserve(c *campaign, runs, batches int) error {
+func (t *scheduler) reserve(c *campaign, runs, links, batches int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if oldRuns, oldBatches := c.Len(); oldRuns+runs > limits.CampaignRuns || oldBatches+batches > limits.CampaignBatches {
 		return failure(connect.CodeInvalidArgument, "a campaign may have %d runs, in %d batches: start another",
 			limits.CampaignRuns, limits.CampaignBatches)
 	}
-	if err := t.checkRoom(c, runs); err != nil {
+	if err := t.checkRoom(c, runs, schedule.SizeOf(runs, links)); err != nil {
 		return err
 	}
 	t.reserved += runs
@@ -194,11 +206,11 @@ func (t *scheduler) reserve(c *campaign, runs, batches int) error {
 
 // append adds batches to a campaign, under its editLock. None of them counts until the last commit, which has the header.
 func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint32) error {
-	runs := 0
+	runs, links := 0, 0
 	for _, batch := range batches {
-		runs += len(batch.Index.Ids)
+		runs, links = runs+len(batch.Index.Ids), links+len(batch.Index.After)
 	}
-	if err := t.reserve(c, runs, len(batches)); err != nil {
+	if err := t.reserve(c, runs, links, len(batches)); err != nil {
 		return err
 	}
 	err := t.storeBatches(c, batches, runs, parallel)

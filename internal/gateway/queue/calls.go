@@ -151,7 +151,7 @@ func (t *scheduler) apply(ctx context.Context, c *campaign, request *api.Control
 	t.mutex.Lock()
 	retry := request.Action == api.ControlCampaignRequest_ACTION_RETRY
 	if retry {
-		err = t.checkRoom(c, c.Failed())
+		err = t.checkRoom(c, c.Failed(), 0)
 	}
 	if err == nil {
 		err = c.Control(request, index+1) // the write comes after index

@@ -28,8 +28,8 @@ const (
 	retryDelay = 250 * time.Millisecond
 	// pollInterval is how often a gateway looks for changes, in case it was not told of one.
 	pollInterval = 5 * time.Second
-	// largeFiles is how many large files a gateway parses at once, since each may take a GiB.
-	largeFiles, largeFile = 2, 64 << 10
+	// largeJobs is how many large files or campaigns a gateway reads at once, since each may take a GiB.
+	largeJobs, largeFile, largeCampaign = 2, 256 << 10, 10_000
 )
 
 // Cluster is the rest of the cluster, as one gateway sees it. An error is a Refused, a *connect.Error, or else passing.
@@ -87,7 +87,7 @@ type Service struct {
 	ctx     context.Context
 	cluster Cluster
 	crew    workpool.Crew
-	parsing lock
+	large   lock
 	changed chan struct{}
 
 	mutex      sync.Mutex
@@ -98,7 +98,7 @@ type Service struct {
 func New(ctx context.Context, cluster Cluster) *Service {
 	return &Service{
 		Directory: newDirectory(cluster), ctx: ctx, cluster: cluster, schedulers: map[string]*scheduler{},
-		parsing: make(lock, largeFiles), changed: make(chan struct{}, 1),
+		large: make(lock, largeJobs), changed: make(chan struct{}, 1),
 	}
 }
 

@@ -24,6 +24,8 @@ type scheduler struct {
 	stop   context.CancelFunc
 	writer *writer
 	loaded chan struct{}
+	// ownLarge keeps the tenant to one of the gateway's large jobs.
+	ownLarge lock
 	// Each of these asks a loop to do its work soon.
 	tickWanted, saveWanted, verifyWanted chan struct{}
 
@@ -58,7 +60,7 @@ func newScheduler(s *Service, tenant string) *scheduler {
 		loaded: make(chan struct{}), editing: map[string]*editLock{}, specs: cache.New[specsKey, *specsRead](specCacheBytes),
 		tickWanted: make(chan struct{}, 1), saveWanted: make(chan struct{}, 1), verifyWanted: make(chan struct{}, 1),
 	}
-	t.waiting = map[*flight]struct{}{}
+	t.ownLarge, t.waiting = newLock(), map[*flight]struct{}{}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
 	return t
 }
@@ -178,7 +180,29 @@ func (t *scheduler) fetch(ctx context.Context, name string) (*campaign, error) {
 	if header == nil || err != nil {
 		return nil, err
 	}
+	if header.Status.Total > largeCampaign {
+		release, err := t.beginLarge(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	return t.read(ctx, header)
+}
+
+// beginLarge waits for a turn to use much memory.
+func (t *scheduler) beginLarge(ctx context.Context) (release func(), err error) {
+	if err := t.ownLarge.acquire(ctx); err != nil {
+		return nil, err
+	}
+	if err := t.large.acquire(ctx); err != nil {
+		t.ownLarge.release()
+		return nil, err
+	}
+	return func() {
+		t.large.release()
+		t.ownLarge.release()
+	}, nil
 }
 
 // dropUnlisted frees a campaign that was fetched or made, unless it is open.

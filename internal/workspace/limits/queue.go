@@ -10,6 +10,7 @@ const (
 	CampaignName      = 100       // bytes
 	CampaignID        = 230       // bytes of a run's id, which leaves room to count its retries
 	CampaignFile      = 512 << 20 // bytes of lines in one request
+	CampaignLinks     = 5_000_000 // predecessors that those lines name, together
 	CampaignUpload    = 60 << 20  // the same, compressed
 	CampaignLine      = 8 << 20   // bytes
 	Predecessors      = 100_000   // runs that one run waits for

@@ -66,6 +66,7 @@ type Campaign struct {
 	batches []batch
 	// predecessors and dependents leave out the runs that have none.
 	predecessors, dependents map[int32][]int32
+	links                    int   // in each of those
 	linked                   int32 // the runs below this number are counted in both
 
 	// These three may hold runs that have moved on since.
@@ -99,6 +100,7 @@ func (c *Campaign) Name() string { return c.header.Status.Name }
 func (c *Campaign) Append(index *pb.QueueIndex, outcomes *pb.QueueOutcomes) {
 	c.batches = append(c.batches, batch{first: int32(len(c.entries)), unixNs: index.UnixNs})
 	after := index.After
+	c.links += len(after)
 	for i, id := range index.Ids {
 		number, e := int32(len(c.entries)), entry{id: id}
 		if stored := outcomes.GetRuns(); len(stored) > 0 {

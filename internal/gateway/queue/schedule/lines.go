@@ -62,7 +62,7 @@ func Parse(file io.Reader, prefix, salt string, check func(*api.RunSpec) error) 
 	scanner.Buffer(nil, limits.CampaignLine)
 	var lines []Line
 	copies := map[string]int{} // of the lines that have no id
-	number, size := 1, 0
+	number, size, links := 1, 0, 0
 	for ; scanner.Scan(); number++ {
 		size += len(scanner.Bytes()) + 1
 		if size > limits.CampaignFile || len(lines) == limits.CampaignRuns {
@@ -75,6 +75,10 @@ func Parse(file io.Reader, prefix, salt string, check func(*api.RunSpec) error) 
 		}
 		line, err := parseLine(text, check)
 		if err != nil {
+			return nil, LineError{number, err}
+		}
+		links += len(line.After)
+		if err := limits.Check(`the number of ids in "after", over all lines,`, int64(links), limits.CampaignLinks); err != nil {
 			return nil, LineError{number, err}
 		}
 		if line.Number = number; line.ID == "" {

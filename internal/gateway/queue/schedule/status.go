@@ -20,6 +20,12 @@ const (
 // Len returns how many runs the campaign has, and in how many batches.
 func (c *Campaign) Len() (runs, batches int) { return len(c.entries), len(c.batches) }
 
+// SizeOf returns about how much memory some runs take, with their links to predecessors, in that of one run.
+func SizeOf(runs, links int) int { return runs + links/4 }
+
+// Size is SizeOf all of the campaign's runs, ended or not.
+func (c *Campaign) Size() int { return SizeOf(len(c.entries), c.links) }
+
 // Unended returns how many runs have no receipt, as far as is known.
 func (c *Campaign) Unended() int { return int(c.counts[unended]) }
 
