@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,7 +42,6 @@ type flight struct {
 	campaign *campaign
 	run      schedule.Run
 	accepted bool
-	ticked   bool // it has waited through a tick
 }
 
 func (t *scheduler) window(c *campaign) *schedule.Window {
@@ -252,19 +252,14 @@ func (t *scheduler) keepTicking() {
 	}
 }
 
-// tick returns the runs to ask about. Most of those that end within a tick never are.
+// tick returns the runs to ask the leader about.
 func (t *scheduler) tick(now time.Time) (waiting []*flight, idle bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.singles.Tick()
 	t.campaigns.Tick()
 	t.held = now.Before(t.heldUntil)
-	for f := range t.waiting {
-		if f.ticked {
-			waiting = append(waiting, f)
-		}
-		f.ticked = true
-	}
+	waiting = slices.Collect(maps.Keys(t.waiting))
 	for _, c := range t.open {
 		c.Sample(now)
 	}
