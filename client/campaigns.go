@@ -65,7 +65,11 @@ func (c *Client) Campaigns(ctx context.Context, tenant string) ([]*api.Campaign,
 
 // Start creates the campaign, or adds to it the runs that it does not have: all of those or none.
 // An error about one run gives its position, counted from 1, as a line number. It is always safe to repeat.
-func (c *Campaign) Start(ctx context.Context, runs iter.Seq[CampaignRun], options CampaignOptions) (*api.StartCampaignResult, error) {
+func (c *Campaign) Start(
+	ctx context.Context,
+	runs iter.Seq[CampaignRun],
+	options CampaignOptions,
+) (*api.StartCampaignResult, error) {
 	lines, writer := io.Pipe()
 	defer lines.Close()
 	go func() {
@@ -81,7 +85,11 @@ func (c *Campaign) Start(ctx context.Context, runs iter.Seq[CampaignRun], option
 }
 
 // StartFile is Start for a file that has one CampaignRun in JSON on each line.
-func (c *Campaign) StartFile(ctx context.Context, file io.Reader, options CampaignOptions) (*api.StartCampaignResult, error) {
+func (c *Campaign) StartFile(
+	ctx context.Context,
+	file io.Reader,
+	options CampaignOptions,
+) (*api.StartCampaignResult, error) {
 	var compressed bytes.Buffer
 	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed) // the level is valid
 	size, err := io.Copy(writer, io.LimitReader(file, limits.CampaignFile+1))
@@ -92,15 +100,24 @@ func (c *Campaign) StartFile(ctx context.Context, file io.Reader, options Campai
 		return nil, err
 	}
 	if size > limits.CampaignFile || compressed.Len() > limits.CampaignUpload {
-		return nil, fmt.Errorf("%w: a campaign's file may have %d MiB, and %d MiB when compressed: add its runs in parts",
-			ErrInvalid, limits.CampaignFile>>20, limits.CampaignUpload>>20)
+		return nil, fmt.Errorf(
+			"%w: a campaign's file may have %d MiB, and %d MiB when compressed: add its runs in parts",
+			ErrInvalid,
+			limits.CampaignFile>>20,
+			limits.CampaignUpload>>20,
+		)
 	}
 	defaults := &api.RunSpec{}
 	if options.Defaults != nil {
 		defaults = options.Defaults.CloneVT()
 	}
 	defaults.Tenant = c.Tenant
-	request := &api.StartCampaignRequest{Name: c.Name, Defaults: defaults, LinesGzip: compressed.Bytes(), Parallel: options.Parallel}
+	request := &api.StartCampaignRequest{
+		Name:      c.Name,
+		Defaults:  defaults,
+		LinesGzip: compressed.Bytes(),
+		Parallel:  options.Parallel,
+	}
 	return unary(ctx, c.client, service.StartCampaign, request)
 }
 

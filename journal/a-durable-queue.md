@@ -67,7 +67,7 @@ Ten processes and the client shared 4 cores of a machine whose load average was 
 | what | result |
 | --- | --- |
 | accepting a million | 9.6 s from the command line at a load of 60, of which 8.4 s was one gateway's CPU. 18.7 s with `queueload` at a load of 145. 24.6 s from Python, with a predecessor on each line and 240 shards |
-| memory for a million | the scheduler peaked at 570 MiB, and the other gateway at 140 MiB |
+| memory for a million | the scheduler peaked at 570 MiB (710 with a fast drain), and the other gateway at 140 to 160 MiB |
 | 2,000 single runs from 32 Python threads, while they also ran | 6.5 s. One alone takes 30 to 50 ms |
 | loading a million after a restart | 6 to 7 s until `status` answered. It now answers before most ids have been looked up, which was not timed |
 | earlier drain ratios, inline | 0.82 to 1.41 in ten pairs, with direct windows of 512 to 8,192. The two below 1 were 0.82 and 0.86 |

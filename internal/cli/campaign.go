@@ -15,15 +15,33 @@ import (
 )
 
 func newCampaign() *cobra.Command {
-	return Family("campaign", "Queue many runs at once, and follow them",
+	return Family(
+		"campaign",
+		"Queue many runs at once, and follow them",
 		newCampaignStart(),
-		newCampaignCall("status", "Count a campaign's runs, and group its failures by cause", (*client.Campaign).Status),
+		newCampaignCall(
+			"status",
+			"Count a campaign's runs, and group its failures by cause",
+			(*client.Campaign).Status,
+		),
 		newCampaignWait(),
-		newCampaignCall("pause", "Start no more of a campaign's runs, and let the live ones go on", (*client.Campaign).Pause),
+		newCampaignCall(
+			"pause",
+			"Start no more of a campaign's runs, and let the live ones go on",
+			(*client.Campaign).Pause,
+		),
 		newCampaignCall("resume", "Let a paused campaign go on", (*client.Campaign).Resume),
 		newCampaignCall("cancel", "Kill each of a campaign's runs that has not ended", (*client.Campaign).Cancel),
-		newCampaignCall("retry", "Queue each run that failed or was killed again, as ID.retry1", (*client.Campaign).Retry),
-		newCampaignCall("remove", "Forget a campaign that is done; its runs keep their receipts", (*client.Campaign).Remove),
+		newCampaignCall(
+			"retry",
+			"Queue each run that failed or was killed again, as ID.retry1",
+			(*client.Campaign).Retry,
+		),
+		newCampaignCall(
+			"remove",
+			"Forget a campaign that is done; its runs keep their receipts",
+			(*client.Campaign).Remove,
+		),
 		newCampaignList(),
 	)
 }
@@ -90,9 +108,19 @@ func startCampaign(c Call, campaign *client.Campaign, options client.CampaignOpt
 	fields := Fields(result.Campaign)
 	fields["added"], fields["already_run"] = result.Added, result.AlreadyRun
 	return Report(c.Command, fields, func(out io.Writer) {
-		fmt.Fprintf(out, "added %s to %s, which has %d\n", Count(result.Added, "run"), campaign.Name, result.Campaign.Total)
+		fmt.Fprintf(
+			out,
+			"added %s to %s, which has %d\n",
+			Count(result.Added, "run"),
+			campaign.Name,
+			result.Campaign.Total,
+		)
 		if result.AlreadyRun > 0 {
-			fmt.Fprintf(out, "earlier runs had %d of those ids, so they keep their outcomes and do not start again\n", result.AlreadyRun)
+			fmt.Fprintf(
+				out,
+				"earlier runs had %d of those ids, so they keep their outcomes and do not start again\n",
+				result.AlreadyRun,
+			)
 		}
 	})
 }
@@ -101,14 +129,20 @@ func startCampaign(c Call, campaign *client.Campaign, options client.CampaignOpt
 func newCampaignCommand(verb, short string, run func(Call, *client.Campaign) error) *cobra.Command {
 	var tenant string
 	command := &cobra.Command{
-		Use: verb + " NAME", Short: short, Example: "  branchyard campaign " + verb + " upgrade", Args: cobra.ExactArgs(1),
-		RunE: Connected(func(c Call) error { return run(c, campaignOf(c, tenant)) }),
+		Use:     verb + " NAME",
+		Short:   short,
+		Example: "  branchyard campaign " + verb + " upgrade",
+		Args:    cobra.ExactArgs(1),
+		RunE:    Connected(func(c Call) error { return run(c, campaignOf(c, tenant)) }),
 	}
 	command.Flags().StringVar(&tenant, "tenant", "", "the tenant whose campaign it is (default: the token's)")
 	return command
 }
 
-func newCampaignCall(verb, short string, call func(*client.Campaign, context.Context) (*api.Campaign, error)) *cobra.Command {
+func newCampaignCall(
+	verb, short string,
+	call func(*client.Campaign, context.Context) (*api.Campaign, error),
+) *cobra.Command {
 	return newCampaignCommand(verb, short, func(c Call, campaign *client.Campaign) error {
 		status, err := call(campaign, c.Context())
 		if err != nil {
@@ -122,7 +156,10 @@ func newCampaignWait() *cobra.Command {
 	const short = "Show a campaign's progress until it is done, and exit 0 if all of its runs succeeded"
 	return newCampaignCommand("wait", short, func(c Call, campaign *client.Campaign) error {
 		progress := NewProgress()
-		status, err := campaign.Wait(c.Context(), func(status *api.Campaign) { progress.Show("%s", progressBar(status)) })
+		status, err := campaign.Wait(
+			c.Context(),
+			func(status *api.Campaign) { progress.Show("%s", progressBar(status)) },
+		)
 		progress.End()
 		if err != nil {
 			return err
@@ -172,7 +209,10 @@ func reportCampaign(c Call, status *api.Campaign) error {
 func newCampaignList() *cobra.Command {
 	var tenant string
 	command := &cobra.Command{
-		Use: "list", Short: "List campaigns, newest first", Example: "  branchyard campaign list --tenant red", Args: cobra.NoArgs,
+		Use:     "list",
+		Short:   "List campaigns, newest first",
+		Example: "  branchyard campaign list --tenant red",
+		Args:    cobra.NoArgs,
 		RunE: Connected(func(c Call) error {
 			campaigns, err := c.Cluster.Campaigns(c.Context(), tenant)
 			if err != nil {
@@ -181,7 +221,18 @@ func newCampaignList() *cobra.Command {
 			return Report(c.Command, &api.CampaignList{Campaigns: campaigns}, func(out io.Writer) {
 				Row(out, "NAME", "TENANT", "STATE", "AGE", "QUEUED", "LIVE", "COMMITTED", "ABORTED", "KILLED")
 				for _, s := range campaigns {
-					Row(out, s.Name, s.Tenant, s.State, age(s.CreatedUnixNs), s.Queued, s.Live, s.Committed, s.Aborted, s.Killed)
+					Row(
+						out,
+						s.Name,
+						s.Tenant,
+						s.State,
+						age(s.CreatedUnixNs),
+						s.Queued,
+						s.Live,
+						s.Committed,
+						s.Aborted,
+						s.Killed,
+					)
 				}
 			})
 		}),

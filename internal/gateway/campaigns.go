@@ -23,7 +23,10 @@ func (c *caller) campaignOf(tenant, name string) (*api.Tenant, error) {
 	return c.actAs(tenant)
 }
 
-func (g *gateway) StartCampaign(ctx context.Context, request *api.StartCampaignRequest) (*api.StartCampaignResult, error) {
+func (g *gateway) StartCampaign(
+	ctx context.Context,
+	request *api.StartCampaignRequest,
+) (*api.StartCampaignResult, error) {
 	who := callerOf(ctx)
 	request.Defaults = cmp.Or(request.Defaults, &api.RunSpec{})
 	tenant, err := who.campaignOf(request.Defaults.Tenant, request.Name)
@@ -47,7 +50,11 @@ func (g *gateway) StartCampaign(ctx context.Context, request *api.StartCampaignR
 	return reply.GetStarted(), err
 }
 
-func (g *gateway) askAboutCampaign(ctx context.Context, tenantName, name string, call *pb.QueueCall) (*api.Campaign, error) {
+func (g *gateway) askAboutCampaign(
+	ctx context.Context,
+	tenantName, name string,
+	call *pb.QueueCall,
+) (*api.Campaign, error) {
 	tenant, err := callerOf(ctx).campaignOf(tenantName, name)
 	if err != nil {
 		return nil, err
@@ -71,7 +78,12 @@ func (g *gateway) ControlCampaign(ctx context.Context, request *api.ControlCampa
 		return nil, invalid("a fence's id may have %d bytes", limits.NameLength)
 	}
 	request.FencePosition = callerOf(ctx).fence(&api.Fence{Position: request.FencePosition}, "").Position
-	return g.askAboutCampaign(ctx, request.Tenant, request.Name, &pb.QueueCall{Call: &pb.QueueCall_Control{Control: request}})
+	return g.askAboutCampaign(
+		ctx,
+		request.Tenant,
+		request.Name,
+		&pb.QueueCall{Call: &pb.QueueCall_Control{Control: request}},
+	)
 }
 
 // ListCampaigns gives an open campaign's counts as they were last saved, if its scheduler is silent.
@@ -94,7 +106,10 @@ func (g *gateway) ListCampaigns(ctx context.Context, request *api.ListCampaignsR
 	for _, campaign := range current {
 		list.Campaigns = append(list.Campaigns, campaign)
 	}
-	slices.SortFunc(list.Campaigns, func(a, b *api.Campaign) int { return cmp.Compare(b.CreatedUnixNs, a.CreatedUnixNs) })
+	slices.SortFunc(
+		list.Campaigns,
+		func(a, b *api.Campaign) int { return cmp.Compare(b.CreatedUnixNs, a.CreatedUnixNs) },
+	)
 	list.Campaigns = list.Campaigns[:min(len(list.Campaigns), limits.ListedCampaigns)]
 	return list, nil
 }

@@ -25,8 +25,16 @@ import (
 // calls about one run find it there. A run only moves from the queue to the leader and then to the stores.
 
 var (
-	queueCall    = rpc.Method[pb.QueueCall, pb.QueueReply]{ID: 80, Name: "gateway.queue", From: []string{identity.Gateway}}
-	queueChanged = rpc.Method[pb.QueueChanged, pb.QueueChanged]{ID: 81, Name: "gateway.queue_changed", From: []string{identity.Gateway}}
+	queueCall = rpc.Method[pb.QueueCall, pb.QueueReply]{
+		ID:   80,
+		Name: "gateway.queue",
+		From: []string{identity.Gateway},
+	}
+	queueChanged = rpc.Method[pb.QueueChanged, pb.QueueChanged]{
+		ID:   81,
+		Name: "gateway.queue_changed",
+		From: []string{identity.Gateway},
+	}
 )
 
 const (
@@ -108,7 +116,12 @@ func (g *gateway) askScheduler(ctx context.Context, tenant string, call *pb.Queu
 	reply, err := queueCall.Call(ctx, g.node.Peers.To(scheduler.Address), call)
 	switch failed := reply.GetFailure(); {
 	case err != nil:
-		return nil, unavailable("%s schedules the queue of tenant %s, and does not answer: %v", scheduler.Name, tenant, err)
+		return nil, unavailable(
+			"%s schedules the queue of tenant %s, and does not answer: %v",
+			scheduler.Name,
+			tenant,
+			err,
+		)
 	case failed.GetRefusal() != nil:
 		return nil, refused{failed.Refusal}
 	case failed != nil:
@@ -123,7 +136,10 @@ func (g *gateway) checkQueueing(who *caller, tenant *api.Tenant, spec *api.RunSp
 		return err
 	}
 	if spec.AutoApply != nil && !tenant.AllowApply {
-		return invalid("tenant %s may not apply; the operator can allow it with `branchyard tenant set %[1]s --allow-apply`", tenant.Name)
+		return invalid(
+			"tenant %s may not apply; the operator can allow it with `branchyard tenant set %[1]s --allow-apply`",
+			tenant.Name,
+		)
 	}
 	if tenant.Paused {
 		detail := "tenant " + tenant.Name + " is paused until the operator resumes it"
@@ -310,11 +326,13 @@ func (e *execution) awaitQueued(ctx context.Context) (*api.RunResult, error) {
 	return e.resultOfEnd(ctx, end)
 }
 
-// queueInstead stores a run that the workers had no room for, if its caller asked for that. Otherwise it returns the error.
+// queueInstead stores a run that the workers had no room for, if its caller asked for that. Otherwise it returns the
+// error.
 func (e *execution) queueInstead(ctx context.Context, failed error) (*api.RunResult, error) {
 	refusal, _ := errors.AsType[refused](failed)
 	spec := e.overflow
-	if spec == nil || !canQueue(spec) || spec.SizeVT() > limits.QueuedSpecSize || !api.WorkersAreBusy(refusal.GetQuota()) {
+	if spec == nil || !canQueue(spec) || spec.SizeVT() > limits.QueuedSpecSize ||
+		!api.WorkersAreBusy(refusal.GetQuota()) {
 		return nil, failed
 	}
 	g, tenant := e.gateway, e.caller.roster.tenants[e.Request.Spec.Tenant]

@@ -109,7 +109,13 @@ func (p queuePorts) Get(ctx context.Context, tenant string, version uint64, keys
 	})
 }
 
-func (p queuePorts) List(ctx context.Context, tenant string, version uint64, prefix string, values bool) ([]*pb.Entry, error) {
+func (p queuePorts) List(
+	ctx context.Context,
+	tenant string,
+	version uint64,
+	prefix string,
+	values bool,
+) ([]*pb.Entry, error) {
 	return patiently(ctx, func(ctx context.Context) ([]*pb.Entry, error) {
 		return p.g.stores.At(tenant, version).ContextList(ctx, prefix, values)
 	})
@@ -155,7 +161,12 @@ func (p queuePorts) Commit(tenant string, charged bool, prepare func(fork uint64
 	} else if verdict.Status != pb.Response_OK {
 		return unavailable("the leader answered %v", verdict.Status)
 	}
-	attempt := &pb.Attempt{Run: call.Run, Serial: verdict.Start.Serial, Number: verdict.Start.Attempt, Incarnation: call.Incarnation}
+	attempt := &pb.Attempt{
+		Run:         call.Run,
+		Serial:      verdict.Start.Serial,
+		Number:      verdict.Start.Attempt,
+		Incarnation: call.Incarnation,
+	}
 	run := &ownRun{gateway: g, tenant: tenant, attempt: attempt, lease: lease}
 	commit, err := prepare(verdict.Head)
 	if err == nil {

@@ -136,7 +136,12 @@ func (m *measurer) accept() {
 	fmt.Printf("cancel took %v, and left it %s with %d committed\n", took, cancelled.State, cancelled.Committed)
 	var last *api.Campaign
 	p99 = m.beside(func() { last, took = timed(campaign.Remove) })
-	fmt.Printf("the receipts took %v more, with p99 %v; %d committed after the cancel\n", took, p99, last.Committed-cancelled.Committed)
+	fmt.Printf(
+		"the receipts took %v more, with p99 %v; %d committed after the cancel\n",
+		took,
+		p99,
+		last.Committed-cancelled.Committed,
+	)
 }
 
 func (m *measurer) direct() time.Duration {
@@ -192,7 +197,12 @@ func (m *measurer) drain() {
 		for _, way := range []int{round % 2, 1 - round%2} {
 			before := m.cpu()
 			rates[way] = float64(*runs) / ways[way]().Seconds()
-			fmt.Printf("%s %.0f a second, %v of the nodes' CPU each; ", names[way], rates[way], (m.cpu()-before)/time.Duration(*runs))
+			fmt.Printf(
+				"%s %.0f a second, %v of the nodes' CPU each; ",
+				names[way],
+				rates[way],
+				(m.cpu()-before)/time.Duration(*runs),
+			)
 		}
 		fmt.Printf("ratio %.2f\n", rates[1]/rates[0])
 	}

@@ -109,7 +109,11 @@ func (l *queuedLoad) surely(call func() error) error {
 }
 
 func countingCommand(seconds float64, exitCode int) []string {
-	return []string{"sh", "-ec", fmt.Sprintf(`branchyard counter add "$BRANCHYARD_RUN" 1; sleep %.2f; exit %d`, seconds, exitCode)}
+	return []string{
+		"sh",
+		"-ec",
+		fmt.Sprintf(`branchyard counter add "$BRANCHYARD_RUN" 1; sleep %.2f; exit %d`, seconds, exitCode),
+	}
 }
 
 // topUp leaves a failure to the judge, which finds the runs missing.
@@ -151,7 +155,12 @@ func (l *queuedLoad) pulse() {
 	defer cancel()
 	sent := l.now()
 	add := &api.Effect{Kind: api.Effect_KIND_COUNTER_ADD, Key: "pulse", Amount: 1}
-	if result, _ := l.client.Run(ctx, &api.RunSpec{Effects: []*api.Effect{add}}); result.GetReceipt().GetOutcome() == api.Committed {
+	if result, _ := l.client.Run(
+		ctx,
+		&api.RunSpec{Effects: []*api.Effect{add}},
+	); result.GetReceipt().
+		GetOutcome() ==
+		api.Committed {
 		l.newestSentUs.Store(sent.Microseconds())
 	}
 }
@@ -181,7 +190,8 @@ func (l *queuedLoad) judge(ctx context.Context, report *CampaignReport) error {
 			outcomes[state.Receipt.Outcome]++
 		}
 	}
-	if status.Committed != outcomes[api.Committed] || status.Aborted != outcomes[api.Aborted] || status.Killed != outcomes[api.Killed] {
+	if status.Committed != outcomes[api.Committed] || status.Aborted != outcomes[api.Aborted] ||
+		status.Killed != outcomes[api.Killed] {
 		report.add("the campaign's status is %v, and its receipts say %v", status, outcomes)
 	}
 	counters, err := l.client.Counters(ctx, "", nil)
@@ -205,7 +215,12 @@ func (l *queuedLoad) judge(ctx context.Context, report *CampaignReport) error {
 }
 
 // judgeRun says what is wrong with a run's end, given its counter.
-func (l *queuedLoad) judgeRun(run client.CampaignRun, receipts map[string]*api.Receipt, count string, faults []*Fault) string {
+func (l *queuedLoad) judgeRun(
+	run client.CampaignRun,
+	receipts map[string]*api.Receipt,
+	count string,
+	faults []*Fault,
+) string {
 	receipt := receipts[run.ID]
 	before := &api.Receipt{Outcome: api.Committed}
 	if len(run.After) > 0 {

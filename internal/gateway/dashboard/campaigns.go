@@ -47,13 +47,20 @@ func campaignOf(r *http.Request, v *viewer, _ *api.Caller) (any, error) {
 
 // chartOf draws a campaign up to its last change, or up to now if it is not done.
 func chartOf(status *api.Campaign, now time.Time) *campaignPage {
-	last := &api.CampaignProgress{UnixNs: now.UnixNano(), Succeeded: status.Committed + status.DryRuns, Failed: status.Failed()}
+	last := &api.CampaignProgress{
+		UnixNs:    now.UnixNano(),
+		Succeeded: status.Committed + status.DryRuns,
+		Failed:    status.Failed(),
+	}
 	if count := len(status.Progress); count > 0 {
 		if newest := status.Progress[count-1].UnixNs; status.State == api.CampaignDone || newest > last.UnixNs {
 			last.UnixNs = newest
 		}
 	}
-	page := &campaignPage{Campaign: status, Span: max(time.Duration(last.UnixNs-status.CreatedUnixNs), time.Millisecond)}
+	page := &campaignPage{
+		Campaign: status,
+		Span:     max(time.Duration(last.UnixNs-status.CreatedUnixNs), time.Millisecond),
+	}
 	var succeeded, failed strings.Builder
 	height := func(count uint32) float64 { return 99 - 98*float64(count)/float64(max(status.Total, 1)) }
 	for _, sample := range append(status.Progress, last) {

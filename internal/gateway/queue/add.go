@@ -167,10 +167,13 @@ func (t *scheduler) room() (room, quota int) {
 	return room, quota
 }
 
-// checkRoom refuses to queue more of a campaign's runs than the tenant may. They add size to it. The caller holds the mutex.
+// checkRoom refuses to queue more of a campaign's runs than the tenant may. They add size to it. The caller holds the
+// mutex.
 func (t *scheduler) checkRoom(c *campaign, runs, size int) error {
 	refuse := func(format string, arguments ...any) error {
-		return Refused{&api.Refusal{Quota: api.QuotaQueuedRuns, RetryAfterMs: 5000, Detail: fmt.Sprintf(format, arguments...)}}
+		return Refused{
+			&api.Refusal{Quota: api.QuotaQueuedRuns, RetryAfterMs: 5000, Detail: fmt.Sprintf(format, arguments...)},
+		}
 	}
 	size += c.Size()
 	for _, other := range t.open {
@@ -181,9 +184,18 @@ func (t *scheduler) checkRoom(c *campaign, runs, size int) error {
 	switch room, quota := t.room(); {
 	case runs == 0:
 	case runs > room:
-		return refuse("tenant %s has %d queued runs and may have %d, so it cannot add %d", t.tenant, quota-room, quota, runs)
+		return refuse(
+			"tenant %s has %d queued runs and may have %d, so it cannot add %d",
+			t.tenant,
+			quota-room,
+			quota,
+			runs,
+		)
 	case size > 2*max(quota, limits.CampaignRuns):
-		return refuse("the campaigns of tenant %s that are not done hold too many runs, counting those that have ended", t.tenant)
+		return refuse(
+			"the campaigns of tenant %s that are not done hold too many runs, counting those that have ended",
+			t.tenant,
+		)
 	case len(t.open) >= limits.OpenCampaigns && !isSingles(c.Name()) && t.openCampaign(c.Name()) == nil:
 		return refuse("tenant %s has %d campaigns that are not done, which is as many as it may", t.tenant, len(t.open))
 	}
@@ -193,7 +205,8 @@ func (t *scheduler) checkRoom(c *campaign, runs, size int) error {
 func (t *scheduler) reserve(c *campaign, runs, links, batches int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if oldRuns, oldBatches := c.Len(); oldRuns+runs > limits.CampaignRuns || oldBatches+batches > limits.CampaignBatches {
+	if oldRuns, oldBatches := c.Len(); oldRuns+runs > limits.CampaignRuns ||
+		oldBatches+batches > limits.CampaignBatches {
 		return failure(connect.CodeInvalidArgument, "a campaign may have %d runs, in %d batches: start another",
 			limits.CampaignRuns, limits.CampaignBatches)
 	}
@@ -204,7 +217,8 @@ func (t *scheduler) reserve(c *campaign, runs, links, batches int) error {
 	return nil
 }
 
-// append adds batches to a campaign, under its editLock. None of them counts until the last commit, which has the header.
+// append adds batches to a campaign, under its editLock. None of them counts until the last commit, which has the
+// header.
 func (t *scheduler) append(c *campaign, batches []schedule.Batch, parallel *uint32) error {
 	runs, links := 0, 0
 	for _, batch := range batches {

@@ -72,7 +72,13 @@ func (t *scheduler) get(ctx context.Context, name string, wait bool, longest tim
 
 func (t *scheduler) getDone(ctx context.Context, name string) (*api.Campaign, error) {
 	place := Place{t.tenant, name}
-	entries, err := getNewest(ctx, t.cluster, t.tenant, place.doneKey(), place.openKey()) // it may just have been opened
+	entries, err := getNewest(
+		ctx,
+		t.cluster,
+		t.tenant,
+		place.doneKey(),
+		place.openKey(),
+	) // it may just have been opened
 	if err != nil {
 		return nil, err
 	}
@@ -235,7 +241,11 @@ func (t *scheduler) find(ctx context.Context, request *pb.FindQueued) ([]*api.Li
 	}
 	ending := t.endingOf(c, run)
 	if ending == nil && request.Kill {
-		ending = &api.Receipt{Outcome: api.Killed, Reason: api.ReasonKill, Detail: "It was killed on request, before it started."}
+		ending = &api.Receipt{
+			Outcome: api.Killed,
+			Reason:  api.ReasonKill,
+			Detail:  "It was killed on request, before it started.",
+		}
 	}
 	if ending != nil {
 		receipt, err := t.end(ctx, c, run, ending)

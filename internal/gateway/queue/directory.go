@@ -193,7 +193,11 @@ func (d *Directory) drop(l *listing) {
 }
 
 // Stored returns the campaigns of a tenant, or of all, as they were last saved.
-func (d *Directory) Stored(ctx context.Context, charged, tenant string, version uint64) (list []*api.Campaign, err error) {
+func (d *Directory) Stored(
+	ctx context.Context,
+	charged, tenant string,
+	version uint64,
+) (list []*api.Campaign, err error) {
 	if tenant != "" {
 		tenant += "/"
 	}

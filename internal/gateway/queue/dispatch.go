@@ -142,7 +142,10 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 		spec, err := t.spec(c, f.run)
 		var receipt *api.Receipt
 		if err == nil {
-			receipt, err = t.cluster.Run(ctx, Start{Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Allowed: allowed})
+			receipt, err = t.cluster.Run(
+				ctx,
+				Start{Spec: spec, Background: !isSingles(c.place.Campaign), Resent: resent, Allowed: allowed},
+			)
 		}
 		refused, isRefusal := errors.AsType[Refused](err)
 		switch code := connect.CodeOf(err); {
@@ -154,7 +157,11 @@ func (t *scheduler) carry(ctx context.Context, f *flight, resent bool) (*api.Rec
 			return idTaken, nil
 		case code == connect.CodeInvalidArgument || code == connect.CodePermissionDenied: // its tenant's limits have changed
 			detail := fmt.Sprintf("It could not start: %.*s.", limits.MessageText, errors.Unwrap(err).Error())
-			return t.endSurely(c, f.run, &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonForbidden, Detail: detail}), nil
+			return t.endSurely(
+				c,
+				f.run,
+				&api.Receipt{Outcome: api.Aborted, Reason: api.ReasonForbidden, Detail: detail},
+			), nil
 		case !t.isPending(c, f.run):
 			return nil, nil
 		case ctx.Err() != nil && t.endingOf(c, f.run) != nil:

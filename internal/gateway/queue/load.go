@@ -111,7 +111,15 @@ func (t *scheduler) read(ctx context.Context, header *pb.CampaignHeader) (*campa
 		c.Append(&index, &outcomes)
 		return nil
 	}
-	if err := readBatches(ctx, t.cluster, c.place, 0, int(header.Batches), []string{indexPart, outcomesPart}, add); err != nil {
+	if err := readBatches(
+		ctx,
+		t.cluster,
+		c.place,
+		0,
+		int(header.Batches),
+		[]string{indexPart, outcomesPart},
+		add,
+	); err != nil {
 		c.cancel()
 		return nil, err
 	}

@@ -1,7 +1,8 @@
 // Package queue keeps runs in the stores until their turn comes.
 //
 // It adds no replicated mechanism. Runs are stored in batches, as context values that nobody else can read, by ordinary
-// commits. One gateway schedules each tenant's queue, and sends its runs to workers as a client would. If that gateway is
+// commits. One gateway schedules each tenant's queue, and sends its runs to workers as a client would. If that gateway
+// is
 // lost, another reads the batches and goes on. It may send a run again, and the run's id then keeps it from starting
 // twice. Two schedulers for one tenant are safe as well: each write depends on the one before, so the staler one fails.
 //
@@ -47,7 +48,8 @@ type Cluster interface {
 	Live(ctx context.Context, tenant string, ids []string) ([]string, error)
 	// Run takes a run to its receipt.
 	Run(ctx context.Context, start Start) (*api.Receipt, error)
-	// End gives a run its receipt without starting it. If it is live, End kills it, or waits unless the outcome is killed.
+	// End gives a run its receipt without starting it. If it is live, End kills it, or waits unless the outcome is
+	// killed.
 	End(ctx context.Context, spec *api.RunSpec, ending *api.Receipt) (*api.Receipt, error)
 	// Withdraw has the workers refuse those runs of a tenant's campaigns that wait there.
 	Withdraw(ctx context.Context, tenant string)

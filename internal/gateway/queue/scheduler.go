@@ -56,9 +56,17 @@ type campaign struct {
 
 func newScheduler(s *Service, tenant string) *scheduler {
 	t := &scheduler{
-		Service: s, tenant: tenant, writer: &writer{storage: s.cluster, tenant: tenant, turn: newLock()},
-		loaded: make(chan struct{}), editing: map[string]*editLock{}, specs: cache.New[specsKey, *specsRead](specCacheBytes),
-		tickWanted: make(chan struct{}, 1), saveWanted: make(chan struct{}, 1), verifyWanted: make(chan struct{}, 1),
+		Service: s,
+		tenant:  tenant,
+		writer:  &writer{storage: s.cluster, tenant: tenant, turn: newLock()},
+		loaded: make(
+			chan struct{},
+		),
+		editing:      map[string]*editLock{},
+		specs:        cache.New[specsKey, *specsRead](specCacheBytes),
+		tickWanted:   make(chan struct{}, 1),
+		saveWanted:   make(chan struct{}, 1),
+		verifyWanted: make(chan struct{}, 1),
 	}
 	t.ownLarge, t.waiting = newLock(), map[*flight]struct{}{}
 	t.ctx, t.stop = context.WithCancel(s.ctx)
@@ -113,7 +121,11 @@ func (t *scheduler) enlist(c *campaign) {
 
 // search relies on singlesPrefix sorting before any name that a user can choose.
 func (t *scheduler) search(name string) (int, bool) {
-	return slices.BinarySearchFunc(t.open, name, func(c *campaign, name string) int { return strings.Compare(c.Name(), name) })
+	return slices.BinarySearchFunc(
+		t.open,
+		name,
+		func(c *campaign, name string) int { return strings.Compare(c.Name(), name) },
+	)
 }
 
 func (t *scheduler) openCampaign(name string) *campaign {
@@ -238,7 +250,12 @@ func (t *scheduler) spec(c *campaign, run schedule.Run) (*api.RunSpec, error) {
 	t.mutex.Unlock()
 	read.once.Do(func() {
 		var entries []*pb.Entry
-		if entries, read.err = getNewest(t.ctx, t.cluster, t.tenant, c.place.batchKey(run.Batch, specsPart)); read.err == nil {
+		if entries, read.err = getNewest(
+			t.ctx,
+			t.cluster,
+			t.tenant,
+			c.place.batchKey(run.Batch, specsPart),
+		); read.err == nil {
 			read.err = decode(entries[0], &read.specs)
 		}
 		t.mutex.Lock()

@@ -22,7 +22,8 @@ type Storage interface {
 	// Get returns an entry for each key.
 	Get(ctx context.Context, tenant string, version uint64, keys ...string) ([]*pb.Entry, error)
 	List(ctx context.Context, tenant string, version uint64, prefix string, values bool) ([]*pb.Entry, error)
-	// Commit lands what prepare returns for a fork, or fails. After an error other than Refused it may land all the same.
+	// Commit lands what prepare returns for a fork, or fails. After an error other than Refused it may land all the
+	// same.
 	// If charged is set, its bytes count toward the tenant's quota.
 	Commit(tenant string, charged bool, prepare func(fork uint64) (*pb.Commit, error)) error
 }
@@ -100,7 +101,13 @@ func getNewest(ctx context.Context, storage Storage, tenant string, keys ...stri
 	return storage.Get(ctx, tenant, head, keys...)
 }
 
-func listHeaders(ctx context.Context, storage Storage, tenant string, version uint64, prefix string) ([]*pb.CampaignHeader, error) {
+func listHeaders(
+	ctx context.Context,
+	storage Storage,
+	tenant string,
+	version uint64,
+	prefix string,
+) ([]*pb.CampaignHeader, error) {
 	entries, err := storage.List(ctx, tenant, version, prefix, true)
 	if err != nil {
 		return nil, err
@@ -116,7 +123,14 @@ func listHeaders(ctx context.Context, storage Storage, tenant string, version ui
 }
 
 // readBatches visits the entries of some parts of each batch in a range, in order.
-func readBatches(ctx context.Context, storage Storage, place Place, first, end int, parts []string, visit func([]*pb.Entry) error) error {
+func readBatches(
+	ctx context.Context,
+	storage Storage,
+	place Place,
+	first, end int,
+	parts []string,
+	visit func([]*pb.Entry) error,
+) error {
 	const perRead = 16
 	for ; first < end; first += perRead {
 		var names []string

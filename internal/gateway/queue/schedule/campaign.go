@@ -246,8 +246,11 @@ func (c *Campaign) Ending(run Run) *api.Receipt {
 	}
 	for _, number := range c.predecessors[run.Number] {
 		if c.entries[number].outcome.failed() {
-			detail := fmt.Sprintf("It had to wait for run %s, which failed. `branchyard campaign retry %s` tries both again.",
-				c.run(number).ID, c.Name())
+			detail := fmt.Sprintf(
+				"It had to wait for run %s, which failed. `branchyard campaign retry %s` tries both again.",
+				c.run(number).ID,
+				c.Name(),
+			)
 			return &api.Receipt{Outcome: api.Aborted, Reason: api.ReasonPredecessorFailed, Detail: detail}
 		}
 	}

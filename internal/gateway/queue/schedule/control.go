@@ -35,7 +35,8 @@ func (c *Campaign) Control(request *api.ControlCampaignRequest, position uint64)
 		c.header.CancelledBelow, c.header.Paused = uint32(len(c.entries)), false
 		c.cancelled, c.cancelCursor, c.ready, c.doomed = c.counts[unended], 0, nil, nil
 	case api.ControlCampaignRequest_ACTION_RETRY:
-		if c.cancelled > 0 || slices.ContainsFunc(c.entries, func(e entry) bool { return e.doomed && e.outcome == unended }) {
+		if c.cancelled > 0 ||
+			slices.ContainsFunc(c.entries, func(e entry) bool { return e.doomed && e.outcome == unended }) {
 			return ErrEnding
 		}
 		c.retry()

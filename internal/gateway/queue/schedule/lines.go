@@ -78,7 +78,11 @@ func Parse(file io.Reader, prefix, salt string, check func(*api.RunSpec) error) 
 			return nil, LineError{number, err}
 		}
 		links += len(line.After)
-		if err := limits.Check(`the number of ids in "after", over all lines,`, int64(links), limits.CampaignLinks); err != nil {
+		if err := limits.Check(
+			`the number of ids in "after", over all lines,`,
+			int64(links),
+			limits.CampaignLinks,
+		); err != nil {
 			return nil, LineError{number, err}
 		}
 		if line.Number = number; line.ID == "" {

@@ -107,7 +107,10 @@ func (p *Plan) cycleError(cycle []int32) error {
 		steps = append(steps, fmt.Sprintf("%d more", len(cycle)-shown))
 	}
 	first := p.Lines[cycle[0]]
-	return LineError{first.Number, fmt.Errorf("runs wait in a cycle: %s after %q", strings.Join(steps, " after "), first.ID)}
+	return LineError{
+		first.Number,
+		fmt.Errorf("runs wait in a cycle: %s after %q", strings.Join(steps, " after "), first.ID),
+	}
 }
 
 // Batches returns the plan's runs, with the defaults that they share.
@@ -145,7 +148,10 @@ func Spec(specs *pb.QueueSpecs, run Run) (*api.RunSpec, error) {
 		for _, pair := range own {
 			names[variableName(pair)] = true
 		}
-		kept := slices.DeleteFunc(slices.Clone(spec.Env[:shared]), func(pair string) bool { return names[variableName(pair)] })
+		kept := slices.DeleteFunc(
+			slices.Clone(spec.Env[:shared]),
+			func(pair string) bool { return names[variableName(pair)] },
+		)
 		spec.Env = slices.Concat(kept, own)
 	}
 	spec.Id = run.ID
