@@ -3,20 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"regexp"
 	"slices"
 
 	"github.com/branchyard/branchyard/api"
+	"github.com/branchyard/branchyard/internal/base/lazy"
 	"github.com/branchyard/branchyard/internal/gateway/queue"
 	"github.com/branchyard/branchyard/internal/workspace/limits"
 	"github.com/branchyard/branchyard/internal/workspace/pb"
 )
 
-var campaignName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+var campaignName = lazy.Regexp(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 
 // campaignOf checks a campaign's name, and returns the tenant whose it is.
 func (c *caller) campaignOf(tenant, name string) (*api.Tenant, error) {
-	if len(name) > limits.CampaignName || !campaignName.MatchString(name) {
+	if len(name) > limits.CampaignName || !campaignName().MatchString(name) {
 		return nil, invalid("a campaign's name must be 1 to %d letters, digits, dots, dashes and underscores, "+
 			"and start with a letter or a digit", limits.CampaignName)
 	}

@@ -72,13 +72,8 @@ func (t *scheduler) get(ctx context.Context, name string, wait bool, longest tim
 
 func (t *scheduler) getDone(ctx context.Context, name string) (*api.Campaign, error) {
 	place := Place{t.tenant, name}
-	entries, err := getNewest(
-		ctx,
-		t.cluster,
-		t.tenant,
-		place.doneKey(),
-		place.openKey(),
-	) // it may just have been opened
+	// It may just have been opened.
+	entries, err := getNewest(ctx, t.cluster, t.tenant, place.doneKey(), place.openKey())
 	if err != nil {
 		return nil, err
 	}
