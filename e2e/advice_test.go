@@ -34,6 +34,8 @@ func TestTheDashboardAdvisesNoRuleWhereRunsDependOnEachOther(t *testing.T) {
 		"gave-up":   `if [ "$(cat gave-up)" = none ]; then echo $0 > gave-up; fi`,
 		"elsewhere": `if [ "$(cat elsewhere)" = none ]; then echo $0 > elsewhere; else echo lost > lost-$0; fi`,
 		"thought":   `n=$(grep -c ^port= thought); sleep 0.$((3 * $0)); [ $n = 1 ] || echo port=$0 >> thought; echo > saw-$0`,
+		"offsets":   `echo "job$0=$(wc -c < offsets)" >> offsets`,
+		"counted":   `[ $(grep -c . counted) -ge 100 ] || echo $0 >> counted`,
 		"numbered":  `echo "job$0=$(wc -l < numbered)" >> numbered`,
 	} {
 		if words, policy := adviceAfterRace(c, b, file, "none\n", script); policy != "" {
@@ -50,12 +52,12 @@ func TestFollowingAdviceKeepsAFileRightAndChecked(t *testing.T) {
 	b := c.dashboard()
 	_, forTodo := adviceAfterRace(c, b, "TODO.md", todo, addItem)
 	contains(t, forTodo, "changelog")
-	_, forLog := adviceAfterRace(c, b, "times", "start\n", "date +%N >> times")
+	_, forLog := adviceAfterRace(c, b, "times", "start\n", "echo run $0 >> times")
 	contains(t, forLog, "append")
 
 	c.setPolicy(forTodo + "\n" + forLog)
 	c.put("TODO.md", todo, "times", "")
-	if aborts := c.contend("after", addItem+"; date +%N >> times"); aborts > 0 {
+	if aborts := c.contend("after", addItem+"; echo run $0 >> times"); aborts > 0 {
 		t.Errorf("%d conflicts under the advised policy", aborts)
 	}
 	now, _, _ := strings.Cut(c.ok("cat", "TODO.md"), "# Later")
@@ -72,12 +74,12 @@ func TestFollowingAdviceKeepsAFileRightAndChecked(t *testing.T) {
 	}
 }
 
-func TestKnownAdviceCannotSeeThatARunGoesByAFilesSize(t *testing.T) {
+func TestKnownAdviceCannotSeeALimitThatNoRunHasReached(t *testing.T) {
 	c := up(t)
-	const script = `echo "job$0=$(wc -c < offsets)" >> offsets`
-	words, policy := adviceAfterRace(c, c.dashboard(), "offsets", "none\n", script)
+	const script = `[ $(stat -c %s limited) -ge 1000 ] || echo $0 >> limited`
+	words, policy := adviceAfterRace(c, c.dashboard(), "limited", "none\n", script)
 	if policy != "" {
-		contains(t, words, "the file's size")
+		contains(t, words, "stop adding at some limit")
 	}
 	known.Issue(t, policy == "", "it advises:", words)
 }

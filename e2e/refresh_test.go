@@ -203,7 +203,7 @@ closed.poll()'`
 		}
 		const event = `{"hook_event_name": "PostToolUse"}`
 		if got := hook(`{"hook_event_name": "PostToolUse", "agent_id": "helper"}`); got != "" {
-			t.Errorf("a subagent was given %q", got)
+			t.Errorf("a nested agent was given %q", got)
 		}
 		contains(t, hook(event), `{"hookSpecificOutput":{"additionalContext":"Other`, `+news\n`,
 			`"hookEventName":"PostToolUse"`)

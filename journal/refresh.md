@@ -79,7 +79,7 @@ a result of any size. That costs about 17 ms, beside turns of seconds.
 ## Claude Code and Codex
 
 Both take `additionalContext` from a hook, so one `--hook` serves both. Claude Code has a hook after a whole batch of tool calls, which is the right moment: after
-a single call, the rest of the batch would act on files whose change the model has not seen. Codex has only the one after each call. A subagent's hook does nothing,
+a single call, the rest of the batch would act on files whose change the model has not seen. Codex has only the one after each call. A nested agent's hook does nothing,
 since the main conversation would never hear the news.
 
 A commit that is turned back resumes the conversation from the script. Where a check must run, the sandbox ends first. The conversation is therefore saved

@@ -9,9 +9,9 @@
 | --- | --- |
 | Store the lost edit | A stage to the stores for every conflict, for the sake of a page |
 | A digest of lines | The same entry gets a comma in one place of a JSON file and not in another. Words do not change |
-| The digest alone | `date >> log` differs each time, and is the plainest case for `append`. So an append by an attempt that never read the content counts as independent |
+| Take any append that did not read the content for independent (65739e0), so that `date >> log` gets a rule | A tester's `echo $(wc -c < f) >> f` reads only the size, and duplicates landed. `append` now needs both an equal digest and no read. For timestamps the advice names the rule and its condition, with no lines to paste |
 
 An attempt that was stopped before it wrote shows nothing. `lines` and `keys` are still offered then, since they conflict where two runs meet. `append` and `changelog` are only named, with their condition. Edits to different lines that depend on each other can so get `lines`.
 
 **What following the advice then showed.** A file named as a changelog was excused from the comparison of the two edits, and four entries got one number. Only manifests and lockfiles are excused now.
-Two dependences cannot be seen in a race, so the advice for `append` and `changelog` names them. The kernel asks for a file's size on every open, so `echo $(wc -c < f) >> f` looks like `date >> f`. And a limit on the number of lines shows only once it is reached.
+One dependence cannot be seen in a race: a limit on the size shows only once it is reached. The advice for `append` and `changelog` states that as its condition, and `TestKnownAdviceCannotSeeALimitThatNoRunHasReached` shows it.

@@ -38,8 +38,10 @@ func (r race) differed() bool {
 }
 
 // independent reports whether the loser's edit is known not to follow from the winner's.
-func (r race) independent() bool {
-	return r.use == api.UseAppended || r.onlyRead() || r.compared() && !r.differed()
+// A run can append without reading the file, so one that read it first is taken to have had a reason.
+func (r race) independent(rule merge.Rule) bool {
+	repeated := r.compared() && !r.differed()
+	return r.onlyRead() || repeated && (rule.Kind != merge.Append || r.use == api.UseAppended)
 }
 
 func (r race) onlyRead() bool { return r.use == api.UseRead && r.rerun == nil }

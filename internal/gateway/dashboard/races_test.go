@@ -68,7 +68,11 @@ func TestAdviceAgreesWithMergingTheEditsThatMet(t *testing.T) {
 		for range 200 {
 			places := []int{random.IntN(12), random.IntN(12)}
 			winner, loser := kind.agent(1, places[0]), kind.agent(2, places[1])
-			got := adviceFor(kind.path, []race{raceOf(kind.base, winner, loser)}, policy.Match{}, false)
+			met := raceOf(kind.base, winner, loser)
+			if kind.path == "log" {
+				met.use = api.UseAppended
+			}
+			got := adviceFor(kind.path, []race{met}, policy.Match{}, false)
 			merges := func(rule merge.Rule) bool {
 				_, err := merge.Files(rule, []byte(kind.base), []byte(loser(kind.base)), []byte(winner(kind.base)))
 				return err == nil && kind.path != "logo.png" && loser(kind.base) != winner(kind.base)

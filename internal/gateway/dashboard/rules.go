@@ -46,10 +46,11 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 			"Look for a typed call that it does not cover, or a clash in a project's other files.", best.Kind)}
 	case !usual && slices.ContainsFunc(races, race.differed):
 		return advice{Text: fmt.Sprintf("No rule is known to be safe: runs that lost wrote something else once they had seen "+
-			"the winner's change. The rule %q would land what they first wrote.", best.Kind) + remedy}
-	case !usual && mergesAtOnePlace(best) && !slices.ContainsFunc(spared, race.independent):
+			"the winner's change. The rule %q would land what they first wrote, which is right only if the difference "+
+			"is one such as a timestamp.", best.Kind)}
+	case !usual && mergesAtOnePlace(best) && !slices.ContainsFunc(spared, func(r race) bool { return r.independent(best) }):
 		return advice{Text: fmt.Sprintf("The rule %q would merge these edits. It is safe only if no run's addition depends "+
-			"on the others, and what the lost attempts would have written is not known.", best.Kind)}
+			"on what the file holds, and these conflicts do not show that.", best.Kind)}
 	}
 	text := fmt.Sprintf("The rule %q spares %d of %d conflicts tried", best.Kind, len(spared), len(races))
 	if readers {
@@ -59,7 +60,7 @@ func adviceFor(file string, races []race, has policy.Match, settled bool) advice
 		text += fmt.Sprintf(". It takes the place of this file's rule %q", has.Rule.Kind)
 	}
 	if mergesAtOnePlace(best) && has.Rule.Kind != best.Kind {
-		text += ". It lands every addition, so do not use it if runs go by the file's size, or stop adding at some limit"
+		text += ". It lands every addition, so do not use it if runs stop adding at some limit"
 	}
 	return advice{text + ".", declare(file, best, has.Check, has.Tolerate || readers)}
 }

@@ -26,9 +26,6 @@ func (b *Branch) UseOf(path string) (use string, digest uint32) {
 	}
 	f := e.file
 	extends := f.draft == nil && f.origin.path == path && f.origin.size() == int64(e.base.Size)
-	if extends && !e.contentRead {
-		return api.UseAppended, 0
-	}
 	inMemory := f.draft == nil && int64(len(f.own.memory)) == f.own.size && f.own.size <= digestedBytes
 	switch {
 	case f.draft != nil && f.size()+f.draft.Base().Len() <= digestedBytes:
@@ -37,6 +34,9 @@ func (b *Branch) UseOf(path string) (use string, digest uint32) {
 		digest = edit.Digest(nil, f.own.memory)
 	case inMemory && f.origin.size() == 0 && e.base.HasContent:
 		digest = edit.Digest(e.base.Content, f.own.memory)
+	}
+	if extends && !e.contentRead {
+		return api.UseAppended, digest
 	}
 	return api.UseChanged, digest
 }
