@@ -37,7 +37,7 @@ a load of about 50 and the runs had four cores, so only large differences count.
 In the first row a check now makes a sandbox of its own, and also [starts as CI would](a-check-starts-as-ci.md); the two were not timed apart. The last row is the price of the verdict: such a build stays warm only with a
 cache that goes by content. In 0.3 that check let both the broken header and the removal land.
 
-Two more ways to fool a check were closed later: [headers that Go does not know of](bugs/check-misses-a-cgo-header.md), and [whole seconds](bugs/checks-share-a-second.md).
+Two more ways to fool a check were closed later, which makes the second row [slower](bugs/check-misses-a-cgo-header.md): [headers that Go does not know of](bugs/check-misses-a-cgo-header.md), and [whole seconds](bugs/checks-share-a-second.md).
 Still open: any other tool that goes by content and misses an input, and landed code that poisons the cache on purpose.
 
 ## Trimming
@@ -46,7 +46,7 @@ Removing old files in place would break the live build that is using one. Waitin
 agent would end the reuse of sandboxes. So the files that stay are hard-linked into a new folder, the two are exchanged, and the old one lasts as long as its users.
 
 - Plain least-recently-used lets a run that writes 4 GiB push out the compiler's cache. So each top-level entry counts as a tool, and the largest lose first.
-- Dropping single files would leave half a Go module for good. So an entry stays or goes whole, unless it is [one of Go's caches](bugs/trim-keeps-half-a-module.md) or over half of the limit.
+- Dropping single files would leave half a Go module for good. So an entry stays or goes whole, unless it is [of a tool that copes with holes](bugs/trim-keeps-half-a-module.md).
 - For the same reason, a part is linked again, or left out, if its names changed within 250 ms.
 - Under `relatime` the kernel notes one read a day, so the standard library would look older than any new file. Each measurement now has the kernel note the next read.
 - An old folder can grow without bound under a live run. The run is killed at four times the limit, or when the disk is nearly full.

@@ -159,6 +159,20 @@ func TestATrimKeepsOnlyWholeGoModules(t *testing.T) {
 	f.keeps("go-mod/*/done@v1/*", 16, 16)
 }
 
+func TestATrimDividesOnlyWhatSurvivesHoles(t *testing.T) {
+	f := newFixture(t)
+	for n := range 16 {
+		for _, folder := range []string{"venv/lib", "go-mod/cache/vcs/clone", "ccache/a/b"} {
+			f.write(fmt.Sprint(folder, "/", n), limit>>10/16, 0)
+		}
+	}
+	f.use(&User{})()
+	f.maintain()
+	f.keeps("venv", 0, 0)
+	f.keeps("go-mod/cache/vcs", 0, 0)
+	f.keeps("ccache/a/b/*", 10, 12)
+}
+
 func TestAReplacedFolderLastsAsLongAsItsUsers(t *testing.T) {
 	f := newFixture(t)
 	f.write("large", 2*limit>>10, 0)

@@ -16,11 +16,13 @@ const (
 	maxRetries = 12
 	// stale is how long a part may go unused before all others are preferred to it.
 	stale = 24 * time.Hour
+	// ccache is the folder that ccache takes by default.
+	ccache = "ccache"
 )
 
 // A part is a file or tree that a trim keeps or drops whole, since a tool may not survive holes in what it has
-// installed, such as half a Go module. The parts of a cache are its top-level entries, with two exceptions. Go's caches
-// are divided into their entries and modules. So is any other writable folder that takes over half of the limit.
+// installed, such as half a Go module. The parts of a cache are its top-level entries, except that Go's caches
+// and ccache's are divided into their entries and modules.
 type part struct {
 	usage
 	// parts is set for a folder that is divided.
@@ -70,10 +72,8 @@ func (d *divider) divide(dir *os.Root, folder *part, within []string) {
 		}
 		p := &part{}
 		folder.parts[name] = p
-		if kind != divisible {
+		if kind == indivisible {
 			p.usage = measureEntry(dir, info, d.limit, len(within))
-		}
-		if kind == indivisible || kind == unknown && p.bytes <= d.limit/2 {
 			continue
 		}
 		p.bytes = d.limit + 1 // unless it can be divided
@@ -88,27 +88,28 @@ func (d *divider) divide(dir *os.Root, folder *part, within []string) {
 type entryKind int
 
 const (
-	unknown     entryKind = iota // divided only if it is large
-	divisible                    // its entries do not need each other
-	indivisible                  // stays or goes whole
+	indivisible entryKind = iota // stays or goes whole
+	divisible                    // its tool copes with the loss of any of its entries
 	unfinished                   // never kept
 )
 
 func kindOf(path []string, info fs.FileInfo) entryKind {
-	const deepestUnknown = 8 // each level is measured again
-	writable := info.Mode()&0o200 != 0
-	inModules := path[0] == GoModules && (len(path) == 1 || path[1] != "cache")
+	inModules := path[0] == GoModules
 	switch {
 	case !info.IsDir() || len(path) >= maxDepth:
 		return indivisible
-	case path[0] == GoBuild && len(path) <= 2, inModules && !strings.Contains(info.Name(), "@"):
+	case path[0] == GoBuild && len(path) <= 2, path[0] == ccache:
 		return divisible
-	case inModules && writable: // Go makes a module read-only once it has unpacked it
-		return unfinished
-	case !writable || len(path) > deepestUnknown:
+	case inModules && len(path) > 2 && path[1] == "cache" && path[2] == "download":
+		return divisible
+	case !inModules || len(path) > 2 && path[1] == "cache": // such as clones of repositories
 		return indivisible
+	case !strings.Contains(info.Name(), "@"):
+		return divisible
+	case info.Mode()&0o200 != 0: // Go makes a module read-only once it has unpacked it
+		return unfinished
 	}
-	return unknown
+	return indivisible
 }
 
 // choose marks the parts that stay. Each top-level entry is taken for one tool's. The tools that hold the most lose
