@@ -21,30 +21,70 @@ type Refresher interface {
 	SubmitOrRefresh() ([]Stale, error)
 }
 
-var _ Refresher = (*Client)(nil)
+// A Delivery is the result of a refresh that has yet to count as read. Until its serial is acknowledged, it comes again
+// with the next refresh, and the branch does not commit.
+type Delivery struct {
+	Stale  []Stale
+	Serial uint64
+}
+
+// A Deliverer is a Refresher for a program that passes results on, and so may fail after it has had one.
+type Deliverer interface {
+	DeliverRefresh() (Delivery, error)
+	DeliverSubmitOrRefresh() (Delivery, error)
+	// Acknowledge says that a delivery has reached the agent.
+	Acknowledge(serial uint64) error
+}
+
+// Receive makes one of a Deliverer's calls, and acknowledges the result.
+func Receive(from Deliverer, call func() (Delivery, error)) ([]Stale, error) {
+	delivery, err := call()
+	if len(delivery.Stale) > 0 {
+		_ = from.Acknowledge(delivery.Serial) // at worst it comes again
+	}
+	return delivery.Stale, err
+}
+
+var (
+	_ Refresher = (*Client)(nil)
+	_ Deliverer = (*Client)(nil)
+)
 
 // Refresh implements Refresher.
-func (c *Client) Refresh() ([]Stale, error) { return c.refreshed("refresh") }
+func (c *Client) Refresh() ([]Stale, error) { return Receive(c, c.DeliverRefresh) }
 
 // SubmitOrRefresh implements Refresher.
-func (c *Client) SubmitOrRefresh() ([]Stale, error) { return c.refreshed("submit_or_refresh") }
+func (c *Client) SubmitOrRefresh() ([]Stale, error) { return Receive(c, c.DeliverSubmitOrRefresh) }
+
+// DeliverRefresh implements Deliverer.
+func (c *Client) DeliverRefresh() (Delivery, error) { return c.delivered("refresh") }
+
+// DeliverSubmitOrRefresh implements Deliverer.
+func (c *Client) DeliverSubmitOrRefresh() (Delivery, error) { return c.delivered("submit_or_refresh") }
+
+// Acknowledge implements Deliverer.
+func (c *Client) Acknowledge(serial uint64) error { return c.do("acknowledge", decimal(int64(serial))) }
 
 // LastRefresh returns again the last result of Refresh or SubmitOrRefresh that was not empty.
-func (c *Client) LastRefresh() ([]Stale, error) { return c.refreshed("last_refresh") }
+func (c *Client) LastRefresh() ([]Stale, error) {
+	delivery, err := c.delivered("last_refresh")
+	return delivery.Stale, err
+}
 
-// refreshed makes a call whose result is a summary, and then six fields for each stale name.
-func (c *Client) refreshed(verb string) (stale []Stale, err error) {
-	const width = 6
-	result, err := c.call(1, verb)
+// delivered makes a call whose result is a serial, a summary, and then six fields for each stale name.
+func (c *Client) delivered(verb string) (delivery Delivery, err error) {
+	const header, width = 2, 6
+	result, err := c.call(header, verb)
 	if len(result) == 0 {
-		return nil, err
+		return delivery, err
 	}
-	for f := result[1:]; len(f) >= width; f = f[width:] {
+	delivery.Serial = uint64(number(result[0]))
+	for f := result[header:]; len(f) >= width; f = f[width:] {
 		item := parseStale(f)
 		item.Dropped, item.OwnDiff = number(f[4]) == 1, string(f[5])
-		stale = append(stale, item)
+		delivery.Stale = append(delivery.Stale, item)
 	}
-	return stale, nil
+	return delivery, nil
 }
 
 // SummarySize is a size for Summarize that suits a model: about 2,000 tokens.

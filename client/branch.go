@@ -108,16 +108,31 @@ func (b *Branch) feed(ctx context.Context, call string, input io.Reader) error {
 // Refresh moves the branch to the head, and returns the change to everything that its commands had read. That counts as
 // reading it again. The branch keeps its writes, but for those that are marked as dropped.
 func (b *Branch) Refresh(ctx context.Context) (*api.Refreshed, error) {
-	var stdout, stderr bytes.Buffer
-	code, err := b.Exec(ctx, []string{"/.branchyard/bin/branchyard", "refresh", "--json"}, nil, &stdout, &stderr)
-	if err != nil {
+	var stdout bytes.Buffer
+	if err := b.RefreshTo(ctx, &stdout, "--json"); err != nil {
 		return nil, err
-	}
-	if code != 0 {
-		return nil, fmt.Errorf("the branch %q could not refresh: %s", b.ID, bytes.TrimSpace(stderr.Bytes()))
 	}
 	refreshed := &api.Refreshed{}
 	return refreshed, json.Unmarshal(stdout.Bytes(), refreshed)
+}
+
+// RefreshTo is Refresh that writes what `branchyard refresh` prints with these arguments. After an error, the next
+// refresh or commit tells of the same changes again.
+func (b *Branch) RefreshTo(ctx context.Context, out io.Writer, arguments ...string) error {
+	const program = "/.branchyard/bin/branchyard"
+	var stderr bytes.Buffer
+	code, err := b.Exec(ctx, append([]string{program, "refresh", "--relayed"}, arguments...), nil, out, &stderr)
+	if err != nil {
+		return err
+	}
+	said := string(bytes.TrimSpace(stderr.Bytes()))
+	if code != 0 {
+		return fmt.Errorf("the branch %q could not refresh: %s", b.ID, said)
+	}
+	if said != "" {
+		_, _ = b.Exec(ctx, []string{program, "refresh", said}, nil, nil, nil) // at worst the result comes again
+	}
+	return nil
 }
 
 // Commit asks to land the branch, with a message unless that is empty. It returns the run's receipt, whatever the outcome,

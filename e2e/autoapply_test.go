@@ -77,5 +77,19 @@ func TestAutoApply(t *testing.T) {
 	}
 	c.prints("a\nours\n2\n1\n", "cat", "a")
 	contains(t, c.ok("context", "get", "k"), "theirs+ours")
+
+	// The repair is told of what stands in the way, where that is another path.
+	c.put("full/x", "x\n")
+	race("swaps", "mkdir new; echo ours > new/f; rm -r full; echo ours > full", "echo theirs > new; touch full/y")
+	contains(t, c.exits(1, "apply", "swaps", "--repair", "cat; false").stdout, "# new is a file\n", "+theirs\n", " x\n+y\n")
+
+	// However the second part aborts, what is kept is all that the agent did.
+	c.ok("message", "send", "box", "hello")
+	c.exits(1, "run", "--auto-apply", "--id", "received", "--", "sh", "-ec", "branchyard message receive box > answer")
+	contains(t, c.exits(1, "apply", "received").stderr, "received from the mailbox")
+	c.ok("tenant", "set", "frugal", "--allow-apply", "--max-reads", "20")
+	contains(t, c.exits(1, "run", "--tenant", "frugal", "--auto-apply", "--id", "quota",
+		"--check", "for n in $(seq 30); do test -e $n; done; true", "--", "sh", "-c", "echo kept > work").stderr, "read_quota")
+	contains(t, c.ok("diff", "quota"), "+kept\n")
 	c.ok("verify")
 }

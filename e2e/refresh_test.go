@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
+	"github.com/branchyard/branchyard/internal/check/known"
 )
 
 // refresh asks an open branch to refresh, and returns what it prints.
@@ -193,6 +195,72 @@ closed.poll()'`
 		c.prints("3\n", "cat", "heard")
 	})
 
+	t.Run("repeats a result that it could not pass on", func(t *testing.T) {
+		c := c.with(t)
+		c.put("relayed", "0\n")
+		b := c.open()
+		b.exec("cat relayed")
+		const event = `echo '{"hook_event_name": "PostToolUse"}' | `
+		for i, fail := range []func(){
+			func() { b.exec("! branchyard refresh > /dev/full") },
+			func() { b.exec(event + "branchyard refresh --hook > /dev/full || true") },
+			func() {
+				reader, gone := io.Pipe()
+				reader.Close()
+				if c.client(func(*client.Options) {}).Branch(b.id).RefreshTo(t.Context(), gone) == nil {
+					t.Error("it wrote to a closed pipe")
+				}
+			},
+		} {
+			c.put("relayed", fmt.Sprintln(i+1))
+			fail()
+			contains(t, b.refresh(), fmt.Sprintf("-%d\n+%d\n", i, i+1))
+			if got := b.refresh(); got != "" {
+				t.Errorf("it repeated %q", got)
+			}
+		}
+		b.commit(0)
+
+		gate := newGate()
+		c.ok("run", "--detach", "--id", "unprinted", "--", "sh", "-ec", "branchyard refresh; cp relayed copied; "+
+			"grep -q 3 copied || exit 0; "+gate.script()+"; branchyard refresh > /dev/full || true")
+		gate.await(t)
+		c.put("relayed", "4\n")
+		gate.open(t)
+		c.receipt("unprinted")
+		c.prints("4\n", "cat", "copied")
+	})
+
+	t.Run("prints diffs byte for byte", func(t *testing.T) {
+		c := c.with(t)
+		c.put("Makefile", "all:\n")
+		b := c.open()
+		b.exec(`printf '\tours\tx\f\n' >> Makefile`)
+		c.sh(`printf '\ttheirs \377\n' >> Makefile`)
+		contains(t, b.refresh(), "+\ttheirs \xff\n", "+\tours\tx\f\n")
+		b.commit(0)
+	})
+
+	t.Run("obeys prefixes that were set since the read", func(t *testing.T) {
+		c := c.with(t)
+		c.put("hidden/read", "needle\n", "hidden/written", "0\n", "shown/a", "needle\n")
+		c.ok("tenant", "set", "narrowed")
+		b := c.open("--tenant", "narrowed")
+		b.exec("rg needle; cat hidden/read; echo ours > hidden/written")
+		c.ok("tenant", "set", "narrowed", "--read-prefix", "shown/")
+		c.put("hidden/read", "needle SECRET\n", "hidden/written", "SECRET\n", "hidden/SECRET", "needle\n",
+			"shown/a", "needle 2\n")
+		eventually(t, "the prefix binds", func() bool {
+			return c.ok(b.script("cat hidden/other$$ 2>&1 | grep -c denied || true")...) == "1\n"
+		})
+		got := b.refresh()
+		contains(t, got, "+shown/a:needle 2\n", "# hidden/read was changed", "Your change to hidden/written was dropped")
+		if strings.Contains(got, "SECRET") {
+			t.Errorf("it printed:\n%s", got)
+		}
+		b.commit(0)
+	})
+
 	t.Run("as a hook", func(t *testing.T) {
 		c := c.with(t)
 		b := c.open()
@@ -283,4 +351,40 @@ func TestRefreshingRivalsAllLand(t *testing.T) {
 	}
 	c.prints(fmt.Sprintln(agents), "cat", "n")
 	c.ok("verify")
+}
+
+func TestARefreshAfterALapsedHoldIsNoAbort(t *testing.T) {
+	c := up(t)
+	c.put("n", "0\n", "unread", "0\n")
+	b := c.open()
+	b.exec("echo ours > n")
+	c.put("n", "1\n")
+	contains(t, b.refresh(), "was dropped") // the next attempt holds n, and does not write it
+	c.sh("echo 2 > n; echo 2 > unread")
+	b.prints("1\n0\n", b.script("cat n unread")...)
+	contains(t, b.refresh(), "-1\n+2\n")
+	b.exec("cp n copy")
+	if receipt := b.commit(0); receipt.ConflictAborts != 1 {
+		t.Errorf("got %v", receipt)
+	}
+	c.prints("2\n", "cat", "copy")
+}
+
+// A refresh that drops nothing is no abort. But an attempt that holds its reads ends when one of them is overridden.
+func TestKnownARefreshOfAnOverriddenFifthAttemptIsAnAbort(t *testing.T) {
+	c := up(t)
+	older, younger := c.open(), c.open()
+	for round := range 4 {
+		older.exec("echo ours > a")
+		younger.exec("echo ours > b")
+		c.sh(fmt.Sprintf("echo %d | tee a b", round))
+		older.refresh()
+		younger.refresh()
+	}
+	younger.exec("test ! -e new; touch other")
+	older.exec("touch new")
+	older.commit(0)
+	contains(t, younger.refresh(), "# new was changed")
+	receipt := younger.commit(0)
+	known.Issue(t, receipt.ConflictAborts == 4, receipt)
 }

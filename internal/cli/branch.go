@@ -13,7 +13,6 @@ import (
 
 	"github.com/branchyard/branchyard/api"
 	"github.com/branchyard/branchyard/client"
-	"github.com/branchyard/branchyard/internal/worker/sandbox/confine"
 )
 
 func newBranch() *cobra.Command {
@@ -96,15 +95,10 @@ func newBranchRefresh() *cobra.Command {
 		if err := flags.check(paths); err != nil {
 			return err
 		}
-		argv := append([]string{
-			confine.BinaryDir + "/branchyard", "refresh", fmt.Sprint("--json=", WantsJSON(c.Command)),
-			fmt.Sprint("--last=", flags.last), fmt.Sprint("--size=", flags.size), "--",
+		arguments := append([]string{
+			fmt.Sprint("--json=", WantsJSON(c.Command)), fmt.Sprint("--last=", flags.last), fmt.Sprint("--size=", flags.size), "--",
 		}, paths...)
-		code, err := c.Cluster.Branch(c.Operands[0]).Exec(c.Context(), argv, nil, c.OutOrStdout(), c.ErrOrStderr())
-		if err != nil || code == 0 {
-			return err
-		}
-		return exitError{code: exitFailed}
+		return c.Cluster.Branch(c.Operands[0]).RefreshTo(c.Context(), c.OutOrStdout(), arguments...)
 	})
 	return command
 }

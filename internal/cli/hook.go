@@ -13,7 +13,7 @@ const hookPreface = "Other agents have committed changes to what you had looked 
 	"Check that your work still holds.\n\n"
 
 // refreshAsHook speaks the protocol that the hooks of Claude Code and Codex share.
-func refreshAsHook(command *cobra.Command, size int) error {
+func refreshAsHook(command *cobra.Command, branch *agent.Client, size int) error {
 	var event struct {
 		Name     string `json:"hook_event_name"`
 		Subagent string `json:"agent_id"`
@@ -24,11 +24,12 @@ func refreshAsHook(command *cobra.Command, size int) error {
 	if event.Subagent != "" { // the main conversation would never hear of the changes
 		return nil
 	}
-	stale, err := callOwnBranch(command, refreshOutside, (*agent.Client).Refresh)
-	if err != nil || len(stale) == 0 {
-		return err
-	}
-	return PrintJSON(command, map[string]any{"hookSpecificOutput": map[string]string{
-		"hookEventName": event.Name, "additionalContext": hookPreface + agent.Summarize(stale, size),
-	}})
+	return passOn(branch, branch.DeliverRefresh, func(stale []agent.Stale) error {
+		if len(stale) == 0 {
+			return nil
+		}
+		return PrintJSON(command, map[string]any{"hookSpecificOutput": map[string]string{
+			"hookEventName": event.Name, "additionalContext": hookPreface + agent.Summarize(stale, size),
+		}})
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"slices"
 	"strings"
@@ -60,31 +59,70 @@ func newRefresh() *cobra.Command {
 	}
 	flags := addRefreshFlags(command)
 	hook := command.Flags().Bool("hook", false, "act as a hook of Claude Code or Codex, so that the model is told")
+	// These two are for client.Branch.RefreshTo, which acknowledges once the output has reached it.
+	relayed := command.Flags().Bool("relayed", false, "print the flag that acknowledges the result to standard error")
+	serial := command.Flags().Uint64("acknowledge", 0, "acknowledge a result that was relayed")
+	command.Flag("relayed").Hidden, command.Flag("acknowledge").Hidden = true, true
 	command.MarkFlagsMutuallyExclusive("hook", "last")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		if err := flags.check(paths); err != nil {
 			return err
 		}
-		if *hook {
-			return refreshAsHook(command, flags.size)
-		}
-		call := (*agent.Client).Refresh
-		if flags.last {
-			call = (*agent.Client).LastRefresh
-		}
-		stale, err := callOwnBranch(command, refreshOutside, call)
-		if err != nil {
-			return err
-		}
-		if len(paths) == 0 {
-			return reportRefreshed(command, stale, flags.size)
-		}
-		if stale, err = selectStale(stale, paths); err != nil {
-			return err
-		}
-		return reportRefreshed(command, stale, 0)
+		return withOwnBranch(command, refreshOutside, func(branch *agent.Client) error {
+			show := func(stale []agent.Stale) error { return reportRefreshed(command, stale, flags.size) }
+			switch {
+			case *hook:
+				return refreshAsHook(command, branch, flags.size)
+			case flags.last:
+				return reportLast(command, branch, paths, flags.size)
+			case *serial > 0:
+				return branch.Acknowledge(*serial)
+			case *relayed:
+				return relayRefresh(command, branch, show)
+			}
+			return passOn(branch, branch.DeliverRefresh, show)
+		})
 	}
 	return command
+}
+
+// passOn acknowledges the result of a call only once show has written it.
+func passOn(branch *agent.Client, call func() (agent.Delivery, error), show func([]agent.Stale) error) error {
+	delivery, err := call()
+	if err != nil {
+		return err
+	}
+	if err := show(delivery.Stale); err != nil || len(delivery.Stale) == 0 {
+		return err
+	}
+	_ = branch.Acknowledge(delivery.Serial) // at worst it comes again
+	return nil
+}
+
+func relayRefresh(command *cobra.Command, branch *agent.Client, show func([]agent.Stale) error) error {
+	delivery, err := branch.DeliverRefresh()
+	if err != nil {
+		return err
+	}
+	if err := show(delivery.Stale); err != nil || len(delivery.Stale) == 0 {
+		return err
+	}
+	_, err = fmt.Fprintf(command.ErrOrStderr(), "--acknowledge=%d\n", delivery.Serial)
+	return err
+}
+
+func reportLast(command *cobra.Command, branch *agent.Client, paths []string, size int) error {
+	stale, err := branch.LastRefresh()
+	if err != nil {
+		return err
+	}
+	if len(paths) == 0 {
+		return reportRefreshed(command, stale, size)
+	}
+	if stale, err = selectStale(stale, paths); err != nil {
+		return err
+	}
+	return reportRefreshed(command, stale, 0)
 }
 
 func newSubmit() *cobra.Command {
@@ -96,29 +134,35 @@ this does what refresh does and exits 6, so that the agent can go on with its me
 		Example: `  until news=$(branchyard submit); do ./agent --continue "$news"; done`,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			stale, err := callOwnBranch(command, submitOutside, (*agent.Client).SubmitOrRefresh)
-			if err != nil || len(stale) == 0 {
-				return err
+			turnedBack := false
+			err := withOwnBranch(command, submitOutside, func(branch *agent.Client) error {
+				return passOn(branch, branch.DeliverSubmitOrRefresh, func(stale []agent.Stale) error {
+					if turnedBack = len(stale) > 0; !turnedBack {
+						return nil
+					}
+					return reportRefreshed(command, stale, agent.SummarySize)
+				})
+			})
+			if err == nil && turnedBack {
+				return exitError{code: exitStale}
 			}
-			return errors.Join(reportRefreshed(command, stale, agent.SummarySize), exitError{code: exitStale})
+			return err
 		},
 	}
 }
 
-type refreshCall = func(*agent.Client) ([]agent.Stale, error)
-
-// callOwnBranch makes a call on the branch of the run that the command is in. The hint is for those who are in none.
-func callOwnBranch(command *cobra.Command, hint string, call refreshCall) ([]agent.Stale, error) {
+// withOwnBranch connects to the branch of the run that the command is in. The hint is for those who are in none.
+func withOwnBranch(command *cobra.Command, hint string, use func(*agent.Client) error) error {
 	branch, err := agent.Connect()
 	if errors.Is(err, agent.ErrOutsideRun) {
-		return nil, UsageError("%s works only inside a run. %s", command.Name(), hint)
+		return UsageError("%s works only inside a run. %s", command.Name(), hint)
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer branch.Close()
 	// Nothing else interrupts a call that waits.
 	defer context.AfterFunc(command.Context(), func() { os.Exit(exitFailed) })()
-	return call(branch)
+	return use(branch)
 }
 
 func selectStale(stale []agent.Stale, paths []string) (selected []agent.Stale, err error) {
@@ -135,6 +179,10 @@ func selectStale(stale []agent.Stale, paths []string) (selected []agent.Stale, e
 
 func reportRefreshed(command *cobra.Command, stale []agent.Stale, size int) error {
 	summary := agent.Summarize(stale, size)
+	if !WantsJSON(command) { // not through Report, which would turn a diff's tabs into columns
+		_, err := fmt.Fprint(command.OutOrStdout(), summary)
+		return err
+	}
 	text := func(bytes string) string { return strings.ToValidUTF8(bytes, "\uFFFD") }
 	refreshed := &api.Refreshed{Summary: text(summary)}
 	for _, item := range stale {
@@ -143,5 +191,5 @@ func reportRefreshed(command *cobra.Command, stale []agent.Stale, size int) erro
 			Diff: text(item.Diff), Dropped: item.Dropped, OwnDiff: text(item.OwnDiff),
 		})
 	}
-	return Report(command, refreshed, func(out io.Writer) { fmt.Fprint(out, summary) })
+	return PrintJSON(command, refreshed)
 }

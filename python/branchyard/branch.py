@@ -265,7 +265,9 @@ class Branch:
                 for path, version, run, diff in _records(self._call(verb), 4)]
 
     def _refreshed(self, verb: str) -> Refreshed:
-        summary, *fields = map(_text, self._call(verb) or [b""])
+        serial, summary, *fields = map(_text, self._call(verb) or [b"", b""])
+        if fields:
+            self._call("acknowledge", serial)
         return Refreshed([Change(path, int(version), run, diff, dropped == "1", own_diff)
                           for path, version, run, diff, dropped, own_diff in zip(*[iter(fields)] * 6)], summary)
 

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import json
 import os
 import secrets
@@ -61,10 +62,14 @@ class OpenBranch(Run):
 
         That counts as reading it again. The branch keeps its writes, but for those that are marked as dropped.
         """
-        done = self.exec(["/.branchyard/bin/branchyard", "refresh", "--json"])
+        command = ["/.branchyard/bin/branchyard", "refresh"]
+        done = self.exec([*command, "--relayed", "--json"])
         if done.exit_code != 0:
             raise ClusterError("failed_precondition", done.stderr.decode(errors="replace").strip())
         result = json.loads(done.stdout)
+        if acknowledgement := done.stderr.decode().strip():
+            with contextlib.suppress(ClusterError):  # at worst the result comes again
+                self.exec([*command, acknowledgement])
         return Refreshed([Change(*(item[name] for name in Change._fields)) for item in result["stale"]],
                          result["summary"])
 

@@ -43,6 +43,7 @@ type entry struct {
 	reliance           reliance
 	dirRead, namesRead bool
 	contentRead        bool // the agent has been given some of the file's bytes
+	wasVisible         bool // the tenant could see it when it was read, whatever its prefixes are now
 	listing            []*pb.Entry
 	listedAt           uint64 // the version at which the listing was fetched
 
@@ -123,6 +124,7 @@ func (b *Branch) rely(e *entry, level reliance) {
 		b.count(keys.File(e.path))
 	}
 	e.reliance = max(e.reliance, b.raised(level))
+	e.wasVisible = e.wasVisible || b.rules.CanSee(e.path)
 }
 
 // raised returns the level at which a read is recorded. Nothing that a check is shown may be excused.
@@ -137,6 +139,7 @@ func (b *Branch) raised(level reliance) reliance {
 func (b *Branch) learn(path string, found *pb.Entry, level reliance) {
 	e := b.entryAt(path)
 	e.base = found
+	e.wasVisible = e.wasVisible || b.rules.CanSee(path)
 	if found.Kind == pb.Entry_FILE {
 		b.rely(e, level)
 		b.retain(e)

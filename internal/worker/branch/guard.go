@@ -137,7 +137,11 @@ func (b *Branch) reserve(wanted []keys.Key, name string) error {
 
 func (b *Branch) hold(footprint *pb.Footprint) error {
 	g := &b.guard
-	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, slices.DeleteFunc(b.servedKeys(), g.holds))
+	unsure := b.servedKeys()
+	if g.Reserving { // any other attempt may go on after a hold is overridden
+		unsure = slices.DeleteFunc(unsure, g.holds)
+	}
+	head, stale, err := g.Judge.Reserve(b.ctx, footprint, b.version, unsure)
 	if err != nil {
 		return b.judgeFailed(err)
 	}

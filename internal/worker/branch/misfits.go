@@ -53,13 +53,11 @@ func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
 	if err != nil {
 		return err
 	}
-	found, err := m.fork.Lookup(b.ctx, []string{path}, true)
+	before, err := m.atFork(path)
 	if err != nil {
-		return b.fail(err)
+		return err
 	}
-	before := origin{m.fork, path, found[0]}
-	item.Version = e.base.GetVersion()
-	if item.Diff, err = m.theirs.paths(before, b.originOf(e)); err != nil || !item.Dropped {
+	if item.Diff, item.Version, err = m.obstacle(e, before); err != nil || !item.Dropped {
 		return err
 	}
 	var ours Blob
@@ -77,10 +75,45 @@ func (m *misfits) describeFile(item *agent.Stale, change *pb.Mutation) error {
 		if err != nil {
 			return err
 		}
-		ours = Bytes(found[0].Mode, content.Bytes())
+		ours = Bytes(before.stored.Mode, content.Bytes())
 	}
 	item.OwnDiff, err = m.ours.files(path, before.file(), &ours.file)
 	return err
+}
+
+func (m *misfits) atFork(path string) (origin, error) {
+	b := m.theirs.Branch
+	found, err := m.fork.Lookup(b.ctx, []string{path}, true)
+	if err != nil {
+		return origin{}, b.fail(err)
+	}
+	return origin{m.fork, path, found[0]}, nil
+}
+
+// obstacle describes what other runs did that keeps a change from an entry. That may lie above it or under it.
+func (m *misfits) obstacle(e *entry, before origin) (diff string, version uint64, err error) {
+	b := m.theirs.Branch
+	for dir := keys.Parent(e.path); dir != "" && before.stored.Kind == pb.Entry_MISSING; dir = keys.Parent(dir) {
+		if above := b.paths[dir]; above != nil && above.wasFile() && !above.changed {
+			if before, err = m.atFork(dir); err != nil {
+				return "", 0, err
+			}
+			diff, err = m.theirs.paths(before, b.originOf(above))
+			return "# " + agent.QuoteName(dir) + " is a file\n" + diff, above.base.Version, err
+		}
+	}
+	if diff, err = m.theirs.paths(before, b.originOf(e)); err != nil || e.base.GetKind() != pb.Entry_DIRECTORY {
+		return diff, e.base.GetVersion(), err
+	}
+	var listing []*pb.Entry
+	if before.stored.Kind == pb.Entry_DIRECTORY {
+		diff = ""
+		if listing, err = m.fork.List(b.ctx, e.path, false); err != nil {
+			return "", 0, b.fail(err)
+		}
+	}
+	names, err := b.rereadListing(e, listing)(&m.theirs)
+	return diff + names, 0, err // a directory does not show when it last changed
 }
 
 func (m *misfits) describeValue(item *agent.Stale, change *pb.Mutation) error {

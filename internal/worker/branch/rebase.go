@@ -235,7 +235,7 @@ func (r *rebase) moveEntry(e *entry) error {
 	}
 	delete(r.excused, e.path)
 	r.noteRenames(&old, c.at)
-	if !r.rules.CanSee(e.path) { // only the runtime has read it, and does so again at the next seal
+	if !r.rules.CanSee(e.path) && !e.wasVisible { // only the runtime has read it, and does so again at the next seal
 		r.hidden = true
 		return nil
 	}
@@ -335,7 +335,7 @@ func (r *rebase) forget(e *entry) {
 	updated := !e.changed && (e.updated || e.shownNs != 0 || !e.wasFile())
 	*e = entry{
 		path: e.path, listing: e.listing, listedAt: e.listedAt, namesRead: e.namesRead, children: e.children,
-		updated: updated,
+		wasVisible: e.wasVisible, updated: updated,
 	}
 	r.notice(e.path)
 }

@@ -120,14 +120,17 @@ func (r *rebase) rereadSearch(s *recordedSearch) reread {
 			b.record(s.key, s.Name())
 			b.keep(s)
 		}
-		return diffs.texts(s.Name(), hitsText(given), hitsText(now)), nil
+		return diffs.texts(s.Name(), b.hitsText(given), b.hitsText(now)), nil
 	}
 }
 
-// hitsText shows hits as grep does.
-func hitsText(hits []agent.Hit) []byte {
+// hitsText shows hits as grep does. It leaves out those that the tenant has lost the right to read since it searched.
+func (b *Branch) hitsText(hits []agent.Hit) []byte {
 	text := []byte{}
 	for _, hit := range hits {
+		if !b.rules.CanRead(hit.Path) && (hit.Kind != agent.HitDirectory || !b.rules.CanSee(hit.Path)) {
+			continue
+		}
 		path := agent.QuoteName(hit.Path)
 		for _, line := range hit.Lines {
 			if text = fmt.Appendf(text, "%s:", path); line.Number > 0 {

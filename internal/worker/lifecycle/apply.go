@@ -62,13 +62,16 @@ func (s *session) keepForApply() error {
 	return errAgain
 }
 
-// withExplored has an ending keep the changes of the first part, if there was one.
+// withExplored has an aborted ending keep the changes of the first part, if there was one and it keeps no others.
 func (r *Run) withExplored(e *ending) *ending {
-	if explored := r.explored.Load(); explored != nil {
-		e.kept, e.ignored = explored.kept, explored.ignored
-		e.detail += fmt.Sprintf(" Its changes are kept for `branchyard diff %s` and `apply --repair`.", r.spec.Id)
+	explored := r.explored.Load()
+	if explored == nil || e.outcome != api.Aborted || e.kept != nil {
+		return e
 	}
-	return e
+	keeping := *e
+	keeping.kept, keeping.ignored = explored.kept, explored.ignored
+	keeping.detail += fmt.Sprintf(" Its changes are kept for `branchyard diff %s` and `apply --repair`.", r.spec.Id)
+	return &keeping
 }
 
 // runApply makes the kept changes, and has the repair command deal with those that no longer fit.

@@ -92,7 +92,8 @@ func (r *Run) applyHint() string {
 // salvage keeps the work of a run whose program exited non-zero, that failed a check, or that was closed. It returns err.
 func (s *session) salvage(err error) error {
 	e, ended := errors.AsType[*ending](err)
-	if !ended || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || len(s.spec.Command) == 0) {
+	ranProgram := len(s.spec.Command) > 0 && s.applying() == nil // an apply that fails has made only some of its changes
+	if !ended || e.reason != api.ReasonCheckFailed && e.reason != api.ReasonClosed && (e.reason != api.ReasonExit || !ranProgram) {
 		return err
 	}
 	s.branch.KeepGoing()

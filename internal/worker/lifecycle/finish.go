@@ -19,7 +19,7 @@ func (r *Run) finish(why error) error {
 	case r.ctx.Err() != nil:
 		why = context.Cause(r.ctx)
 	}
-	if err := r.sendFinish(endingOf(why, broken(why))); r.end == nil {
+	if err := r.sendFinish(r.withExplored(endingOf(why, broken(why)))); r.end == nil {
 		return errors.Join(errFenced, err)
 	}
 	return nil

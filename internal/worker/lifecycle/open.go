@@ -55,8 +55,9 @@ func (o *Open) Commit(message string) (conflict *api.BranchConflict) {
 	if s.submitting.Load() { // a refresh has stopped the supervisor
 		return nil
 	}
-	if unheard := s.refreshes.takeUnheard(); len(unheard) > 0 {
-		return o.conflict(unheard)
+	if pending := s.deliveries.again(); len(pending.Stale) > 0 {
+		s.deliveries.acknowledge(pending.Serial) // a conflict is kept until a caller has heard of it
+		return o.conflict(pending.Stale)
 	}
 	// Another agent would be run again for this. Here that would lose the caller's work, so it is only reminded.
 	if owed := s.branch.Owed(); len(owed) > 0 {

@@ -116,11 +116,9 @@ type Command struct {
 type Socket interface {
 	agent.Calls
 	agent.Repairer
-	agent.Refresher
+	agent.Deliverer
 	// LastRefresh is agent.Client's.
 	LastRefresh() ([]agent.Stale, error)
-	// RefreshUnheard says that whoever asked for the last refresh had gone before its result was sent.
-	RefreshUnheard()
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.

@@ -2,70 +2,33 @@ package lifecycle
 
 import (
 	"errors"
-	"slices"
-	"sync"
 
 	"github.com/branchyard/branchyard/agent"
 	"github.com/branchyard/branchyard/internal/worker/branch"
 )
 
-// refreshes remembers the last result of a session's refreshes that was not empty. It is safe for concurrent use.
-type refreshes struct {
-	mu     sync.Mutex
-	last   []agent.Stale
-	missed bool // the agent had gone when it was sent
+func (k socket) Refresh() ([]agent.Stale, error) { return agent.Receive(k, k.DeliverRefresh) }
+
+func (k socket) SubmitOrRefresh() ([]agent.Stale, error) {
+	return agent.Receive(k, k.DeliverSubmitOrRefresh)
 }
 
-// deliver returns a new result, after the last one if the agent missed that.
-func (r *refreshes) deliver(stale []agent.Stale) []agent.Stale {
-	stale = slices.Concat(r.takeUnheard(), stale)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(stale) > 0 {
-		r.last = stale
-	}
-	return stale
+func (k socket) LastRefresh() ([]agent.Stale, error) { return k.session.deliveries.latest(), nil }
+
+func (k socket) Acknowledge(serial uint64) error {
+	k.session.deliveries.acknowledge(serial)
+	return nil
 }
 
-func (r *refreshes) unheard() []agent.Stale {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.missed {
-		return nil
-	}
-	return r.last
-}
-
-func (r *refreshes) takeUnheard() []agent.Stale {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.missed {
-		return nil
-	}
-	r.missed = false
-	return r.last
-}
-
-func (k socket) LastRefresh() ([]agent.Stale, error) {
-	r := &k.session.refreshes
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.last, nil
-}
-
-func (k socket) RefreshUnheard() {
-	r := &k.session.refreshes
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.missed = true
-}
-
-func (k socket) Refresh() ([]agent.Stale, error) {
+func (k socket) DeliverRefresh() (agent.Delivery, error) {
 	s := k.session
 	s.steering.Lock()
 	defer s.steering.Unlock()
 	if s.submitting.Load() {
-		return nil, errSubmitting
+		return agent.Delivery{}, errSubmitting
+	}
+	if s.deliveries.full() {
+		return s.deliveries.again(), nil
 	}
 	s.willRepair.Store(true)
 	stale, err := s.branch.Refresh(judge{s}, s.watch.screen)
@@ -75,25 +38,26 @@ func (k socket) Refresh() ([]agent.Stale, error) {
 		}
 	}
 	if err != nil {
-		return nil, err
+		return agent.Delivery{}, err
 	}
 	return s.report(stale), nil
 }
 
-func (k socket) SubmitOrRefresh() (stale []agent.Stale, err error) {
+func (k socket) DeliverSubmitOrRefresh() (agent.Delivery, error) {
 	s := k.session
-	if unheard := s.refreshes.takeUnheard(); len(unheard) > 0 {
-		return unheard, nil
+	if pending := s.deliveries.again(); len(pending.Stale) > 0 {
+		return pending, nil
 	}
 	if len(s.branch.Owed()) > 0 {
-		return k.Refresh()
+		return k.DeliverRefresh()
 	}
-	repairing, err := s.submitFromAgent(func() (bool, error) {
+	var stale []agent.Stale
+	repairing, err := s.submitFromAgent(func() (_ bool, err error) {
 		stale, err = s.refreshAfterAbort()
 		return len(stale) > 0, err
 	})
 	if !repairing {
-		return nil, err
+		return agent.Delivery{}, err
 	}
 	return s.report(stale), nil
 }
@@ -138,11 +102,11 @@ func (s *session) handOver(verdict error) {
 }
 
 // report completes the result of a refresh.
-func (s *session) report(stale []agent.Stale) []agent.Stale {
+func (s *session) report(stale []agent.Stale) agent.Delivery {
 	s.watch.renew()
 	if len(stale) > 0 {
 		s.refreshed++
 		_ = s.nameWinners(stale) // it fails only once the run is over
 	}
-	return s.refreshes.deliver(stale)
+	return s.deliveries.add(stale)
 }

@@ -46,8 +46,8 @@ func (s *session) sealWork() error {
 	if s.unheard.Load() {
 		return s.rerun("it did not wait to hear that its branch had started again")
 	}
-	if len(s.refreshes.unheard()) > 0 {
-		return s.rerun("it did not wait for the result of a refresh")
+	if len(s.deliveries.again().Stale) > 0 {
+		return s.rerun("it did not acknowledge the result of a refresh")
 	}
 	if owed := s.branch.Owed(); len(owed) > 0 {
 		return s.rerun(fmt.Sprintf("the repair did not read %q again", owed[0]))
@@ -236,7 +236,13 @@ var (
 	errCheckRefreshes = fmt.Errorf("a check cannot refresh, since it must pass on what lands: %w", syscall.EINVAL)
 )
 
-func (openSocket) Submit() ([]agent.Stale, error)          { return nil, errCheckSubmits }
-func (openSocket) SubmitOrRestart() (bool, error)          { return false, errCheckSubmits }
-func (openSocket) SubmitOrRefresh() ([]agent.Stale, error) { return nil, errCheckSubmits }
-func (checkSocket) Refresh() ([]agent.Stale, error)        { return nil, errCheckRefreshes }
+func (openSocket) Submit() ([]agent.Stale, error) { return nil, errCheckSubmits }
+func (openSocket) SubmitOrRestart() (bool, error) { return false, errCheckSubmits }
+
+func (openSocket) DeliverSubmitOrRefresh() (agent.Delivery, error) {
+	return agent.Delivery{}, errCheckSubmits
+}
+
+func (checkSocket) DeliverRefresh() (agent.Delivery, error) {
+	return agent.Delivery{}, errCheckRefreshes
+}

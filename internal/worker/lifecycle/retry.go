@@ -89,7 +89,7 @@ func (s *session) endAttempt(conflict *branch.Conflict, repair bool) (*pb.Retry,
 	s.remember(s.branch, conflict.Stale)
 	s.Output.flush()
 	s.footprint.Finished, s.effects = s.footprint.Finished || s.effects != nil, nil
-	return &pb.Retry{Conflicts: conflicts, Repair: repair}, nil
+	return &pb.Retry{Conflicts: conflicts, Repair: repair, SurvivesOverride: repair}, nil
 }
 
 func (r *Run) sendRetry(retry *pb.Retry) error {
@@ -167,6 +167,6 @@ func (s *session) diverged(d *builtin.Diverged, remark string) error {
 	if err != nil {
 		return err
 	}
-	return s.withExplored(&ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
-		detail: sentence(d) + remark + " Nothing was committed. Make the change again on the current files."})
+	return &ending{outcome: api.Aborted, reason: api.ReasonConflict, conflicts: conflicts,
+		detail: sentence(d) + remark + " Nothing was committed. Make the change again on the current files."}
 }

@@ -51,7 +51,7 @@ type session struct {
 	unheard    atomic.Bool // the branch has started again, and the agent does not know
 	began      uint32      // the attempt in which the agent started
 
-	refreshes refreshes
+	deliveries deliveries
 	// steering is held by a refresh, and by an open branch's commit, which may come at the same time.
 	steering sync.Locker
 

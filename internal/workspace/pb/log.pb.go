@@ -678,10 +678,12 @@ type Began struct {
 	// Older logs have this. It meant nothing to the sequencer once the attempt had begun.
 	Defers bool `protobuf:"varint,6,opt,name=defers,proto3" json:"defers,omitempty"`
 	// See Start.
-	HoldsWrites   bool `protobuf:"varint,7,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
-	ByAge         bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldsWrites bool `protobuf:"varint,7,opt,name=holds_writes,json=holdsWrites,proto3" json:"holds_writes,omitempty"`
+	ByAge       bool `protobuf:"varint,30,opt,name=by_age,json=byAge,proto3" json:"by_age,omitempty"`
+	// The attempt goes on when a commit overrides what it holds. See Retry.
+	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Began) Reset() {
@@ -766,6 +768,13 @@ func (x *Began) GetHoldsWrites() bool {
 func (x *Began) GetByAge() bool {
 	if x != nil {
 		return x.ByAge
+	}
+	return false
+}
+
+func (x *Began) GetSurvivesOverride() bool {
+	if x != nil {
+		return x.SurvivesOverride
 	}
 	return false
 }
@@ -1739,7 +1748,7 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\baccepted\x18\x02 \x01(\v2\x1c.branchyard.cluster.AcceptedR\baccepted\"X\n" +
 	"\aAborted\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x125\n" +
-	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\xd7\x01\n" +
+	"\tconflicts\x18\x02 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\"\x84\x02\n" +
 	"\x05Began\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1c\n" +
@@ -1748,7 +1757,8 @@ const file_branchyard_cluster_log_proto_rawDesc = "" +
 	"\x06repair\x18\x05 \x01(\bR\x06repair\x12\x16\n" +
 	"\x06defers\x18\x06 \x01(\bR\x06defers\x12!\n" +
 	"\fholds_writes\x18\a \x01(\bR\vholdsWrites\x12\x15\n" +
-	"\x06by_age\x18\x1e \x01(\bR\x05byAge\"j\n" +
+	"\x06by_age\x18\x1e \x01(\bR\x05byAge\x12+\n" +
+	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\"j\n" +
 	"\x04Held\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06shared\x18\x02 \x03(\x06R\x06shared\x12\x1c\n" +

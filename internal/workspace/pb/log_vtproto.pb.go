@@ -284,6 +284,7 @@ func (m *Began) CloneVT() *Began {
 	r.Defers = m.Defers
 	r.HoldsWrites = m.HoldsWrites
 	r.ByAge = m.ByAge
+	r.SurvivesOverride = m.SurvivesOverride
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1186,6 +1187,9 @@ func (this *Began) EqualVT(that *Began) bool {
 		return false
 	}
 	if this.ByAge != that.ByAge {
+		return false
+	}
+	if this.SurvivesOverride != that.SurvivesOverride {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2460,6 +2464,18 @@ func (m *Began) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SurvivesOverride {
+		i--
+		if m.SurvivesOverride {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.ByAge {
 		i--
@@ -3776,6 +3792,9 @@ func (m *Began) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ByAge {
+		n += 3
+	}
+	if m.SurvivesOverride {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5721,6 +5740,26 @@ func (m *Began) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByAge = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivesOverride", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivesOverride = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9713,6 +9752,26 @@ func (m *Began) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ByAge = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivesOverride", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivesOverride = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

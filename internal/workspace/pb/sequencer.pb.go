@@ -1759,9 +1759,11 @@ type Retry struct {
 	// Everything that the run's attempts touched.
 	Footprint *Footprint `protobuf:"bytes,2,opt,name=footprint,proto3" json:"footprint,omitempty"`
 	// The next attempt is a repair.
-	Repair        bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Repair bool `protobuf:"varint,5,opt,name=repair,proto3" json:"repair,omitempty"`
+	// Unless the next attempt reserves its reads, it takes no held key to be unchanged. So an override need not end it.
+	SurvivesOverride bool `protobuf:"varint,31,opt,name=survives_override,json=survivesOverride,proto3" json:"survives_override,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Retry) Reset() {
@@ -1811,6 +1813,13 @@ func (x *Retry) GetFootprint() *Footprint {
 func (x *Retry) GetRepair() bool {
 	if x != nil {
 		return x.Repair
+	}
+	return false
+}
+
+func (x *Retry) GetSurvivesOverride() bool {
+	if x != nil {
+		return x.SurvivesOverride
 	}
 	return false
 }
@@ -2996,11 +3005,12 @@ const file_branchyard_cluster_sequencer_proto_rawDesc = "" +
 	"\x06Permit\x12\x1a\n" +
 	"\breviewed\x18\x01 \x01(\bR\breviewed\x12!\n" +
 	"\fpassed_check\x18\x02 \x03(\tR\vpassedCheck\x12%\n" +
-	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\x93\x01\n" +
+	"\x0ewrite_prefixes\x18\x03 \x03(\tR\rwritePrefixes\"\xc0\x01\n" +
 	"\x05Retry\x125\n" +
 	"\tconflicts\x18\x01 \x03(\v2\x17.branchyard.v1.ConflictR\tconflicts\x12;\n" +
 	"\tfootprint\x18\x02 \x01(\v2\x1d.branchyard.cluster.FootprintR\tfootprint\x12\x16\n" +
-	"\x06repair\x18\x05 \x01(\bR\x06repair\"\x82\x02\n" +
+	"\x06repair\x18\x05 \x01(\bR\x06repair\x12+\n" +
+	"\x11survives_override\x18\x1f \x01(\bR\x10survivesOverride\"\x82\x02\n" +
 	"\x06Finish\x120\n" +
 	"\areceipt\x18\x01 \x01(\v2\x16.branchyard.v1.ReceiptR\areceipt\x120\n" +
 	"\x06output\x18\x02 \x01(\v2\x18.branchyard.cluster.BodyR\x06output\x12;\n" +

@@ -622,6 +622,7 @@ func (m *Retry) CloneVT() *Retry {
 	r := new(Retry)
 	r.Footprint = m.Footprint.CloneVT()
 	r.Repair = m.Repair
+	r.SurvivesOverride = m.SurvivesOverride
 	if rhs := m.Conflicts; rhs != nil {
 		tmpContainer := make([]*api.Conflict, len(rhs))
 		for k, v := range rhs {
@@ -2146,6 +2147,9 @@ func (this *Retry) EqualVT(that *Retry) bool {
 		return false
 	}
 	if this.Repair != that.Repair {
+		return false
+	}
+	if this.SurvivesOverride != that.SurvivesOverride {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4427,6 +4431,18 @@ func (m *Retry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurvivesOverride {
+		i--
+		if m.SurvivesOverride {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Repair {
 		i--
 		if m.Repair {
@@ -6225,6 +6241,9 @@ func (m *Retry) SizeVT() (n int) {
 	}
 	if m.Repair {
 		n += 2
+	}
+	if m.SurvivesOverride {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10761,6 +10780,26 @@ func (m *Retry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivesOverride", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivesOverride = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17282,6 +17321,26 @@ func (m *Retry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Repair = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivesOverride", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SurvivesOverride = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

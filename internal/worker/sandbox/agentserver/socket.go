@@ -25,11 +25,9 @@ const (
 type Branch interface {
 	agent.Calls
 	agent.Repairer
-	agent.Refresher
+	agent.Deliverer
 	// LastRefresh is agent.Client's.
 	LastRefresh() ([]agent.Stale, error)
-	// RefreshUnheard says that whoever asked for the last refresh had gone before its result was sent.
-	RefreshUnheard()
 	// AppendLines is agent.Client's.
 	AppendLines(path string, data []byte) error
 	// RestartUnheard says that whoever called SubmitOrRestart had gone before the branch started again.
@@ -77,36 +75,23 @@ func (s *Server) Serve(connection io.ReadWriter) {
 	}
 }
 
-// deliver sends a reply. The branch hears if it was news that the agent must not miss, and did not get through.
+// deliver sends a reply. The branch hears if it told of a restart, and did not get through.
 func (s *Server) deliver(verb string, reply fields, connection io.Writer, meter *meter) error {
 	defer meter.reset()
-	var unheard func()
-	if len(reply) > 1 && string(reply[0]) == "ok" {
-		unheard = s.whenUnheard(verb)
-	}
+	restarted := verb == restartVerb && len(reply) > 1 && string(reply[0]) == "ok"
 	var refusal error
 	if size(reply) > largeFrame {
 		if refusal = meter.cover(size(reply)); refusal != nil {
 			reply = failure(refusal)
 		}
-	} else if unheard == nil { // otherwise no other call may come first
+	} else if !restarted { // otherwise no other call may come first
 		meter.reset()
 	}
 	err := send(connection, reply)
-	if (err != nil || refusal != nil) && unheard != nil {
-		unheard()
+	if (err != nil || refusal != nil) && restarted {
+		s.Branch.RestartUnheard()
 	}
 	return err
-}
-
-func (s *Server) whenUnheard(verb string) func() {
-	switch verb {
-	case restartVerb:
-		return s.Branch.RestartUnheard
-	case refreshVerb, submitOrRefreshVerb:
-		return s.Branch.RefreshUnheard
-	}
-	return nil
 }
 
 // Each write wakes the agent, so a reply should leave in one. The buffers are shared, since most agents are thinking.

@@ -29,9 +29,15 @@ func (losing) Submit() ([]agent.Stale, error) {
 	return []agent.Stale{{Path: "n", Version: 7, Run: "rival", Diff: "-5\n+6\n"}}, nil
 }
 
-func (losing) RefreshUnheard()                           {}
-func (l losing) LastRefresh() ([]agent.Stale, error)     { return l.Refresh() }
-func (l losing) SubmitOrRefresh() ([]agent.Stale, error) { return l.Refresh() }
+func (losing) Acknowledge(uint64) error                          { return nil }
+func (l losing) LastRefresh() ([]agent.Stale, error)             { return l.Refresh() }
+func (l losing) SubmitOrRefresh() ([]agent.Stale, error)         { return l.Refresh() }
+func (l losing) DeliverSubmitOrRefresh() (agent.Delivery, error) { return l.DeliverRefresh() }
+func (l losing) DeliverRefresh() (agent.Delivery, error) {
+	stale, err := l.Refresh()
+	return agent.Delivery{Stale: stale, Serial: 2}, err
+}
+
 func (losing) Refresh() ([]agent.Stale, error) {
 	return []agent.Stale{{Path: "n", Version: 7, Diff: "-5\n+6\n", Dropped: true, OwnDiff: "-5\n+7\n"}, {Path: "d/"}}, nil
 }

@@ -82,16 +82,22 @@ var verbs = map[string]struct {
 		return optional("restarted", restarted, err)
 	}},
 
-	refreshVerb:         {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.Refresh()) }},
-	submitOrRefreshVerb: {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.SubmitOrRefresh()) }},
-	"last_refresh":      {0, func(b Branch, _ fields) (fields, error) { return refreshFields(b.LastRefresh()) }},
+	"refresh":           {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverRefresh()) }},
+	"submit_or_refresh": {0, func(b Branch, _ fields) (fields, error) { return deliveryFields(b.DeliverSubmitOrRefresh()) }},
+	"last_refresh": {0, func(b Branch, _ fields) (fields, error) {
+		stale, err := b.LastRefresh()
+		return deliveryFields(agent.Delivery{Stale: stale}, err)
+	}},
+	"acknowledge": {1, func(b Branch, f fields) (fields, error) {
+		serial, err := strconv.ParseUint(string(f[0]), 10, 64)
+		if err != nil {
+			return nil, invalid(fmt.Errorf("%.40q is not the serial of a refresh", f[0]))
+		}
+		return nil, b.Acknowledge(serial)
+	}},
 }
 
-const (
-	restartVerb         = "submit_or_restart"
-	refreshVerb         = "refresh"
-	submitOrRefreshVerb = "submit_or_refresh"
-)
+const restartVerb = "submit_or_restart"
 
 // numbered parses a call's second argument.
 func numbered(call func(Branch, fields, int64) (fields, error)) func(Branch, fields) (fields, error) {
@@ -126,15 +132,16 @@ func encodeStale(s agent.Stale) fields {
 	return fields{[]byte(s.Path), decimal(int64(s.Version)), []byte(s.Run), []byte(s.Diff)}
 }
 
-// refreshFields puts the summary first. There are no fields if nothing is stale.
-func refreshFields(stale []agent.Stale, err error) (fields, error) {
-	if len(stale) == 0 {
+// deliveryFields puts the serial and the summary first. There are no fields if nothing is stale.
+func deliveryFields(delivery agent.Delivery, err error) (fields, error) {
+	if len(delivery.Stale) == 0 {
 		return nil, err
 	}
-	records := each(stale, func(s agent.Stale) fields {
+	header := fields{decimal(int64(delivery.Serial)), []byte(agent.Summarize(delivery.Stale, agent.SummarySize))}
+	records := each(delivery.Stale, func(s agent.Stale) fields {
 		return append(encodeStale(s), flag(s.Dropped), []byte(s.OwnDiff))
 	})
-	return append(fields{[]byte(agent.Summarize(stale, agent.SummarySize))}, records...), err
+	return append(header, records...), err
 }
 
 func decimal(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
